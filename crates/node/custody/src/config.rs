@@ -6,7 +6,6 @@ use std::sync::Arc;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_trust::{FoundingKey, Scope};
 
-use crate::consensus::FORGETFUL_MAX;
 use crate::limits::{COPIES, COPIES_OF_SHARD};
 use crate::{Import, Retention};
 
@@ -14,8 +13,6 @@ use crate::{Import, Retention};
 const VOTERS: usize = 9;
 /// A run with several councils takes that chance several times; for 13 it is once in 10,000.
 pub const VOTERS_OF_SEVERAL: usize = 13;
-
-const _: () = assert!(VOTERS / 2 + 1 + FORGETFUL_MAX < VOTERS, "a blackout must leave room for a dead voter");
 
 #[derive(Clone, Debug)]
 pub struct CustodyConfig {

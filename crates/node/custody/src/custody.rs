@@ -14,7 +14,7 @@ use crate::directory::Directory;
 use crate::limits::{CHECKPOINT_BYTES_MAX, COPIES_MIN, LEASE, MEMBER_TICK, MEMBERS_MAX};
 use crate::member::{LeftBehind, Member};
 use crate::membership::CouncilMembership;
-use crate::replica::Replica;
+
 use crate::scheduler::Notices;
 use crate::snapshots::SnapshotStore;
 use crate::{AbandonedCopy, CustodyConfig, CustodyStatus, Gathering, Outage, PartHost, SnapshotOrders};
@@ -38,7 +38,7 @@ pub enum StartError {
     NoRoomForImport { megabytes: u64 },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecoverError {
     #[error("that key did not found this run; use the organiser's")]
     NotOrganiser,
@@ -48,6 +48,8 @@ pub enum RecoverError {
     GenerationUsed(u32),
     #[error("this node could not write the new council's log; check that its disk has room")]
     Disk,
+    #[error("the order has lapsed, since going on could lose saves; {0}")]
+    Waiting(Outage),
 }
 
 /// Cheap to clone. It runs until the node ends.
@@ -83,9 +85,7 @@ impl Custody {
         }
         // A founding that was cut short has left the logs of some councils, to which nobody has been added.
         let has_grown = |one: &Arc<CouncilMembership>| {
-            one.replica().is_some_and(|replica| {
-                replica.is_blank() || replica.configuration_revision() > 0 || replica.generation > 0
-            })
+            one.replica().is_some_and(|replica| replica.has_grown() || replica.generation > 0)
         };
         let has_history = memberships.iter().any(has_grown)
             || memberships.iter().all(|one| one.has_replica())
@@ -194,25 +194,40 @@ impl Custody {
 
     /// Whether this node has restarted as a council's only voter, and waits for [`Self::confirm_alone`].
     pub fn awaits_confirmation(&self) -> bool {
-        self.replicas().any(|replica| replica.awaits_confirmation())
+        self.0.memberships.iter().any(|one| one.awaits_confirmation())
     }
 
     /// The organiser's word that this node's folder is no old copy. It then leads again.
     pub fn confirm_alone(&self) {
-        self.replicas().for_each(|replica| replica.confirm_alone());
+        self.0.memberships.iter().for_each(|one| one.confirm_alone());
     }
 
     /// Whether this node is a council's only voter, and needs no confirmation.
     pub fn may_lead_alone(&self) -> bool {
-        self.replicas().any(|replica| replica.may_lead_alone())
+        self.0.memberships.iter().any(|one| one.may_lead_alone())
     }
 
-    fn replicas(&self) -> impl Iterator<Item = Arc<Replica>> {
-        self.0.memberships.iter().filter_map(|membership| membership.replica())
-    }
-
-    /// Founds a council anew, on this node. The others learn of it by themselves, and abandon the old one.
+    /// Restarts a council on this node, in a new generation, from its last confirmed state. The organiser stands in for its
+    /// signers, but not for its witnesses, so no save is passed over.
     pub async fn recover(&self, founding_key: FoundingKey) -> Result<(), RecoverError> {
+        let membership = self.membership_for(&founding_key).await?;
+        membership.restart_by_order(&founding_key).await.map_err(RecoverError::Waiting)?;
+        self.await_lead(membership).await
+    }
+
+    /// Founds a council anew on this node, without its log or its witnesses. Each part goes on from the newest copy on the members'
+    /// disks, which may be older than its last save. The others learn of it by themselves, and abandon the old council.
+    pub async fn give_up_council(&self, founding_key: FoundingKey) -> Result<(), RecoverError> {
+        let membership = self.membership_for(&founding_key).await?;
+        membership.found(&founding_key, &self.0.context.imports()).await;
+        self.await_lead(membership).await
+    }
+
+    /// The council that the key is for, if it is the organiser's and names a new generation.
+    async fn membership_for(
+        &self,
+        founding_key: &FoundingKey,
+    ) -> Result<&Arc<CouncilMembership>, RecoverError> {
         let Context { directory, layout, .. } = &*self.0.context;
         if !founding_key.is_from(directory.organiser.for_generation(founding_key.generation())) {
             return Err(RecoverError::NotOrganiser);
@@ -223,7 +238,10 @@ impl Custody {
         if founding_key.generation() <= self.generation(membership.council) {
             return Err(RecoverError::GenerationUsed(self.generation(membership.council)));
         }
-        membership.found(&founding_key, &self.0.context.imports()).await;
+        Ok(membership)
+    }
+
+    async fn await_lead(&self, membership: &CouncilMembership) -> Result<(), RecoverError> {
         while !membership
             .replica()
             .filter(|replica| !replica.has_stopped())
@@ -279,23 +297,23 @@ impl Custody {
         troubles.extend(owner.part_troubles());
         for membership in memberships.iter() {
             let council = membership.council;
-            let is_unpolled = self.0.leaderless_for(membership).is_some_and(|silence| silence >= LEASE);
+            let is_unpolled = self.0.leaderless_for(membership).is_some() && membership.idle_for() >= LEASE;
             if is_unpolled && membership.is_turned_away() {
                 troubles.push(format!(
                     "council {council} has all the {MEMBERS_MAX} members that it can take, so this node hosts none of its \
                      parts until a place is free; it can still train"
                 ));
-            } else if is_unpolled && membership.replica().is_some_and(|one| one.is_known_to_have_grown()) {
+            } else if is_unpolled && membership.is_known_to_have_grown() {
                 troubles.push(format!(
                     "this node's folder has gone back to before council {council} had other voters, so it waits for \
                      them; they will call, or give it any member's `hivemesh invite`. If they are gone for good, the \
-                     organiser must recover it with `hivemesh order recover {council}`"
-                ));
+                     organiser must go on with `hivemesh order give-up --all`"
+));
             } else if is_unpolled && !status.awaits_confirmation {
                 let unexplained = || {
                     format!(
-                        "council {council} does not answer, so its parts are not being saved: none of its voters can be heard \
-                         from; if they are gone for good, the organiser must recover it with `hivemesh order recover {council}`"
+                        "council {council} does not answer, so its parts are not being saved: none of its signers can be heard \
+                         from; if they are gone for good, only the organiser's `hivemesh order give-up --all` goes on, and it may pass over saves"
                     )
                 };
                 troubles.push(membership.outage().as_ref().map_or_else(unexplained, Outage::to_string));
@@ -303,7 +321,7 @@ impl Custody {
             }
             if membership.replica().is_some_and(|replica| replica.lacks_company()) {
                 troubles.push(format!(
-                    "council {council} has been recovered, but has under three members, so it may be this node that is cut \
+                    "council {council} has been given up and founded anew, but has under three members, so it may be this node that is cut \
                      off; its parts wait until more have joined, and giving the order again won't help. If the others are gone for \
                      good, start more nodes, or stop these and use `hivemesh export --from-folders`"
                 ));
@@ -318,17 +336,8 @@ impl Custody {
             status.replicas.extend(
                 membership.replica().filter(|_| membership.has_replica()).map(|replica| replica.status()),
             );
-            let Notices {
-                waiting_count,
-                waiting,
-                lost_count,
-                lost,
-                abandoned,
-                unplaced,
-                short,
-                in_review,
-                ..
-            } = membership.notices();
+            let Notices { waiting_count, waiting, lost_count, lost, abandoned, unplaced, short, .. } =
+                membership.notices();
             status.unplaced += unplaced;
             status.waiting.extend(waiting);
             status.lost.extend(lost);
@@ -338,12 +347,6 @@ impl Custody {
             status.abandoned.extend(abandoned.into_iter().filter(|copy| copy.holder != me));
             let own = holder.abandoned(council).into_iter();
             status.abandoned.extend(own.map(|(part, version)| AbandonedCopy { part, version, holder: me }));
-            if in_review > 0 {
-                troubles.push(format!(
-                    "most of council {council}'s voters have restarted, so its record may be out of date; {in_review} of its \
-                     parts wait while it asks its members for later saves, up to a minute for those who are away"
-                ));
-            }
             if short > 0 {
                 troubles.push(format!(
                     "for over a minute, the last saves of {short} of council {council}'s parts have been on fewer than three \

@@ -14,9 +14,11 @@ use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::codec::{decode, encode};
+use crate::consensus::era_of;
 use crate::limits::CALL_TIME;
 use crate::snapshots::calendar::Calendar;
 use crate::wire::FindLeader;
+use crate::witness::{Ballot, SignedMark};
 use crate::{Gathering, Outage};
 
 /// How often a node may look one peer up in the DHT.
@@ -102,10 +104,30 @@ impl Directory {
         self.known.lock().trust.learn(chain).is_some()
     }
 
-    /// Whom the organiser chose, if this is a genuine chain of the first generation.
-    pub fn founder_of_the_run(&self, chain: &Chain) -> Option<PeerId> {
-        let genuine = TrustStore::new(self.organiser.clone()).learn(chain)?;
-        genuine.founder().filter(|_| genuine.scope.generation == 0)
+    /// Whom the organiser chose to found its generation, if the chain is genuine. Nothing is learned from it.
+    pub fn founder_of(&self, chain: &Chain) -> Option<PeerId> {
+        TrustStore::new(self.organiser.clone()).learn(chain)?.founder()
+    }
+
+    pub fn is_signer(&self, council: u16, peer: PeerId) -> bool {
+        self.with_chain(council, |chain| chain.signers().has(peer)) == Some(true)
+    }
+
+    /// Whether the council's replicas have signed the mark: the last signers of `chain`, or else any known ones.
+    pub fn is_marked(&self, council: u16, signed: &SignedMark, chain: Option<&Chain>) -> bool {
+        let trust = &mut self.known.lock().trust;
+        let Some(scope) = chain.or(trust.newest(council)).map(|chain| chain.scope) else { return false };
+        (scope.council, scope.generation) == (council, signed.mark.place.generation)
+            && signed
+                .mark
+                .as_replica(|statement| trust.is_signed(scope, chain, statement, &signed.endorsements))
+    }
+
+    /// The generation and the era of the council's leader.
+    pub fn ballot(&self, council: u16) -> Ballot {
+        self.rank(council)
+            .map(|(generation, term)| Ballot { generation, era: era_of(term) })
+            .unwrap_or_default()
     }
 
     pub fn is_genuine(&self, leader_certificate: LeaderCertificate) -> bool {
@@ -174,7 +196,7 @@ impl Directory {
         self.dht.announce_one(outage_key(council), outage.map(|outage| encode(outage).into()));
     }
 
-    /// What the council's voters say of why it has no leader.
+    /// What the council's signers say of why it has stopped.
     pub async fn outages(&self, council: u16) -> Vec<Outage> {
         let records = self.dht.get(outage_key(council), self.world().now() + SEARCH_TIME).await;
         let accounts = records.into_iter().flatten().filter_map(|record| decode::<Outage>(&record.value));

@@ -42,6 +42,7 @@ mod snapshots;
 mod state_machine;
 mod status;
 mod wire;
+mod witness;
 
 #[cfg(test)]
 extern crate self as hivemesh_custody;
@@ -56,7 +57,7 @@ pub use import::{IMPORTED, Import};
 pub use limits::{COPIES, COUNCILS_MAX};
 pub use member::LeftBehind;
 pub use offline::{FoundOnDisk, OfflineArchive};
-pub use outage::Outage;
+pub use outage::{Lack, Outage};
 pub use snapshots::calendar::DATE_SLACK_S;
 pub use snapshots::{
     Manifests, NameError, Retention, RetentionError, Rollback, SNAPSHOTS_MAX, SnapshotId, SnapshotName,

@@ -15,11 +15,12 @@ use crate::PartState;
 use crate::checkpoint::{Checkpoint, Label};
 use crate::checkpoint_store::{Bundle, is_checkpoint_file};
 use crate::config::council_of;
-use crate::consensus::PersistentState;
-use crate::membership::peek_fence;
+use crate::consensus::{AppliedState, PersistentState};
+use crate::membership::{peek_fence, peek_record};
 use crate::replica;
 use crate::snapshots::{is_snapshot_file, read_snapshot_file};
 use crate::state_machine::{CouncilState, PartRecord};
+use crate::witness::Place;
 
 /// What the disks have of one part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,18 +59,22 @@ struct FoundCopy {
 /// What the disks have of one council, apart from copies.
 struct CouncilFiles {
     logs: Vec<PersistentState<CouncilState>>,
+    /// The latest mark that any of their nodes has signed.
+    witnessed: Place,
     /// The disks whose nodes followed another history than most did.
     split_off: BTreeSet<usize>,
 }
 
 impl CouncilFiles {
     async fn read(disks: &[Arc<dyn Disk>], council: u16) -> io::Result<Self> {
+        let mut witnessed = Place::default();
         let (mut logs, mut followed) = (Vec::new(), Vec::<(usize, Chain)>::new());
         for (number, disk) in disks.iter().enumerate() {
+            witnessed = witnessed.max(peek_record(&**disk, council).await?.unwrap_or_default().place());
             let fence = peek_fence(&**disk, council).await?;
             let log = replica::peek(&**disk, council).await?;
             let logged =
-                log.clone().and_then(PersistentState::replay).map(|(.., state)| state.authority.chain);
+                log.as_ref().and_then(|log| log.replay(log.end())).map(|state| state.machine.authority.chain);
             // A node that has gone over to another history may still have the log of the one that it left.
             let is_left = fence.as_ref().zip(logged.as_ref()).is_some_and(|(now, own)| own.is_rival_of(now));
             logs.extend(log.filter(|_| !is_left));
@@ -83,7 +88,7 @@ impl CouncilFiles {
             followed.iter().filter(|(_, other)| own.is_rival_of(other)).map(|&(number, _)| number).collect()
         };
         let rivals = followed.iter().map(|(_, own)| rivals_of(own)).filter(|rivals| !rivals.is_empty());
-        Ok(Self { logs, split_off: rivals.min_by_key(BTreeSet::len).unwrap_or_default() })
+        Ok(Self { witnessed, logs, split_off: rivals.min_by_key(BTreeSet::len).unwrap_or_default() })
     }
 }
 
@@ -131,7 +136,7 @@ impl OfflineArchive {
             images.sort_by_key(|image| image.generation);
             while let Some(generation) = images.first().map(|image| image.generation) {
                 let of_generation = images.extract_if(.., |image| image.generation == generation).collect();
-                let mut log = ReplayedLog::best_of(of_generation);
+                let mut log = ReplayedLog::best_of(of_generation, files.witnessed);
                 log.iter_mut().for_each(|log| log.is_complete &= !log.has_gone_back(&confirmed));
                 for (&part, record) in log.iter().flat_map(|log| &log.council_state.records) {
                     archive.newest_recorded.extend(record.saved_version().map(|saved| (part, saved)));
@@ -187,11 +192,7 @@ impl OfflineArchive {
     fn choose(&self, part: PartId) -> (FoundOnDisk, Option<Label>) {
         let held: Vec<Label> = self.copies.get(&part).into_iter().flat_map(BTreeMap::keys).copied().collect();
         let known = self.logs.get(&council_of(part, self.councils)).and_then(|log| {
-            let record = log
-                .council_state
-                .records
-                .get(&part)
-                .filter(|record| !record.in_census || record.is_in_review())?;
+            let record = log.council_state.records.get(&part).filter(|record| !record.in_census)?;
             Some((record, log.council_state.generation(), log.is_complete))
         });
         match known {
@@ -228,8 +229,6 @@ fn choose(
             && saved.is_none_or(|saved| label.version >= saved.version)
     };
     let later = held.last().filter(is_later).copied();
-    let reviewed = held.iter().rfind(|&&label| record.is_in_review() && record.may_be_followed_by(label));
-    let exact = reviewed.copied().or(exact);
     match if is_complete { exact.or(later.filter(|_| saved.is_some())) } else { later.or(exact) } {
         Some(label) => (FoundOnDisk::Saved(label.version), Some(label)),
         None if is_complete && saved.is_none() => (FoundOnDisk::NeverSaved, None),
@@ -265,18 +264,21 @@ impl ReplayedLog {
         })
     }
 
-    /// The log that would win an election among these, as it would be once its leader had committed it.
-    fn best_of(images: Vec<PersistentState<CouncilState>>) -> Option<Self> {
+    /// The log that would win an election among these, as it would be once its leader had committed it. It isn't complete
+    /// if a later place has been `witnessed`.
+    fn best_of(images: Vec<PersistentState<CouncilState>>, witnessed: Place) -> Option<Self> {
         let generation = images.iter().map(|persistent_state| persistent_state.generation).max()?;
         let peers = images.into_iter().filter(|persistent_state| persistent_state.generation == generation);
-        let replayed: Vec<_> = peers
-            .filter_map(|persistent_state| Some((persistent_state.replica, persistent_state.replay()?)))
-            .collect();
-        let replicas: BTreeSet<_> = replayed.iter().map(|&(replica, _)| replica).collect();
-        let (_, (_, configuration, council_state)) =
-            replayed.into_iter().max_by_key(|(_, (last, ..))| *last)?;
+        let logs: Vec<_> = peers.filter(|log| log.base.is_some()).collect();
+        let replicas: BTreeSet<_> = logs.iter().map(|log| log.replica).collect();
+        let best = logs.iter().max_by_key(|log| Place::new(generation, log.end()))?;
+        let AppliedState { configuration, machine: council_state } = best.replay(best.end())?;
         let read = configuration.voters().filter(|(replica, _)| replicas.contains(replica)).count();
-        Some(Self { council_state, is_complete: 2 * read > configuration.voters().count() })
+        Some(Self {
+            council_state,
+            is_complete: 2 * read > configuration.voters().count()
+                && Place::new(generation, best.end()) >= witnessed,
+        })
     }
 }
 

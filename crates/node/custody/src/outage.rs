@@ -1,7 +1,7 @@
-//! Why a council has no leader: which voters it waits for, and how many of them it needs.
+//! Why a council saves nothing: whom it waits for, and how many of them it needs.
 //!
-//! Voters that have no leader keep asking each other for votes, so each knows who is there. They put what they
-//! know in the DHT for the other members. It is only shown to people, and nothing is decided by it.
+//! Its signers keep canvassing the witnesses, so each knows who is there. They put what they know in the DHT for the other
+//! members. It is only shown to people, and nothing is decided by it.
 
 use std::cmp::Reverse;
 use std::fmt;
@@ -9,69 +9,95 @@ use std::fmt;
 use hivemesh_ids::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::{Configuration, LogTrust, ReplicaId, quorum_shortfall};
+use crate::witness::Place;
+
+/// As many as fit in a record of the DHT.
+const NAMED_MAX: usize = 12;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outage {
     pub council: u16,
-    /// The generation and the configuration's revision, since a voter's configuration may be out of date.
-    revision: (u32, u64),
-    pub voters: usize,
+    /// Of the state that names these witnesses, since a signer's may be out of date.
+    place: Place,
+    pub witnesses: usize,
+    pub lacks: Lack,
+    /// How many of the absent must return, at least. Zero if the council is restarting.
+    pub needed: usize,
+    /// The first few of those who could help by returning, and how many they are.
     pub absent: Vec<PeerId>,
-    /// How many of the absent must restart with their disks. `None` if even all of them would not be enough.
-    pub needed: Option<usize>,
-    /// The same if they have only been asleep or cut off, since they have then forgotten nothing.
-    pub needed_unrestarted: Option<usize>,
+    pub absent_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lack {
+    /// Too few witnesses are running.
+    Witnesses,
+    /// No running replica has a state as late as the one that they have signed for.
+    Log,
+    /// It has all but a second signer, for whom the organiser can stand in.
+    Signer,
 }
 
 impl Outage {
-    pub(crate) fn new(
-        council: u16,
-        generation: u32,
-        configuration: &Configuration,
-        present: impl Fn(ReplicaId) -> Option<LogTrust>,
-    ) -> Self {
+    pub(crate) fn new(council: u16, place: Place, witnesses: usize) -> Self {
         Self {
             council,
-            revision: (generation, configuration.revision()),
-            voters: configuration.voters().count(),
-            absent: configuration
-                .voters()
-                .filter(|&(replica, _)| present(replica).is_none())
-                .map(|(_, peer)| peer)
-                .collect(),
-            needed: quorum_shortfall(configuration, &present, LogTrust::Unsure),
-            needed_unrestarted: quorum_shortfall(configuration, &present, LogTrust::Sure),
+            place,
+            witnesses,
+            lacks: Lack::Witnesses,
+            needed: 0,
+            absent: Vec::new(),
+            absent_count: 0,
         }
     }
 
-    /// The account of the voter with the newest configuration, and of those the one that hears the most.
+    pub(crate) fn lacking(self, lacks: Lack, needed: usize, absent: impl Iterator<Item = PeerId>) -> Self {
+        let mut absent: Vec<_> = absent.collect();
+        absent.sort();
+        let absent_count = absent.len();
+        absent.truncate(NAMED_MAX);
+        Self { lacks, needed, absent, absent_count, ..self }
+    }
+
+    /// The account of the signer with the latest state, and of those the one that hears the most.
     pub(crate) fn best(accounts: impl Iterator<Item = Self>, generation: u32) -> Option<Self> {
-        let current = accounts.filter(|account| account.revision.0 >= generation);
-        current.max_by_key(|account| (account.revision, Reverse(account.absent.len())))
+        let current = accounts.filter(|account| account.place.generation >= generation);
+        current
+            .max_by_key(|account| (account.place, account.lacks != Lack::Witnesses, Reverse(account.needed)))
     }
 }
 
 impl fmt::Display for Outage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { council, voters, absent, .. } = self;
-        let here = voters.saturating_sub(absent.len());
-        write!(
-            f,
-            "council {council} does not answer, so its parts are not being saved: {here} of its {voters} voters are here"
-        )?;
-        let names: Vec<_> = absent.iter().map(|peer| format!("{peer:.8}")).collect();
-        let recover = format!("the organiser must recover it with `hivemesh order recover {council}`");
-        match self.needed {
-            Some(0) => write!(f, ", which is enough, and they are electing one"),
-            Some(needed) => {
-                write!(f, ", and {needed} more must return, out of {}", names.join(", "))?;
-                if let Some(fewer) = self.needed_unrestarted.filter(|&fewer| fewer < needed) {
-                    write!(f, " ({fewer} would do, if only asleep or cut off)")?;
-                }
-                write!(f, "; if that can't be, {recover}")
+        let Self { council, witnesses, needed, absent, absent_count, .. } = self;
+        write!(f, "council {council} does not answer, so its parts are not being saved: ")?;
+        let mut names: Vec<_> = absent.iter().map(|peer| format!("{peer:.8}")).collect();
+        names.extend(
+            (*absent_count > absent.len()).then(|| format!("and {} others", absent_count - absent.len())),
+        );
+        let out_of = if names.is_empty() { String::new() } else { format!(", out of {}", names.join(", ")) };
+        let give_up = "if that can't be, only the organiser's `hivemesh order give-up --all` goes on, and it may pass over saves";
+        match self.lacks {
+            _ if *needed == 0 => {
+                write!(f, "enough of its {witnesses} witnesses are here, and it is restarting")
             }
-            None => write!(f, ", but too many have lost their disks, so {recover}"),
+            Lack::Witnesses => {
+                let here = witnesses.saturating_sub(*absent_count);
+                write!(
+                    f,
+                    "{here} of its {witnesses} witnesses are here, and {needed} more must return{out_of}; {give_up}"
+                )
+            }
+            Lack::Log => write!(
+                f,
+                "no running member has its latest log, and one that has must return{out_of}; {give_up}"
+            ),
+            Lack::Signer => write!(
+                f,
+                "it lacks a second signer, who must return{out_of}; or the organiser can stand in with \
+                 `hivemesh order recover {council}`, which loses no save"
+            ),
         }
     }
 }

@@ -33,7 +33,7 @@ pub struct CustodyStatus {
     pub lost_count: u32,
     /// All that are on this node, and the first few on the other members of its councils.
     pub abandoned: Vec<AbandonedCopy>,
-    /// Those of its councils that have had no leader for a while, if a voter of theirs can be heard from.
+    /// Those of its councils that have confirmed nothing for a while, if a signer of theirs can be heard from.
     pub outages: Vec<Outage>,
     /// This node has restarted as a council's only voter, and leads again only on the organiser's word.
     #[serde(default)]
@@ -46,10 +46,16 @@ pub struct CustodyStatus {
 pub struct ReplicaStatus {
     pub council: u16,
     pub generation: u32,
+    /// It rises with each restart of the council.
+    #[serde(default)]
+    pub era: u32,
     pub leads: bool,
     /// False while this node catches up.
     pub votes: bool,
     pub voters: Vec<PeerId>,
+    /// All who sign for the last confirmed state, sorted.
+    #[serde(default)]
+    pub witnesses: Vec<PeerId>,
     /// The voters after a change that is in its log and has yet to end, sorted. Empty if there is none.
     #[serde(default)]
     pub next_voters: Vec<PeerId>,
@@ -80,13 +86,10 @@ pub struct PartSurvey {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WaitingPart {
     pub part: PartId,
-    /// What the council has on record. `None` if it was re-founded and has found no trace of the part. In a review the
-    /// part may be waiting for a later save.
+    /// What the council has on record. `None` if it was re-founded and has found no trace of the part.
     pub saved: Option<Version>,
     /// Any one of them will do. Empty if the council doesn't know who has a copy.
     pub holders: Vec<PeerId>,
-    /// The member on whose word alone a review waits for a later save. Banning it ends the wait.
-    pub remembered_by: Option<PeerId>,
 }
 
 /// A checkpoint that turned up after its part had gone on without it. Its holder keeps it until the

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Checkpoint, Digest, Label};
 use crate::codec::encode;
-use crate::consensus::{LogId, RaftMessage, ReplicaId, StateDigest};
+use crate::consensus::{RaftMessage, ReplicaId};
 use crate::limits::{BUNDLE_PARTS_MAX, CHECKPOINT_BYTES_MAX};
 use crate::opinions::Opinion;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
@@ -21,6 +21,7 @@ use crate::snapshots::wire::{
     Seconded, SignManifest, Standing,
 };
 use crate::state_machine::{Copies, Lineage, SaveBatch};
+use crate::witness::{Confirmation, Mark, Offer, OfferedState, SignedMark, Stance};
 use crate::{Training, WaitingPart};
 
 const SMALL: usize = 2 << 10;
@@ -60,7 +61,7 @@ calls! {
     39: StoreCopies [2 * LARGE] => StoreReply [SMALL], Bulk, Saves;
     40: FetchCheckpoint [SMALL] => Option<Bytes> [LARGE], Bulk, Saves;
     41: CreateReplica [LIST] => () [SMALL], Control, Custody;
-    42: AskConfiguration [SMALL] => (u32, u64) [SMALL], Control, Custody;
+    42: Ping [SMALL] => () [SMALL], Control, Custody;
     43: ConfirmOwner [SMALL] => Option<Confirmed> [SMALL], Control, Custody;
     44: AskDate [SMALL] => Option<u64> [SMALL], Control, Custody;
     45: Keep [LIST] => Option<Kept> [2 * LIST], Call, Custody;
@@ -71,14 +72,19 @@ calls! {
     58: Challenge [SMALL] => Option<Digest> [SMALL], Call, Custody;
     53: Countersign [SMALL] => Option<Confirmed> [SMALL], Control, Custody;
     54: Certify [2 * SMALL] => Option<Signature> [SMALL], Control, Custody;
-    55: CompareSnapshot [SMALL] => Opinion [SMALL], Control, Custody;
     56: AskSaveStatus [LIST] => Option<Vec<SaveStatus>> [LIST], Control, Custody;
     57: CheckReplica [SMALL] => Opinion [SMALL], Control, Custody;
     60: CheckSaves [LIST] => Opinion [SMALL], Control, Custody;
     130: AskRecorded [LIST] => Option<Recorded> [8 * LIST], Call, Custody;
     131: AskToVouch [LIST] => Option<HeldCopies> [2 * LIST], Call, Custody;
     133: Enrol [SMALL] => Option<Enrolment> [SMALL], Control, Custody;
-    140: AskLaterSaves [LIST] => Option<Vec<Testimony>> [4 * LIST], Call, Custody;
+    140: Cosign [SMALL] => Option<Signature> [SMALL], Control, Custody;
+    141: Witness [LIST] => Option<Signature> [SMALL], Control, Custody;
+    142: Confirm [8 * SMALL] => bool [SMALL], Control, Custody;
+    143: AskStance [SMALL] => Option<(Stance, Option<Chain>)> [LIST], Control, Custody;
+    144: FetchState [SMALL] => Option<OfferedState> [2 * LIST], Control, Custody;
+    145: Promise [LIST] => Option<Signature> [SMALL], Control, Custody;
+    146: BeginEra [2 * LIST] => Option<()> [SMALL], Control, Custody;
     150: AskHeld [LIST] => Held [LIST], Call, Custody;
     151: Second [LIST] => Option<Seconded> [2 * SMALL], Call, Custody;
     152: AskContents [SMALL] => Option<Contents> [LIST], Call, Custody;
@@ -111,7 +117,7 @@ pub enum Credential {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RaftCallReply {
-    /// The receiver has no trace of the replica's log.
+    /// The receiver has no trace of the replica's log, and must be told to create it.
     pub blank: bool,
     /// It takes the sender for its leader.
     pub follows: bool,
@@ -127,16 +133,61 @@ pub struct Certify {
     pub signers: Signers,
 }
 
-/// Replica to replica: does your log lead to the Raft snapshot that I was sent?
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct CompareSnapshot {
+/// Leader to replica: does your log lead to this state too?
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Cosign {
     pub council: u16,
+    pub mark: Mark,
+}
+
+/// Leader to witness: sync this mark, and sign it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Witness {
+    pub council: u16,
+    pub signed: SignedMark,
+    /// Left out unless the witness has refused once.
+    pub chain: Option<Chain>,
+}
+
+/// Leader to replica: the witnesses have signed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Confirm {
+    pub council: u16,
+    pub confirmation: Confirmation,
+}
+
+/// Candidate to member: what have you signed, and would you restart the council? The reply has a newer chain, if there is one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskStance {
+    pub council: u16,
+    /// Of the caller's chain, as is the number of its last certificate.
     pub generation: u32,
-    pub at: LogId,
-    pub digest: StateDigest,
-    /// Asked when no replica could say. The digest then covers only the signers and the catalog, and is compared with
-    /// whatever state the replica has.
-    pub is_partial: bool,
+    pub signers: u64,
+}
+
+/// Candidate to signer: send me the state that has this mark, or a later one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchState {
+    pub council: u16,
+    pub signed: SignedMark,
+}
+
+/// Candidate to witness: promise to sign nothing more for earlier eras.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Promise {
+    pub council: u16,
+    pub offer: Offer,
+    /// It shows that the caller is a signer, or that the organiser has chosen it for a new generation.
+    pub chain: Chain,
+}
+
+/// Candidate to each of the new era's voters.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BeginEra {
+    pub council: u16,
+    pub offer: Offer,
+    pub offered: OfferedState,
+    pub promises: Vec<Endorsement>,
 }
 
 /// Voter to the other replicas, before it gives up its log on a leader's word: has replica `held` been removed, and
@@ -167,7 +218,7 @@ pub struct SaveToCheck {
     pub version: Option<Version>,
 }
 
-/// Leader to a node that has no log for its replica. An assignment says the same. But after a blackout the leader may
+/// Leader to a node that has no log for its replica. An assignment says the same. But the leader may
 /// need that replica before it can commit anything, and it sends no assignments until then.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CreateReplica {
@@ -175,12 +226,9 @@ pub struct CreateReplica {
     pub replica: ReplicaId,
 }
 
-/// Restarted voter of a small council, to anyone: what are the generation and revision of the newest configuration
-/// that you know?
+/// Anyone to member: are you there?
 #[derive(Debug, Serialize, Deserialize)]
-pub struct AskConfiguration {
-    pub council: u16,
-}
+pub struct Ping;
 
 /// Anyone to anyone: who leads this council? If the one who is asked does, it may `enrol` the caller.
 #[derive(Debug, Serialize, Deserialize)]
@@ -213,6 +261,8 @@ pub struct Poll {
     pub leader_certificate: Option<LeaderCertificate>,
     /// The life and the clock in the member's last report. Its lease runs from then.
     pub echo: Option<(u64, u64)>,
+    /// The leader's witnesses have long confirmed nothing.
+    pub is_stalled: bool,
     /// With its revision. Left out once the member has it.
     pub assignment: Option<(u64, Assignment)>,
     /// For the peers that the assignment names.
@@ -334,8 +384,6 @@ pub struct Audit {
     pub missing: Vec<(PartId, Digest)>,
     /// Of the command that reports those as lost.
     pub signature: Option<Signature>,
-    /// What an earlier generation had saved, if the caller was a replica of it.
-    pub remembered: Vec<(PartId, Version)>,
     /// What the caller keeps of versions that their parts went on without.
     pub abandoned: Vec<(PartId, Version)>,
     /// The copies that it has from a [`KeepSpare`].
@@ -406,6 +454,8 @@ pub struct SaveStatus {
     /// The number of the last save that was accepted in this epoch.
     pub serial: u32,
     pub lineage: Lineage,
+    /// The part has gone on without a save, which is not yet discarded.
+    pub has_lost: bool,
     /// Whether the council lists the caller as a holder of the save.
     pub listed: bool,
     /// Whether enough peers have the save that copies of its ancestors may be dropped.
@@ -460,10 +510,6 @@ pub struct DiskInventory {
     /// Those that came with the copies that are `held`.
     pub vouchers: Vec<Voucher>,
     pub in_snapshots: Vec<(PartId, Label)>,
-    /// What an earlier generation had saved, if the member was a replica of it.
-    pub remembered: Vec<(PartId, Copies)>,
-    /// The parts that the last generation said had gone on without a save.
-    pub had_lost: Vec<PartId>,
     pub first_council: FirstCouncil,
 }
 
@@ -479,24 +525,6 @@ pub enum FirstCouncil {
     ImportedBy(PeerId),
     /// The same, from the founder itself, with a chain that shows it.
     ImportedByMe(Box<Chain>),
-}
-
-/// Leader to member, in a review: do you know of anything later than these?
-#[derive(Debug, Serialize, Deserialize)]
-pub struct AskLaterSaves {
-    pub leader_certificate: LeaderCertificate,
-    pub saves: Vec<(PartId, Option<Version>)>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Testimony {
-    pub part: PartId,
-    /// With the member alone as the holder, or else with the holders that it remembers as a replica.
-    pub copies: Copies,
-    /// Where the checkpoint's branch began, if the member knows.
-    pub since: Version,
-    /// The member's own, and another's if one came with the copy.
-    pub vouchers: Vec<Voucher>,
 }
 
 /// Anyone to leader: where is this part, or every part?

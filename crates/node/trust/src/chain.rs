@@ -235,6 +235,25 @@ impl TrustStore {
         })
     }
 
+    /// Whether the council's signers have signed `statement`: the last of `chain`, or of any known certificate if there is none.
+    pub fn is_signed(
+        &mut self,
+        scope: Scope,
+        chain: Option<&Chain>,
+        statement: Statement<'_>,
+        endorsements: &[Endorsement],
+    ) -> bool {
+        if let Some(chain) = chain {
+            return chain.scope == scope && self.check(chain, statement, endorsements).is_some();
+        }
+        let is_by_newest = self.known(scope).is_some_and(|known| known.signers().are_met_by(endorsements));
+        if is_by_newest {
+            scope.verify_all(statement, endorsements)
+        } else {
+            self.is_signed_by_two(scope, statement, endorsements)
+        }
+    }
+
     /// Whether two signers of one known certificate have signed `statement`. That needs no chain of its own.
     pub(crate) fn is_signed_by_two(
         &self,

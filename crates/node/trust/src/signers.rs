@@ -32,6 +32,12 @@ pub enum Statement<'a> {
     Owns { part: PartId, owner: PeerId, epoch: u32 },
     /// I am the author of this command, as it is encoded.
     Command(&'a [u8]),
+    /// My log leads to the state that this mark names.
+    Marks(&'a [u8]),
+    /// I have synced this mark, and will let the council restart from nothing earlier.
+    Witnesses(&'a [u8]),
+    /// I have signed no later mark than the offer with this hash begins from, and will sign none for an earlier era.
+    Promises(&'a [u8]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,9 +12,6 @@ pub struct Waiting {
     pub part: String,
     /// Any one of them will do. Empty if nobody knows who has a copy.
     pub holders: Vec<String>,
-    /// The only member that says that they have a later save.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub remembered_by: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,12 +53,11 @@ impl Waiting {
         let name = |waiting: &WaitingPart| Self {
             part: spec.part_name(waiting.part),
             holders: waiting.holders.iter().map(ToString::to_string).collect(),
-            remembered_by: waiting.remembered_by.map(|member| member.to_string()),
         };
         waiting.iter().filter(|waiting| waiting.part.0 < spec.parts()).map(name).collect()
     }
 
-    /// One sentence for each set of holders, and one for each member on whose word alone parts wait.
+    /// One sentence for each set of holders.
     pub fn in_words(waiting: &[Self]) -> Vec<String> {
         let by_holders = grouped(waiting.iter().map(|waiting| (&waiting.holders, waiting.part.clone())));
         let sentence = |(holders, parts): (&Vec<String>, Vec<String>)| {
@@ -71,14 +67,7 @@ impl Waiting {
                 holders => format!("{parts} {verb} for one of these members to return: {holders}"),
             }
         };
-        let witnesses: BTreeSet<_> = waiting.iter().flat_map(|waiting| &waiting.remembered_by).collect();
-        let doubt = |witness| {
-            format!(
-                "only {witness} says that there are later saves to wait for; if it lies, \
-                 `hivemesh order ban {witness}` ends the wait and gives nothing up"
-            )
-        };
-        by_holders.into_iter().map(sentence).chain(witnesses.into_iter().map(doubt)).collect()
+        by_holders.into_iter().map(sentence).collect()
     }
 }
 

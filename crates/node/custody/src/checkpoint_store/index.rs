@@ -37,10 +37,23 @@ pub struct ObsoleteCopy {
 struct IndexedCopy {
     label: Label,
     serial: u32,
-    since: Version,
+    /// What its council had as saved when it was made.
+    last_save: Option<Version>,
     sender: PeerId,
     file: Arc<str>,
     added: StoreMark,
+}
+
+impl IndexedCopy {
+    /// Whether it was an attempt to save that a restart of the council cut short. That is what it must be if it follows a save in
+    /// the lineage, and the part has lost none.
+    fn was_cut_short(&self, status: &SaveStatus) -> bool {
+        let version = self.label.version;
+        self.serial > 0
+            && !status.has_lost
+            && version.generation == status.lineage.since.generation
+            && self.last_save.is_none_or(|last| status.lineage.includes(last))
+    }
 }
 
 struct BundleFile {
@@ -56,11 +69,11 @@ impl CopyIndex {
     pub fn add(&mut self, name: &str, bundle: &Bundle, bytes: u64, now: Instant) {
         let (file, sender) = (Arc::<str>::from(name), bundle.sender);
         self.added += 1;
-        for PartCopy { checkpoint, serial, since, .. } in &bundle.copies {
+        for PartCopy { checkpoint, serial, last_save, .. } in &bundle.copies {
             let held = IndexedCopy {
                 label: checkpoint.label,
                 serial: *serial,
-                since: *since,
+                last_save: last_save.map(|save| save.version),
                 sender,
                 file: file.clone(),
                 added: self.mark(),
@@ -111,12 +124,23 @@ impl CopyIndex {
     /// The copies from before `mark` that `status` shows to be obsolete.
     pub fn obsolete(&self, status: &SaveStatus, mark: StoreMark) -> impl Iterator<Item = ObsoleteCopy> {
         let copies = self.copies.get(&status.part).into_iter().flatten();
-        copies.filter(move |held| held.added <= mark).filter_map(|&IndexedCopy { label, .. }| {
+        copies.filter(move |held| held.added <= mark).filter_map(|held @ &IndexedCopy { label, .. }| {
             let version = label.version;
             let is_older = status.saved.is_some_and(|saved| version < saved.version);
-            let outdated = status.safe && is_older && status.lineage.includes(version);
+            let outdated =
+                status.safe && is_older && (status.lineage.includes(version) || held.was_cut_short(status));
             outdated.then_some(ObsoleteCopy { part: status.part, label })
         })
+    }
+
+    /// The newest copy that the part has gone on without, or that is of a history which its council has forgotten.
+    pub fn abandoned(&self, status: &SaveStatus) -> Option<Version> {
+        let is_abandoned = |held: &&IndexedCopy| {
+            let version = held.label.version;
+            (status.lineage.has_abandoned(version) && !held.was_cut_short(status))
+                || (version.generation, version.epoch) > status.current
+        };
+        self.copies.get(&status.part)?.iter().filter(is_abandoned).map(|held| held.label.version).max()
     }
 
     pub fn remove(&mut self, ObsoleteCopy { part, label }: ObsoleteCopy, mark: StoreMark) {
@@ -204,11 +228,6 @@ impl CopyIndex {
         let all = self.copies.iter().flat_map(|(&part, copies)| copies.iter().map(move |held| (part, held)));
         all.filter(move |(_, held)| (held.sender, held.serial) == (sender, 0))
             .map(|(part, held)| (part, held.label.digest))
-    }
-
-    pub fn branch_of(&self, part: PartId, label: Label) -> Version {
-        let copies = self.copies.get(&part).into_iter().flatten();
-        copies.filter(|held| held.label == label).map(|held| held.since).min().unwrap_or_default()
     }
 
     pub fn file_of(&self, part: PartId, digest: Digest) -> Option<Arc<str>> {

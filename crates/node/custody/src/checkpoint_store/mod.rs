@@ -146,11 +146,6 @@ impl CheckpointStore {
         self.state.lock().index.labels().any(|(part, _)| is_wanted(part))
     }
 
-    /// Where the branch of a copy began, by its sender's word.
-    pub fn branch_of(&self, part: PartId, label: Label) -> Version {
-        self.state.lock().index.branch_of(part, label)
-    }
-
     pub fn mark(&self) -> StoreMark {
         self.state.lock().index.mark()
     }
@@ -239,6 +234,12 @@ impl CheckpointStore {
     pub fn obsolete(&self, statuses: &[SaveStatus], mark: StoreMark) -> BTreeSet<ObsoleteCopy> {
         let index = &self.state.lock().index;
         statuses.iter().flat_map(|status| index.obsolete(status, mark)).collect()
+    }
+
+    /// The newest copy of each part that the part has gone on without.
+    pub fn abandoned(&self, statuses: &[SaveStatus]) -> Vec<(PartId, Version)> {
+        let index = &self.state.lock().index;
+        statuses.iter().filter_map(|status| Some((status.part, index.abandoned(status)?))).collect()
     }
 
     pub async fn remove(&self, copies: Vec<ObsoleteCopy>, mark: StoreMark) {

@@ -2,7 +2,7 @@
 
 use raft::prelude::{Message, MessageType};
 
-use super::log_file::AppliedState;
+use super::log_file::{AppliedState, Base};
 use super::message::{LogId, MessageBody};
 use super::{ConfChange, Configuration, LogTrust, RaftMessage, RaftNode, ReplicaId, StateMachine};
 use crate::codec::encode;
@@ -47,10 +47,9 @@ impl<M: StateMachine> RaftNode<M> {
         machine: M,
     ) -> RaftMessage {
         let at = LogId { index: self.applied_index() + 1000, term };
-        let body = MessageBody::InstallSnapshot {
-            at,
-            state: encode(&AppliedState { configuration, machine }).into(),
-        };
+        let basis = self.base().map(|(_, base)| base.basis.clone()).unwrap_or_default();
+        let base = Base { state: AppliedState { configuration, machine }, basis };
+        let body = MessageBody::InstallSnapshot { at, state: encode(&base).into() };
         RaftMessage { from: self.id(), to, life: 0, log_trust: LogTrust::Sure, term, body }
     }
 }

@@ -15,6 +15,20 @@ use crate::limits::REPLICAS_MAX;
 /// Raft's server id. A council never uses one twice, so a peer that is removed and added again gets a new one.
 pub type ReplicaId = u64;
 
+/// An era is a Raft group of its own. Its terms and its replicas' ids all have its number in their upper half, so they are
+/// higher than those of any earlier era.
+pub fn era_of(term_or_replica: u64) -> u32 {
+    (term_or_replica >> 32) as u32
+}
+
+/// The era's first term, and its first replica's id.
+pub fn era_start(era: u32) -> u64 {
+    (u64::from(era) << 32) + 1
+}
+
+/// Terms and ids stay under 2^60.
+pub const ERA_MAX: u32 = (1 << 28) - 1;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     Learner,
@@ -53,9 +67,13 @@ impl Configuration {
         }
     }
 
-    /// Leaves out the ids that a forgotten history may have given out. A node takes up only a higher one than it has.
-    pub fn skip_replica_ids(&mut self) {
-        self.last_replica_id = self.last_replica_id.saturating_add(1 << 16);
+    /// The first of an era. `None` unless there are some voters, all different, and not too many.
+    pub fn of_era(era: u32, voters: &[PeerId]) -> Option<Self> {
+        let replicas: BTreeMap<_, _> =
+            (era_start(era.min(ERA_MAX))..).zip(voters.iter().map(|&peer| (peer, Role::Voter))).collect();
+        let first = Self { last_replica_id: *replicas.last_key_value()?.0, replicas, ..Self::default() };
+        let are_distinct = first.voters().all(|(replica, peer)| first.replica_of(peer) == Some(replica));
+        (era <= ERA_MAX && first.is_sound() && are_distinct).then_some(first)
     }
 
     pub fn replicas(&self) -> impl Iterator<Item = (ReplicaId, PeerId, Role)> + '_ {
@@ -100,7 +118,7 @@ impl Configuration {
     }
 
     /// The paper's C_new and C_old. They are the same unless the configuration is joint.
-    pub(super) fn voter_sets(&self) -> [Vec<ReplicaId>; 2] {
+    pub fn voter_sets(&self) -> [Vec<ReplicaId>; 2] {
         [self.with(&[Role::Voter, Role::Incoming]), self.with(&[Role::Voter, Role::Outgoing])]
     }
 

@@ -36,51 +36,23 @@ pub struct Tally {
     /// The term, and whether these are pre-votes.
     campaign: (u64, bool),
     granted: BTreeMap<ReplicaId, LogTrust>,
-    refused: BTreeSet<ReplicaId>,
-}
-
-/// What is known of a campaign that has a quorum.
-pub struct Count {
-    pub is_firm: bool,
-    /// Every voter has answered.
-    pub is_complete: bool,
-    /// A voter has refused, which in a pre-vote means that its log is further on.
-    pub is_refused: bool,
 }
 
 impl Tally {
     pub fn grant(&mut self, campaign: (u64, bool), voters: [(ReplicaId, LogTrust); 2]) {
-        self.turn_to(campaign);
-        self.granted.extend(voters);
-    }
-
-    pub fn refuse(&mut self, campaign: (u64, bool), voter: ReplicaId) {
-        self.turn_to(campaign);
-        self.refused.insert(voter);
-    }
-
-    fn turn_to(&mut self, campaign: (u64, bool)) {
         if self.campaign != campaign {
             *self = Self { campaign, ..Self::default() };
         }
+        self.granted.extend(voters);
     }
 
-    pub fn quorum(&self, configuration: &Configuration, campaign: (u64, bool)) -> Option<Count> {
-        let (agree, voters) = (|replica| self.granted.get(&replica).copied(), || configuration.voters());
-        (self.campaign == campaign && quorum::is_met(configuration, agree)).then(|| Count {
-            is_firm: quorum::is_firm(configuration, agree),
-            is_complete: voters().all(|(voter, _)| agree(voter).is_some() || self.refused.contains(&voter)),
-            is_refused: voters().any(|(voter, _)| agree(voter).is_none() && self.refused.contains(&voter)),
-        })
+    pub fn is_quorum(&self, configuration: &Configuration) -> bool {
+        quorum::is_met(configuration, |replica| self.granted.get(&replica).copied())
     }
 
     /// Those who have granted their votes, the candidate among them.
     pub fn take(&mut self) -> Vec<ReplicaId> {
         std::mem::take(self).granted.into_keys().collect()
-    }
-
-    pub fn clear(&mut self) {
-        *self = Self::default();
     }
 }
 

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use raft::prelude::{Entry as RaftEntry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use super::log_file::{AppliedState, DiskWrite, LogTail, PersistentState, frame};
-use super::message::{self, Entry, LogId, StateDigest};
+use super::log_file::{AppliedState, Base, DiskWrite, LogTail, PersistentState, frame};
+use super::message::{self, Entry, LogId};
 use super::{ReplicaId, StateMachine};
 use crate::codec::encode;
 
@@ -14,22 +14,7 @@ use crate::codec::encode;
 const ENTRIES_KEPT: usize = 256;
 /// The file is rewritten once this much, and its own first size, have been appended to it.
 const LOG_GROWTH_BYTES: usize = 128 << 10;
-/// To check Raft snapshots that others are sent, a replica keeps a copy of its state every 16 entries, and the last 3
-/// of those. On a busy council they reach back at least 16 s, which is longer than a Raft snapshot may travel.
-const PAST_STATE_EVERY: u64 = 16;
-const PAST_STATES_KEPT: usize = 3;
-
-/// How a Raft snapshot that another replica was sent compares with this replica's own log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Comparison {
-    Same,
-    /// This log has no such entry, or leads to another state there.
-    Differs,
-    /// This replica has applied too much since that entry to tell.
-    Past,
-}
-
-pub struct Log<M> {
+pub struct Log<M: StateMachine> {
     generation: u32,
     replica: ReplicaId,
     pub hard_state: HardState,
@@ -38,15 +23,17 @@ pub struct Log<M> {
     entries: VecDeque<RaftEntry>,
     pub applied: LogId,
     pub state: Option<AppliedState<M>>,
-    /// Earlier states, each with the index of the last entry that was applied to it.
-    past_states: VecDeque<(u64, AppliedState<M>)>,
+    /// The last confirmed state, or else the era's first. No entry after it is ever removed, so any later mark's state can be
+    /// made again.
+    pub base: Option<Base<M>>,
+    pub base_at: LogId,
     /// How much may still be appended to the file before it is rewritten.
     file_room_bytes: usize,
 }
 
 impl<M: StateMachine> Log<M> {
     pub fn new(persistent_state: PersistentState<M>) -> Self {
-        let PersistentState { generation, replica, applied, state, tail } = persistent_state;
+        let PersistentState { generation, replica, base_at, base, tail } = persistent_state;
         let hard_state =
             HardState { term: tail.term, vote: tail.vote, commit: tail.commit, ..HardState::default() };
         let entries = tail.entries.into_iter().zip(tail.first_index..).map(|(entry, at)| entry.into_raft(at));
@@ -54,48 +41,36 @@ impl<M: StateMachine> Log<M> {
             generation,
             replica,
             hard_state,
-            compacted: applied,
+            compacted: base_at,
             entries: entries.collect(),
-            applied,
-            past_states: state.iter().map(|state| (applied.index, state.clone())).collect(),
-            state,
+            applied: base_at,
+            state: base.as_ref().map(|base| base.state.clone()),
+            base,
+            base_at,
             file_room_bytes: 0,
         }
     }
 
-    pub fn restore(&mut self, at: LogId, state: AppliedState<M>) {
-        self.past_states = [(at.index, state.clone())].into();
-        (self.compacted, self.applied, self.state) = (at, at, Some(state));
+    pub fn restore(&mut self, at: LogId, base: Base<M>) {
+        (self.compacted, self.applied, self.state) = (at, at, Some(base.state.clone()));
+        (self.base_at, self.base) = (at, Some(base));
         self.entries.clear();
         self.rewrite_file_next();
     }
 
-    /// Call it after each entry that is applied.
-    pub fn keep_past_state(&mut self) {
-        if let Some(state) =
-            self.state.as_ref().filter(|_| self.applied.index.is_multiple_of(PAST_STATE_EVERY))
-        {
-            self.past_states.drain(..self.past_states.len().saturating_sub(PAST_STATES_KEPT - 1));
-            self.past_states.push_back((self.applied.index, state.clone()));
-        }
+    pub fn confirmed(&self) -> Option<&Base<M>> {
+        self.base.as_ref().filter(|base| M::is_confirmed(&base.basis))
     }
 
-    /// Replays this log up to `at` and compares the state's hash, even if this replica doesn't yet know that `at` is
-    /// committed.
-    pub fn compare(&self, at: LogId, digest: StateDigest) -> Comparison {
-        let past_states = self.past_states.iter().map(|(index, state)| (*index, state));
-        let mut states = past_states.chain(self.state.iter().map(|state| (self.applied.index, state)));
-        let Some((from, state)) = states.rfind(|&(index, _)| index <= at.index) else {
-            return Comparison::Past;
-        };
-        if self.term(at.index) != Ok(at.term) {
-            return Comparison::Differs;
+    /// The state as of an entry, even if this replica doesn't yet know that to be committed, and what the entries since the base
+    /// have done. `None` unless the log has that entry.
+    pub fn replay(&self, to: LogId) -> Option<(AppliedState<M>, Vec<M::Effect>)> {
+        let has_it = to.index >= self.base_at.index && self.term(to.index) == Ok(to.term);
+        let (mut state, mut effects) = (self.base.as_ref().filter(|_| has_it)?.state.clone(), Vec::new());
+        for index in self.base_at.index + 1..=to.index {
+            state.apply(&Entry::from_raft(self.entry(index).ok()?), &mut effects);
         }
-        let mut state = state.clone();
-        for entry in self.entries.iter().filter(|entry| (from + 1..=at.index).contains(&entry.index)) {
-            state.apply(&Entry::from_raft(entry), &mut Vec::new());
-        }
-        if blake3::hash(&encode(&state)) == digest { Comparison::Same } else { Comparison::Differs }
+        Some((state, effects))
     }
 
     pub fn rewrite_file_next(&mut self) {
@@ -109,8 +84,9 @@ impl<M: StateMachine> Log<M> {
         }
     }
 
-    /// Removes old entries, but none from index `needed` on.
+    /// Removes old entries, but none from index `needed` on, nor any after the base.
     pub fn compact(&mut self, needed: u64) {
+        let needed = needed.min(self.base_at.index + 1);
         while self.entries.len() > ENTRIES_KEPT
             && let Some(entry) = self.entries.pop_front_if(|entry| entry.index < needed)
         {
@@ -135,15 +111,11 @@ impl<M: StateMachine> Log<M> {
     }
 
     pub fn persistent_state(&self) -> PersistentState<M> {
-        let Self { generation, replica, applied, .. } = *self;
-        let unapplied = self.entries.iter().filter(|entry| entry.index > applied.index);
-        PersistentState {
-            generation,
-            replica,
-            applied,
-            state: self.state.clone(),
-            tail: self.tail(applied.index + 1, unapplied),
-        }
+        let Self { generation, replica, base_at, .. } = *self;
+        let later = self.entries.iter().filter(|entry| entry.index > base_at.index);
+        let mut tail = self.tail(base_at.index + 1, later);
+        tail.commit = tail.commit.max(base_at.index);
+        PersistentState { generation, replica, base_at, base: self.base.clone(), tail }
     }
 
     fn tail<'a>(&self, first_index: u64, entries: impl Iterator<Item = &'a RaftEntry>) -> LogTail {
@@ -187,8 +159,10 @@ impl<M: StateMachine> Storage for Log<M> {
         Ok(self.compacted.index + self.entries.len() as u64)
     }
 
-    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        let state = self.state.as_ref().ok_or(StorageError::SnapshotTemporarilyUnavailable)?;
-        Ok(message::snapshot(self.applied, encode(state).into()))
+    /// A replica takes only a Raft snapshot that names it, so a new learner waits until its addition is confirmed.
+    fn snapshot(&self, _: u64, to: ReplicaId) -> raft::Result<Snapshot> {
+        let base = self.confirmed().filter(|base| base.state.configuration.peer(to).is_some());
+        let base = base.ok_or(StorageError::SnapshotTemporarilyUnavailable)?;
+        Ok(message::snapshot(self.base_at, encode(base).into()))
     }
 }

@@ -9,7 +9,7 @@ use hivemesh_world::format::Format;
 use raft::prelude::ConfChangeV2;
 use serde::{Deserialize, Serialize};
 
-use super::message::{Entry, LogId};
+use super::message::{Entry, LogId, StateDigest};
 use super::{Configuration, ReplicaId, StateMachine};
 use crate::codec::{decode, encode};
 
@@ -23,13 +23,22 @@ pub enum DiskWrite {
 
 /// The paper's currentTerm, votedFor and log, together with the latest Raft snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PersistentState<M> {
+#[serde(bound = "")]
+pub struct PersistentState<M: StateMachine> {
     pub generation: u32,
     pub replica: ReplicaId,
-    pub(super) applied: LogId,
-    /// The state as of `applied`. It is `None` for a blank replica, until the leader has sent it a Raft snapshot.
-    pub(super) state: Option<AppliedState<M>>,
-    pub(super) tail: LogTail,
+    pub base_at: LogId,
+    /// It is `None` for a blank replica, until the leader has sent it a Raft snapshot.
+    pub base: Option<Base<M>>,
+    pub tail: LogTail,
+}
+
+/// The state with which a log begins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Base<M: StateMachine> {
+    pub state: AppliedState<M>,
+    pub basis: M::Basis,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,13 +58,14 @@ pub struct LogTail {
 }
 
 impl<M: StateMachine> AppliedState<M> {
+    pub fn digest(&self) -> StateDigest {
+        blake3::hash(&encode(self)).into()
+    }
+
     /// Applies a committed entry. If that changes the configuration, it returns the change to pass on to `raft-rs`.
     pub(super) fn apply(&mut self, entry: &Entry, effects: &mut Vec<M::Effect>) -> Option<ConfChangeV2> {
         if !entry.is_conf_change {
             for command in entry.commands() {
-                if M::is_doubt(&command) {
-                    self.configuration.skip_replica_ids();
-                }
                 self.machine.apply(command, effects);
             }
             return None;
@@ -72,24 +82,25 @@ impl<M: StateMachine> AppliedState<M> {
 impl<M: StateMachine> PersistentState<M> {
     /// The version covers every frame, since a replica rewrites its file before it first appends to it.
     const FORMAT: Format<Self> =
-        Format::new("council log", 3).reading_older(|_, frames| Self::read_frames(frames));
+        Format::new("council log", 3).reading_older(|_, frames| Self::read_frames(frames, M::read_unmarked));
 
     /// The state of a new council's only voter.
     pub fn founding(generation: u32, founder: PeerId, machine: M) -> Self {
-        let state = Some(AppliedState { configuration: Configuration::of_founder(founder), machine });
-        let tail = LogTail { term: 1, commit: 1, first_index: 2, ..LogTail::default() };
-        Self {
-            generation,
-            replica: Configuration::FOUNDER,
-            applied: LogId { index: 1, term: 1 },
-            state,
-            tail,
-        }
+        let state = AppliedState { configuration: Configuration::of_founder(founder), machine };
+        let base = Base { state, basis: M::Basis::default() };
+        Self::beginning(generation, Configuration::FOUNDER, LogId { index: 1, term: 1 }, base)
+    }
+
+    /// The state of one of an era's first voters.
+    pub fn beginning(generation: u32, replica: ReplicaId, at: LogId, base: Base<M>) -> Self {
+        let tail =
+            LogTail { term: at.term, commit: at.index, first_index: at.index + 1, ..LogTail::default() };
+        Self { generation, replica, base_at: at, base: Some(base), tail }
     }
 
     pub fn blank(generation: u32, replica: ReplicaId) -> Self {
         let tail = LogTail { first_index: 1, ..LogTail::default() };
-        Self { generation, replica, applied: LogId::default(), state: None, tail }
+        Self { generation, replica, base_at: LogId::default(), base: None, tail }
     }
 
     pub fn to_file(&self) -> Bytes {
@@ -99,40 +110,46 @@ impl<M: StateMachine> PersistentState<M> {
     /// Reads the file up to its first damaged frame. `None` if that is the very first.
     pub fn read(file: &[u8]) -> Option<Self> {
         let (version, frames) = Self::FORMAT.split(file).ok()?;
-        Self::FORMAT.read_body(version, frames, Self::read_frames).ok()
+        Self::FORMAT.read_body(version, frames, |frames| Self::read_frames(frames, decode)).ok()
     }
 
-    fn read_frames(mut file: &[u8]) -> Option<Self> {
-        let mut persistent_state: Self = decode(take_frame(&mut file)?).filter(Self::is_sound)?;
+    fn read_frames(mut file: &[u8], read_first: fn(&[u8]) -> Option<Self>) -> Option<Self> {
+        let mut persistent_state = read_first(take_frame(&mut file)?).filter(Self::is_sound)?;
         while let Some(tail) = take_frame(&mut file).and_then(decode::<LogTail>) {
             if !persistent_state.extend(tail) {
                 break;
             }
         }
         persistent_state.tail.commit =
-            persistent_state.tail.commit.clamp(persistent_state.applied.index, persistent_state.last_index());
+            persistent_state.tail.commit.clamp(persistent_state.base_at.index, persistent_state.last_index());
         Some(persistent_state)
     }
 
-    /// Applies every entry, committed or not. Returns the last entry's term and index, and the state. `None` for a
-    /// blank replica.
-    pub fn replay(self) -> Option<((u64, u64), Configuration, M)> {
-        let last =
-            (self.tail.entries.last().map_or(self.applied.term, |entry| entry.term), self.last_index());
-        let mut state = self.state?;
-        self.tail.entries.iter().for_each(|entry| _ = state.apply(entry, &mut Vec::new()));
-        Some((last, state.configuration, state.machine))
+    /// Its last entry, committed or not.
+    pub fn end(&self) -> LogId {
+        let term = self.tail.entries.last().map_or(self.base_at.term, |entry| entry.term);
+        LogId { index: self.last_index(), term }
+    }
+
+    /// The state as of that entry. `None` unless the log has it.
+    pub fn replay(&self, to: LogId) -> Option<AppliedState<M>> {
+        let entries =
+            self.tail.entries.get(..usize::try_from(to.index.checked_sub(self.base_at.index)?).ok()?)?;
+        let term = entries.last().map_or(self.base_at.term, |entry| entry.term);
+        let mut state = self.base.as_ref().filter(|_| term == to.term)?.state.clone();
+        entries.iter().for_each(|entry| _ = state.apply(entry, &mut Vec::new()));
+        Some(state)
     }
 
     fn last_index(&self) -> u64 {
-        self.applied.index + self.tail.entries.len() as u64
+        self.base_at.index + self.tail.entries.len() as u64
     }
 
     fn is_sound(&self) -> bool {
-        let founded = |state: &AppliedState<M>| self.applied.is_real() && state.configuration.is_sound();
+        let founded = |base: &Base<M>| self.base_at.is_real() && base.state.configuration.is_sound();
         self.replica != 0
-            && self.state.as_ref().map_or(self.applied.index == 0 && self.tail.entries.is_empty(), founded)
-            && self.tail.first_index == self.applied.index + 1
+            && self.base.as_ref().map_or(self.base_at.index == 0 && self.tail.entries.is_empty(), founded)
+            && self.tail.first_index == self.base_at.index + 1
     }
 
     fn extend(&mut self, tail: LogTail) -> bool {
@@ -155,7 +172,7 @@ pub fn frame(value: &impl Serialize) -> Bytes {
         .into()
 }
 
-fn take_frame<'a>(file: &mut &'a [u8]) -> Option<&'a [u8]> {
+pub fn take_frame<'a>(file: &mut &'a [u8]) -> Option<&'a [u8]> {
     let (length, rest) = file.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk::<CHECKSUM_BYTES>()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;

@@ -8,9 +8,9 @@ use raft::prelude::{Entry as RaftEntry, EntryType, Message, MessageType, Snapsho
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::ReplicaId;
-use super::log_file::AppliedState;
+use super::log_file::Base;
 use super::quorum::LogTrust;
+use super::{ReplicaId, StateMachine};
 use crate::codec::decode;
 
 /// The bound on terms and indexes. It is far more than a council will reach, and far from overflow.
@@ -92,7 +92,7 @@ pub struct Entry {
     pub payload: Bytes,
 }
 
-/// The hash of a Raft snapshot's bytes.
+/// The hash of a configuration and a state machine, as they are encoded.
 pub type StateDigest = [u8; 32];
 
 impl LogId {
@@ -154,36 +154,16 @@ impl RaftMessage {
         matches!(self.body, MessageBody::RequestVoteResponse { pre_vote: false, granted: true, .. })
     }
 
-    pub fn snapshot(&self) -> Option<(LogId, StateDigest)> {
+    /// What an InstallSnapshot has, if that can be read.
+    pub fn snapshot<M: StateMachine>(&self) -> Option<(LogId, Base<M>)> {
         let MessageBody::InstallSnapshot { at, state } = &self.body else { return None };
-        Some((*at, blake3::hash(state).into()))
-    }
-
-    /// The state machine in an InstallSnapshot.
-    pub fn snapshot_state<M: DeserializeOwned>(&self) -> Option<M> {
-        let MessageBody::InstallSnapshot { state, .. } = &self.body else { return None };
-        Some(decode::<AppliedState<M>>(state)?.machine)
+        Some((*at, decode(state)?))
     }
 
     /// The commands in its entries.
     pub fn commands<C: DeserializeOwned>(&self) -> Vec<C> {
         let MessageBody::AppendEntries { entries, .. } = &self.body else { return Vec::new() };
         entries.iter().filter(|entry| !entry.is_conf_change).flat_map(Entry::commands).collect()
-    }
-
-    /// The response to this RequestVote from a node that has no log for the replica. It promises nothing. But it
-    /// identifies one of the voters that may have forgotten, so one fewer of the others needs to be discounted.
-    pub fn blank_vote(&self) -> Option<Self> {
-        let MessageBody::RequestVote { campaign, .. } = self.body else { return None };
-        let body = MessageBody::grant(campaign == CampaignType::PreVote, self.life);
-        Some(Self {
-            from: self.to,
-            to: self.from,
-            life: 0,
-            log_trust: LogTrust::Blank,
-            term: self.term,
-            body,
-        })
     }
 
     pub(super) fn is_sound(&self) -> bool {

@@ -7,18 +7,15 @@
 //! # Where this departs from Raft
 //!
 //! Raft assumes stable storage. A volunteer's disk may be stale, empty or corrupt after a restart, and the node can't
-//! tell. We assume that at most two voters of a council have forgotten something at one time.
+//! tell. So Raft relies on no disk here, and any number of voters may forget.
 //!
-//! - **A larger quorum after restarts** (`quorum.rs`). Up to two voters that have not caught up since they started
-//!   count for nothing.
+//! - **Only sure voters count** (`quorum.rs`): those that have caught up since they started. Without a majority of them
+//!   there is no leader, and `crate::witness` restarts the council in a new era, as a new Raft group.
 //! - **Votes are held back** (`election.rs`) until they make such a quorum. A vote names the life of the candidate
 //!   that asked, and nobody grants the same vote twice.
 //! - **Probation** (`probation.rs`). The leader counts a restarted voter's acknowledgements only once it and a quorum
 //!   have an entry that was appended after the restart.
-//! - **A restarted voter of a configuration with under four voters** campaigns only after its caller has asked the
-//!   swarm for a newer configuration. If it is the only voter, it also waits for the organiser's confirmation.
-//! - **Beyond that bound** (`raft_node/doubt.rs`) a log can go back. A leader that can't rule that out says so in its
-//!   first entry, and the state machine makes up for it.
+//! - **A log begins at its last confirmed state** (`log.rs`), and that is the only Raft snapshot that is ever sent.
 //!
 //! Round trips take up to a second, and the simulator must be able to replay a run.
 //!
@@ -49,12 +46,11 @@ use hivemesh_ids::PeerId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use configuration::{ConfChange, Configuration, ReplicaId, Role};
+pub use configuration::{ConfChange, Configuration, ReplicaId, Role, era_of, era_start};
 pub use election::ELECTION_TICKS;
-pub use log::Comparison;
-pub use log_file::{DiskWrite, PersistentState};
+pub use log_file::{AppliedState, Base, DiskWrite, LogTail, PersistentState, frame, take_frame};
 pub use message::{LogId, RaftMessage, StateDigest};
-pub use quorum::{FORGETFUL_MAX, LogTrust, VOTERS_SAFE_MIN, is_met_after, shortfall as quorum_shortfall};
+pub use quorum::{LogTrust, is_met_after};
 pub use raft_node::{Output, RaftNode};
 
 /// The replicated state machine.
@@ -62,8 +58,11 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned {
     type Command: Serialize + DeserializeOwned;
     type Effect;
 
-    /// Whether it has a command for [`Self::doubt`]. If not, the bound on forgetful voters is simply trusted.
-    const DOUBTS: bool = false;
+    /// Why a replica believes the state with which its log begins. It is kept and sent with that.
+    type Basis: Clone + std::fmt::Debug + Default + Serialize + DeserializeOwned;
+
+    /// Whether a state with this basis may be shown to others.
+    fn is_confirmed(basis: &Self::Basis) -> bool;
 
     /// It must give the same result on every replica, whatever the command.
     fn apply(&mut self, command: Self::Command, effects: &mut Vec<Self::Effect>);
@@ -73,13 +72,8 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned {
         true
     }
 
-    /// The first command of a leader whose log may lack committed entries. `draw` is a random number.
-    fn doubt(&self, _draw: u64) -> Option<Self::Command> {
+    /// Reads the first frame of a log that a release without witnesses wrote.
+    fn read_unmarked(_frame: &[u8]) -> Option<PersistentState<Self>> {
         None
-    }
-
-    /// Whether this is such a command.
-    fn is_doubt(_command: &Self::Command) -> bool {
-        false
     }
 }

@@ -24,8 +24,7 @@ struct Follower {
 }
 
 impl Follower {
-    /// An unsure replica counts only for an entry that was made after its life was heard of. All who are counted were
-    /// then running at the same moment, so at most two of them had forgotten.
+    /// A replica on probation has an entry only if that was made after its life was heard of.
     fn has(&self, index: u64) -> bool {
         self.barrier.unwrap_or(0) <= index && index <= self.acknowledged
     }
@@ -59,29 +58,26 @@ impl Probation {
         }
     }
 
-    /// The barriers that a quorum has, which must be a firm one if `firmly`.
-    fn passed(&self, configuration: &Configuration, firmly: bool) -> Vec<u64> {
+    /// The barriers that a majority has, if those on probation count as `on_probation`.
+    fn passed(&self, configuration: &Configuration, on_probation: LogTrust) -> Vec<u64> {
         let log_trust = |replica, index| {
             let follower = self.0.get(&replica).filter(|follower| follower.has(index))?;
-            Some(if follower.barrier.is_none() { LogTrust::Sure } else { LogTrust::Unsure })
+            Some(if follower.barrier.is_none() { LogTrust::Sure } else { on_probation })
         };
-        let is_passed = |&index: &u64| {
-            let agree = |replica| log_trust(replica, index);
-            quorum::is_met(configuration, agree) && (!firmly || quorum::is_firm(configuration, agree))
-        };
+        let is_passed = |&index: &u64| quorum::is_met(configuration, |replica| log_trust(replica, index));
         self.0.values().filter_map(|follower| follower.barrier).filter(is_passed).collect()
     }
 
-    /// Whether a quorum has some barrier, but no firm one.
-    pub fn lacks_only_firmness(&self, configuration: &Configuration) -> bool {
-        self.passed(configuration, false).len() > self.passed(configuration, true).len()
+    /// Whether a majority has some barrier, but only by counting voters that are on probation.
+    pub fn rests_on_the_unsure(&self, configuration: &Configuration) -> bool {
+        self.passed(configuration, LogTrust::Sure).len() > self.passed(configuration, LogTrust::Unsure).len()
     }
 
     /// Ends the probation of those who have, together with a quorum, their own barrier or a later one.
     /// Returns whether there were any.
-    pub fn review(&mut self, configuration: &Configuration, firmly: bool) -> bool {
+    pub fn review(&mut self, configuration: &Configuration) -> bool {
         self.0.retain(|&replica, _| configuration.peer(replica).is_some());
-        let passed = self.passed(configuration, firmly);
+        let passed = self.passed(configuration, LogTrust::Unsure);
         let mut has_ended_any = false;
         for follower in self.0.values_mut() {
             if follower.barrier.is_some() && passed.iter().any(|&index| follower.has(index)) {

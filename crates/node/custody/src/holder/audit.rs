@@ -1,7 +1,7 @@
 //! An audit compares this node's disk with what a council believes that it holds. It reports the copies that are lost,
 //! and drops those that are obsolete.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -10,11 +10,11 @@ use hivemesh_trust::LeaderCertificate;
 use parking_lot::MutexGuard;
 
 use super::CopyHolder;
-use crate::checkpoint::Label;
+
 use crate::checkpoint_store::{ObsoleteCopy, StoreMark};
-use crate::limits::{AUDIT_EVERY, HOLDERS_MAX, LEADER_MISSED};
-use crate::state_machine::{Command, Copies};
-use crate::wire::{AskSaveStatus, Audit, SaveStatus};
+use crate::limits::{AUDIT_EVERY, LEADER_MISSED};
+use crate::state_machine::Command;
+use crate::wire::{AskSaveStatus, Audit};
 
 #[derive(Default)]
 pub struct AuditState {
@@ -23,8 +23,6 @@ pub struct AuditState {
     last: Option<(Instant, u64)>,
     /// The copies here of versions that their parts went on without, as of the last audit.
     abandoned: Vec<(PartId, Version)>,
-    /// The last saves of the parts of which there are only older copies here, as of their last audits.
-    later_saves: BTreeMap<PartId, Copies>,
 }
 
 impl CopyHolder {
@@ -57,60 +55,6 @@ impl CopyHolder {
         self.audit_state(council).abandoned.clone()
     }
 
-    /// Saves of an earlier generation that show copies here to be out of date. A holder keeps such a copy just when the
-    /// later save's holders are away, and a census must not take it for the last.
-    pub(super) fn saves_heard_of(&self, council: u16) -> Vec<(PartId, Copies)> {
-        let (generation, saves) = (self.context.directory.generation(council), self.later_saves(council));
-        let earlier = saves.into_iter().filter(|(_, copies)| copies.label.version.generation < generation);
-        earlier.map(|(part, copies)| (part, Copies { holders: Vec::new(), ..copies })).collect()
-    }
-
-    pub fn later_saves(&self, council: u16) -> BTreeMap<PartId, Copies> {
-        self.audit_state(council).later_saves.clone()
-    }
-
-    fn note_later_saves(self: &Arc<Self>, council: u16, statuses: &[SaveStatus]) {
-        let mut held = self.context.store.labels();
-        held.sort();
-        let (newest, state) = (BTreeMap::from_iter(held), &mut *self.audit_state(council));
-        let mut news = BTreeMap::new();
-        for &SaveStatus { part, saved, ref holders, .. } in statuses {
-            let known = state.later_saves.get(&part);
-            match saved.zip(newest.get(&part)).filter(|(saved, held)| held.version < saved.version) {
-                Some((saved, _)) if known.is_some_and(|known| known.label == saved) => {}
-                Some((label, held)) => {
-                    let holders = holders.iter().copied().take(HOLDERS_MAX).collect();
-                    news.insert(part, (Copies { label, holders }, held.version));
-                }
-                None => _ = state.later_saves.remove(&part),
-            }
-        }
-        if !news.is_empty() {
-            self.world().spawn(self.clone().confirm_later_saves(council, news));
-        }
-    }
-
-    /// A census waits for such a save, so a leader's word is not enough: it could make one up for every part. `news` has
-    /// what the leader said of each part, and the version that is held here.
-    async fn confirm_later_saves(self: Arc<Self>, council: u16, news: BTreeMap<PartId, (Copies, Version)>) {
-        let directory = &self.context.directory;
-        let Some(leader) = directory.leader(council) else { return };
-        let seconded: BTreeMap<PartId, Label> = if directory.signs_alone(council, leader) {
-            news.iter().map(|(&part, (saved, _))| (part, saved.label)).collect()
-        } else {
-            let (generation, parts) = (directory.generation(council), news.keys().copied().collect());
-            let (question, replicas) =
-                (AskSaveStatus { council, generation, parts }, directory.signers(council, &[leader]));
-            let answer = directory.ask_any(replicas, 1, &question, |_, statuses| statuses).await;
-            answer.into_iter().flatten().filter_map(|one: SaveStatus| Some((one.part, one.saved?))).collect()
-        };
-        let confirmed = news.into_iter().filter_map(|(part, (saved, held))| {
-            let label = std::cmp::min_by_key(saved.label, *seconded.get(&part)?, |label| label.version);
-            (label.version > held).then_some((part, Copies { label, ..saved }))
-        });
-        self.audit_state(council).later_saves.extend(confirmed);
-    }
-
     fn audit_state(&self, council: u16) -> MutexGuard<'_, AuditState> {
         self.audits[usize::from(council)].lock()
     }
@@ -136,7 +80,6 @@ impl CopyHolder {
                 .into_iter()
                 .map(|(part, _)| part)
                 .filter(|&part| context.layout.council_of(part) == council);
-            let remembered = self.memberships[usize::from(council)].remembered_saves();
             let signature = (!missing.is_empty()).then(|| {
                 let report = Command::ReportLostCopies { holder: context.id(), copies: missing.clone() };
                 context.sign(council, generation, report)
@@ -146,10 +89,6 @@ impl CopyHolder {
                 held: held.collect::<BTreeSet<_>>().into_iter().collect(),
                 missing,
                 signature: signature.flatten(),
-                remembered: remembered
-                    .into_iter()
-                    .map(|(part, copies)| (part, copies.label.version))
-                    .collect(),
                 abandoned: self.abandoned(council),
                 spares: (self.spares().into_iter())
                     .filter(|&(part, _)| context.layout.council_of(part) == council)
@@ -169,8 +108,7 @@ impl CopyHolder {
                 // An abandoned copy that the organiser has discarded is reported until it has gone.
                 if audit.abandoned.is_empty() { self.world().spawn(dropping) } else { dropping.await }
             }
-            self.note_later_saves(council, &statuses);
-            let abandoned = self.find_abandoned(&statuses);
+            let abandoned = context.store.abandoned(&statuses);
             let has_reported_all = missing.is_empty() && abandoned == audit.abandoned;
             self.audit_state(council).abandoned = abandoned;
             if has_reported_all {
@@ -203,19 +141,5 @@ impl CopyHolder {
             directory.ask_any(replicas, 1, &question, |_, statuses| statuses).await.unwrap_or_default();
         let agreed = obsolete.intersection(&store.obsolete(&answer, mark)).copied().collect();
         store.remove(self.with_successors(agreed, &answer).await, mark).await;
-    }
-
-    /// The newest abandoned copy of each part.
-    fn find_abandoned(&self, statuses: &[SaveStatus]) -> Vec<(PartId, Version)> {
-        let statuses: BTreeMap<_, _> = statuses.iter().map(|status| (status.part, status)).collect();
-        let mut copies: Vec<_> =
-            self.context.store.labels().into_iter().map(|(part, label)| (part, label.version)).collect();
-        copies.retain(|(part, version)| {
-            statuses.get(part).is_some_and(|status| {
-                status.lineage.has_abandoned(*version) || (version.generation, version.epoch) > status.current
-            })
-        });
-        copies.sort();
-        copies.into_iter().collect::<BTreeMap<_, _>>().into_iter().collect()
     }
 }

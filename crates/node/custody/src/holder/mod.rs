@@ -121,8 +121,6 @@ impl CopyHolder {
             held: self.context.store.labels().into_iter().filter(|&(part, _)| is_wanted(part)).collect(),
             vouchers: self.context.store.vouchers(is_wanted),
             in_snapshots: items.into_iter().map(|item| (item.part, item.label)).collect(),
-            remembered: [self.saves_heard_of(membership.council), membership.remembered_saves()].concat(),
-            had_lost: membership.remembered_losses(),
             first_council: membership.first_council(),
         }
     }

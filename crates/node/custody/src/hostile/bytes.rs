@@ -58,9 +58,9 @@ proptest! {
         let calls = [
             decode_call::<RaftCall>, decode_call::<FindLeader>, decode_call::<Poll>, decode_call::<Commit>,
             decode_call::<Audit>, decode_call::<Search>, decode_call::<Survey>, decode_call::<StoreCopies>,
-            decode_call::<FetchCheckpoint>, decode_call::<CreateReplica>, decode_call::<AskConfiguration>, decode_call::<Certify>,
-            decode_call::<Countersign>, decode_call::<CompareSnapshot>, decode_call::<AskSaveStatus>, decode_call::<CheckReplica>,
-            decode_call::<CheckSaves>,
+            decode_call::<FetchCheckpoint>, decode_call::<CreateReplica>, decode_call::<Cosign>, decode_call::<Witness>, decode_call::<Certify>,
+            decode_call::<Countersign>, decode_call::<Confirm>, decode_call::<AskSaveStatus>, decode_call::<CheckReplica>,
+            decode_call::<CheckSaves>, decode_call::<AskStance>, decode_call::<FetchState>, decode_call::<Promise>, decode_call::<BeginEra>,
         ];
         calls.iter().for_each(|decode| decode(&bytes));
         let organiser = PeerId([1; 32]);

@@ -216,8 +216,15 @@ fn a_member_cannot_pose_as_a_leader_or_a_voter() {
                 Assignment { life: swarm.life(owner).custody.life(), ..Assignment::default() },
             ));
             let (rank, leader_certificate) = (leader_certificate.rank(), Some(leader_certificate));
-            let poll =
-                Poll { council: 0, rank, leader_certificate, echo: None, assignment, contacts: Vec::new() };
+            let poll = Poll {
+                council: 0,
+                rank,
+                leader_certificate,
+                echo: None,
+                is_stalled: false,
+                assignment,
+                contacts: Vec::new(),
+            };
             assert!(matches!(
                 call(&swarm, villain, owner, &poll).await,
                 Some(PollReply::ShowLeaderCertificate)

@@ -392,23 +392,16 @@ fn a_leader_that_hears_only_its_replicas_is_replaced() {
     });
 }
 
-/// The members answer any other leader at once, and know of no later saves.
+/// Earlier releases stopped every part on this command, for as long as the leader liked.
 #[test]
-#[should_panic(expected = "every part is saved again")]
-fn known_bug_a_leader_that_never_ends_a_review_is_replaced() {
+fn a_leader_that_begins_a_review_is_replaced() {
     run(81, async |bed| {
         let (swarm, liar, usurper) = led_by_a_liar(bed).await;
-        let id = swarm.life(liar).net.id();
-        for node in swarm.up() {
-            let answer =
-                move |from, _: crate::wire::AskLaterSaves| std::future::ready((from != id).then(Vec::new));
-            swarm.life(node).net.serve(answer);
-        }
-        let state = super::last_resort::council_state(&swarm);
-        let doubt = Command::Doubt { epoch: state.epoch_after_leap(state.highest_epoch(), 0) };
-        swarm.machine(liar).run(usurper.propose(vec![doubt])).await;
+        swarm.machine(liar).run(usurper.propose(vec![Command::Doubt { epoch: 1 << 16 }])).await;
         swarm.train(true);
         swarm.save_all(600).await;
+        assert_ne!(swarm.voters()[0], liar);
+        assert!(super::last_resort::council_state(&swarm).highest_epoch() < 1 << 16);
     });
 }
 
@@ -533,6 +526,7 @@ fn known_bug_two_replicas_together_cannot_erase_a_councils_parts() {
             rank: certificate.rank(),
             leader_certificate: Some(certificate),
             echo: None,
+            is_stalled: false,
             assignment: None,
             contacts: Vec::new(),
         };

@@ -124,10 +124,8 @@ fn a_pure_client_cannot_have_a_loss_reported_after_a_recovery() {
     no_false_loss_is_reported(true);
 }
 
-/// An honest member that alone had heard of the last save would say the same.
 #[test]
-#[should_panic(expected = "a false loss is reported")]
-fn known_bug_a_member_cannot_have_a_loss_reported_after_a_recovery() {
+fn a_member_cannot_have_a_loss_reported_after_a_recovery() {
     no_false_loss_is_reported(false);
 }
 
@@ -135,7 +133,7 @@ fn no_false_loss_is_reported(by_pure_client: bool) {
     run(76, async |bed| {
         let swarm = Swarm::invited(bed, 8, 12).await;
         swarm.rest().await;
-        swarm.recover(0, &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(0, 1).await.unwrap();
         swarm.train(true);
         let is_saved_again = |swarm: &Swarm, part| swarm.saved(part).unwrap().generation == 1;
         swarm.until("saved again", 120, |swarm| swarm.parts().all(|part| is_saved_again(swarm, part))).await;
@@ -148,8 +146,7 @@ fn no_false_loss_is_reported(by_pure_client: bool) {
             held: Vec::new(),
             missing: Vec::new(),
             signature: None,
-            remembered: swarm.parts().map(|part| (part, made_up)).collect(),
-            abandoned: Vec::new(),
+            abandoned: swarm.parts().map(|part| (part, made_up)).collect(),
         };
         for node in swarm.up() {
             net.call(swarm.life(node).net.id(), &audit, net.world().now() + seconds(15)).await.unwrap();
@@ -185,9 +182,9 @@ fn a_leader_keeps_nothing_of_members_that_came_and_went() {
     });
 }
 
-/// The other side of the false loss: a rule that wanted a second witness would keep this one quiet.
+/// No member's word is needed for a loss, since the old council can't have made a save that the new one lacks.
 #[test]
-fn a_loss_is_reported_after_a_recovery_although_only_one_member_remembers_the_save() {
+fn no_save_is_lost_in_a_recovery_although_only_one_voter_of_the_old_council_returns() {
     run(78, async |bed| {
         let swarm = Swarm::invited(bed, 20, 40).await;
         let cut_off = swarm.voters()[..5].to_vec();
@@ -200,10 +197,11 @@ fn a_loss_is_reported_after_a_recovery_although_only_one_member_remembers_the_sa
         swarm.wait(20).await;
         let is_accounted_for =
             |swarm: &Swarm| swarm.parts().all(|part| swarm.history(part).accounts_for_every_save());
-        assert!(!is_accounted_for(&swarm));
+        assert!(is_accounted_for(&swarm));
         swarm.kill(&cut_off[1..]);
         swarm.bed.heal();
         swarm.train(true);
-        swarm.until("every loss is reported", 180, is_accounted_for).await;
+        swarm.wait(180).await;
+assert!(is_accounted_for(&swarm) && swarm.losses() == 0);
     });
 }

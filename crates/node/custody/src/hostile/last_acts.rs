@@ -1,7 +1,7 @@
 //! A leader does the most lasting harm that it can before it is banned. The organiser must still be able to roll back,
 //! and the run must then go on saving.
 
-use hivemesh_ids::{PartId, Version};
+use hivemesh_ids::PartId;
 use hivemesh_net::Identity;
 use hivemesh_testbed::run;
 use hivemesh_trust::Signers;
@@ -13,12 +13,12 @@ use super::last_resort::{
 };
 use super::swarm::Swarm;
 use crate::SnapshotId;
-use crate::receipt::Voucher;
+
 use crate::scheduler::{Assignment, PartTask, TaskKind};
 use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{List, Listed};
 use crate::snapshots::{Change, Target};
-use crate::state_machine::{Command, Copies, EPOCH_LEAP_MAX, LaterSave, PartRecord};
+use crate::state_machine::{Command, Copies, PartRecord};
 use crate::wire::{AskHeld, Certify, Poll, RaftCall, RaftCallReply, StoreCopies, StoreReply};
 
 /// With no other order.
@@ -37,12 +37,12 @@ fn assert_nobody_else_is_accused(swarm: &Swarm, liar: usize) {
     assert_eq!(Vec::from_iter(honest.map(|one| one.evidence)), [""; 0]);
 }
 
-/// An owner vouches for its own checkpoint, so with the leader's voucher that makes the two that a review wants.
+/// An owner vouches for its own checkpoint, so with the leader's voucher that makes the two that a search wants.
 #[test]
 fn a_leader_cannot_have_an_honest_owner_vouch_for_a_rollback_that_was_never_ordered() {
     run(420, async |bed| {
         let (mut swarm, id, states) = with_snapshot(bed).await;
-        let (liar, usurper) = usurp(&swarm).await;
+        let (liar, _usurper) = usurp(&swarm).await;
         swarm.wait(15).await;
         let has_no_replica = |node: usize| swarm.life(node).custody.status().replicas.is_empty();
         let part = swarm.parts().find(|&part| has_no_replica(swarm.owner(part))).unwrap();
@@ -57,8 +57,15 @@ fn a_leader_cannot_have_an_honest_owner_vouch_for_a_rollback_that_was_never_orde
         let (life, partners) = (swarm.life(owner).custody.life(), others.collect());
         let assignment = Some((u64::MAX, Assignment { life, tasks, partners, ..Assignment::default() }));
         let rank = swarm.life(liar).custody.member().context.directory.rank(0).unwrap();
-        let poll =
-            Poll { council: 0, rank, leader_certificate: None, echo: None, assignment, contacts: Vec::new() };
+        let poll = Poll {
+            council: 0,
+            rank,
+            leader_certificate: None,
+            echo: None,
+            is_stalled: false,
+            assignment,
+            contacts: Vec::new(),
+        };
         call(&swarm, liar, owner, &poll).await;
         swarm.wait(25).await;
 
@@ -67,18 +74,8 @@ fn a_leader_cannot_have_an_honest_owner_vouch_for_a_rollback_that_was_never_orde
             checkpoints.find(|one| one.part == part).map(|one| one.label)
         };
         let offers = offered.try_iter().filter_map(|store| Some((label_in(&store)?, store)));
-        let (label, store) = offers.max_by_key(|(label, _)| (label.rollback, label.version)).unwrap();
-        let owners_id = swarm.life(owner).net.id();
-        let owners = store.vouchers.iter().find(|one| one.receipt.holder == owners_id).unwrap().clone();
-        let later = LaterSave {
-            copies: Copies { label, holders: vec![net.id(), owners_id] },
-            since: Version::default(),
-            vouchers: [Voucher::sign(net, store.receipt_entries()), owners],
-        };
-        let epoch = 1000;
-        let review =
-            vec![Command::Doubt { epoch }, Command::Reviewed { part, epoch, later: Some(later.into()) }];
-        swarm.machine(liar).run(usurper.propose(review)).await;
+        let (label, _) = offers.max_by_key(|(label, _)| (label.rollback, label.version)).unwrap();
+        assert_eq!(label.rollback, 0);
         remove(&swarm, liar).await;
 
         roll_back(&mut swarm, id, &states).await;
@@ -161,20 +158,17 @@ fn a_leader_cannot_give_an_ordered_snapshot_a_false_date() {
 }
 
 #[test]
-fn a_rollback_follows_a_leader_that_has_used_up_the_leaps_and_run_up_the_epochs() {
+fn a_rollback_follows_a_leader_that_has_run_up_the_epochs() {
     run(427, async |bed| {
         let (mut swarm, id, states) = with_snapshot(bed).await;
         let (liar, usurper) = usurp(&swarm).await;
-        let (part, epoch) = (PartId(0), 16 * EPOCH_LEAP_MAX);
-        let mut commands =
-            Vec::from_iter((1..=16).map(|count| Command::Doubt { epoch: count * EPOCH_LEAP_MAX }));
-        commands.push(Command::Reviewed { part, epoch, later: None });
-        commands
-            .push(Command::Unassign { parts: (epoch..epoch + 10_000).map(|epoch| (part, epoch)).collect() });
+        let (part, epoch) = (PartId(0), council_state(&swarm).records[&PartId(0)].epoch);
+        let commands =
+            vec![Command::Unassign { parts: (epoch..epoch + 10_000).map(|epoch| (part, epoch)).collect() }];
         swarm.machine(liar).run(usurper.propose(commands)).await;
-        assert_eq!(council_state(&swarm).highest_epoch(), epoch + 10_000);
+        assert!(council_state(&swarm).highest_epoch() >= epoch + 10_000);
         remove(&swarm, liar).await;
-        // The next leader may have to declare a doubt of its own.
+        // The council must restart too, and its epochs leap.
         let restarted = swarm.voters()[..6].to_vec();
         swarm.kill(&restarted);
         for node in restarted {
@@ -186,7 +180,7 @@ fn a_rollback_follows_a_leader_that_has_used_up_the_leaps_and_run_up_the_epochs(
 }
 
 #[test]
-fn a_rollback_ends_although_a_leader_has_named_holders_that_do_not_exist_and_declared_a_doubt() {
+fn a_rollback_ends_although_a_leader_has_named_holders_that_do_not_exist() {
     run(428, async |bed| {
         let (mut swarm, id, states) = with_snapshot(bed).await;
         swarm.rest().await;
@@ -199,11 +193,7 @@ fn a_rollback_ends_although_a_leader_has_named_holders_that_do_not_exist_and_dec
             let to = Target::Checkpoint(Copies { label, holders: vec![Identity::from_seed([1; 32]).id()] });
             Command::Snapshots(Change::RollBack { number: 1, snapshot: id, part, to })
         });
-        let commands = [super::last_resort::first_order(id)]
-            .into_iter()
-            .chain(strand)
-            .chain([Command::Doubt { epoch: 1000 }])
-            .collect();
+let commands = [super::last_resort::first_order(id)].into_iter().chain(strand).collect();
         swarm.machine(liar).run(usurper.propose(commands)).await;
         remove(&swarm, liar).await;
         swarm.wait(30).await;
@@ -211,7 +201,7 @@ fn a_rollback_ends_although_a_leader_has_named_holders_that_do_not_exist_and_dec
     });
 }
 
-/// No voter is sure of its log, so none can contradict the leader's Raft snapshot. Returns the liar, which is then gone,
+/// No voter is sure of its log, so only its mark can tell a false Raft snapshot. Returns the liar, which is then gone,
 /// and how many have taken it.
 async fn falsify_records(swarm: &mut Swarm, falsify: fn(&mut PartRecord)) -> (usize, usize) {
     let (liar, usurper) = usurp(swarm).await;
@@ -258,30 +248,17 @@ fn no_voter_takes_on_trust_a_raft_snapshot_after_which_nothing_could_be_saved() 
 }
 
 #[test]
-fn a_rollback_undoes_a_raft_snapshot_that_was_taken_on_trust() {
+fn no_voter_takes_a_raft_snapshot_in_which_every_save_is_forgotten() {
     run(430, async |bed| {
         let (mut swarm, id, states) = with_snapshot(bed).await;
         let falsify = |record: &mut PartRecord| {
             *record =
                 PartRecord { epoch: 1 << 30, serial: u32::MAX, given_up: true, ..PartRecord::default() };
         };
-        // The council has forgotten every save.
-        swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
-        let (mut liar, mut misled) = falsify_records(&mut swarm, falsify).await;
-        // The others may have elected a leader first. Another voter then tries.
-        for _ in 0..3 {
-            if misled == 0 {
-                swarm.until("another leads", 180, Swarm::has_whole_council).await;
-                swarm.wait(40).await;
-                (liar, misled) = falsify_records(&mut swarm, falsify).await;
-            }
-        }
-        println!("{misled} replicas have taken it");
-        assert!(misled > 0);
+        let (liar, misled) = falsify_records(&mut swarm, falsify).await;
+        assert_eq!(misled, 0);
         swarm.wait(90).await;
         roll_back(&mut swarm, id, &states).await;
-        // From here on nothing is excused.
-        swarm.histories.lock().values_mut().for_each(|history| history.is_split = false);
         swarm.save_all(60).await;
         assert_eq!(export(&swarm, id).await, Ok(states));
         assert_nobody_else_is_accused(&swarm, liar);
@@ -321,8 +298,15 @@ fn a_leader_cannot_have_an_honest_owner_label_its_saves_as_from_before_a_rollbac
         let (life, partners) = (member.context.life, member.memberships[0].partners());
         let assignment = Some((u64::MAX, Assignment { life, tasks, partners, ..Assignment::default() }));
         let rank = member.context.directory.rank(0).unwrap();
-        let poll =
-            Poll { council: 0, rank, leader_certificate: None, echo: None, assignment, contacts: Vec::new() };
+        let poll = Poll {
+            council: 0,
+            rank,
+            leader_certificate: None,
+            echo: None,
+            is_stalled: false,
+            assignment,
+            contacts: Vec::new(),
+        };
         call(&swarm, liar, owner, &poll).await;
         for _ in 0..2 {
             let before = swarm.saved(part);

@@ -249,11 +249,10 @@ fn one_member_can_give_a_council_that_is_founded_anew_no_false_snapshot_and_no_f
             liar,
             vec![manifest_of(all_unsaved, items(id)), manifest_of(header(past, 1.0), items(past))],
         );
-        // It also remembers a later save of one part, after a rollback that no order can outrank.
+        // It also claims a later save of one part, after a rollback that no order can outrank.
         let later = forgery(PartId(0), Version { step: 1 << 40, ..swarm.saved(PartId(0)).unwrap() });
         let label = Checkpoint::new(PartId(0), later.into_state(), u64::MAX).label;
-        let remembered = vec![(PartId(0), Copies { label, holders: Vec::new() })];
-        let inventory = DiskInventory { remembered, ..DiskInventory::default() };
+        let inventory = DiskInventory { held: vec![(PartId(0), label)], ..DiskInventory::default() };
         swarm.life(liar).net.serve(move |_, _: Search| std::future::ready(Some(inventory.clone())));
 
         swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();

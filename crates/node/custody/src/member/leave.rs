@@ -135,7 +135,9 @@ impl Member {
     /// Whether, just now, the run needs nothing that is on this node's disk.
     async fn is_all_elsewhere(&self, progress: &mut Progress) -> bool {
         let has_duties = |membership: &CouncilMembership| {
-            membership.has_replica() || !self.owner.parts(membership.council).is_empty()
+            membership.has_replica()
+                || membership.is_witness()
+                || !self.owner.parts(membership.council).is_empty()
         };
         let has_unknown_files = !self.context.store.read_failures.uncounted().is_empty();
         if has_unknown_files || self.memberships.iter().any(|membership| has_duties(membership)) {

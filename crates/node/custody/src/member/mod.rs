@@ -7,7 +7,7 @@
 mod leave;
 mod other_copies;
 mod polls;
-mod review;
+
 mod room;
 mod serve;
 mod starvation;
@@ -88,7 +88,7 @@ impl Member {
         world.spawn(self.clone().keep_ticking());
         world.spawn(self.clone().watch_gathering());
         world.spawn(self.clone().keep_watching_leaders());
-        self.memberships.iter().for_each(|one| world.spawn(self.clone().keep_reviewing(one.clone())));
+        self.memberships.iter().for_each(|one| world.spawn(one.clone().keep_restarting()));
         world.spawn(self.owner.clone().keep_challenging());
         world.spawn(self.clone().keep_planning_snapshots());
         self.memberships.iter().for_each(|one| world.spawn(self.clone().keep_counting_copies(one.clone())));
@@ -142,6 +142,9 @@ impl Member {
     async fn keep_watching_leaders(self: Arc<Self>) {
         loop {
             self.world().sleep(LEADER_WATCHED_EVERY).await;
+            // A leader without its witnesses can neglect nothing.
+            let working =
+                self.memberships.iter().filter(|membership| membership.is_working() || !membership.is_led());
             let watch = async |replica: Arc<Replica>| {
                 let free_bytes = self.free_bytes(replica.council);
                 let (context, has_room) = (&self.context, self.has_room_for_snapshot(replica.council));
@@ -149,7 +152,7 @@ impl Member {
                 let snapshots = async { if has_room { replica.watch_snapshots(rules).await } else { None } };
                 join(replica.watch_leader(free_bytes), snapshots).await
             };
-            join_all(self.memberships.iter().filter_map(|membership| membership.replica()).map(watch)).await;
+            join_all(working.filter_map(|membership| membership.replica()).map(watch)).await;
         }
     }
 

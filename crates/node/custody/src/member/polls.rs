@@ -15,12 +15,12 @@ use crate::wire::{Poll, PollReply};
 
 impl Member {
     pub(super) fn answer_poll(&self, from: PeerId, poll: Poll) -> Option<PollReply> {
-        let Poll { council, rank, leader_certificate, echo, assignment, contacts } = poll;
+        let Poll { council, rank, leader_certificate, echo, is_stalled, assignment, contacts } = poll;
         let (membership, context) = (self.membership(council)?, &self.context);
         if let Some(objection) = self.check_leader(council, from, rank, leader_certificate) {
             return Some(objection);
         }
-        membership.note_poll();
+        membership.note_poll(is_stalled);
         contacts.into_iter().take(MEMBERS_MAX).for_each(|contact| _ = context.directory.net.learn(contact));
         if let Some((revision, assignment)) = assignment
             && assignment.life == context.life
@@ -76,8 +76,7 @@ impl Member {
         mut assignment: Assignment,
     ) {
         let (context, council, generation) = (&self.context, membership.council, rank.0);
-        let reviews_all = assignment.notices.in_review as usize == context.layout.parts_of(council).count();
-        self.owner.take_tasks(council, generation, std::mem::take(&mut assignment.tasks), reviews_all);
+        self.owner.take_tasks(council, generation, std::mem::take(&mut assignment.tasks));
         let Assignment { replica, last_replica_id, councils_each, .. } = assignment;
         membership.hear_of_replica(ReplicaNews { generation, replica, last_replica_id });
         membership.replica().inspect(|replica| replica.note_silences(&assignment.silences));
@@ -117,7 +116,6 @@ impl Member {
             revision: membership.revision_from(rank).unwrap_or(0),
             running: self.owner.running(council),
             has_unsaved: self.owner.unsaved_since().is_some(),
-            highest_epoch: self.highest_epoch(council, rank.0),
             leaving: self.wants_to_serve(council) == Some(false),
             writable: context.store.is_writable(),
             has_room: context.store.has_room(),

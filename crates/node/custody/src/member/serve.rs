@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Contact, Rpc};
-use hivemesh_trust::LeaderCertificate;
+use hivemesh_trust::{Chain, LeaderCertificate};
 
 use super::Member;
 use crate::membership::{CouncilMembership, ReplicaNews};
@@ -13,15 +13,16 @@ use crate::replica::Replica;
 use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second, SignManifest};
 use crate::wire::{
-    AskConfiguration, AskGiven, AskHeld, AskLaterSaves, AskRecorded, AskSaveStatus, Audit, Certify,
-    CheckReplica, CheckSaves, Commit, CompareSnapshot, Complain, ConfirmOwner, Countersign, CreateReplica,
-    Discard, DiskInventory, Enrol, FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search,
-    Survey, Unseat,
+    AskGiven, AskHeld, AskRecorded, AskSaveStatus, AskStance, Audit, BeginEra, Certify, CheckReplica,
+    CheckSaves, Commit, Complain, Confirm, ConfirmOwner, Cosign, Countersign, CreateReplica, Discard,
+    DiskInventory, Enrol, FetchState, FindLeader, GiveUp, Held, ListWaiting, Ping, Promise, RaftCall,
+    RaftCallReply, Search, Survey, Unseat, Witness,
 };
 
 impl Member {
     pub(super) fn serve(self: &Arc<Self>) {
         self.serve_as_member();
+        self.serve_as_witness();
         self.serve_as_holder();
         self.serve_as_replica();
         self.serve_as_leader();
@@ -39,10 +40,31 @@ impl Member {
         self.on(
             |member, from, request| async move { member.create_replica(from, request).unwrap_or_default() },
         );
-        self.on(|member, from, AskConfiguration { council }| async move {
-            member.membership(council).map_or((0, 0), |membership| membership.newest_configuration(from))
-        });
+        self.on(|_, _, Ping| async {});
         self.on(|member, _, AskDate| async move { Some(own_date_s(member.world())) });
+    }
+
+    fn serve_as_witness(self: &Arc<Self>) {
+        self.on(|member, _, asked: Witness| async move {
+            member.membership(asked.council)?.sign_mark(asked).await
+        });
+        self.on(|member, from, asked: AskStance| async move {
+            let stance = member.membership_for_member(asked.council, from)?.stance(from, &asked).await;
+            let if_newer = |chain: &Chain| {
+                ((chain.scope.generation, chain.signers().number) > (asked.generation, asked.signers))
+                    .then(|| chain.clone())
+            };
+            Some((stance, member.context.directory.with_chain(asked.council, if_newer).flatten()))
+        });
+        self.on(|member, from, FetchState { council, signed }| async move {
+            member.membership_for_member(council, from)?.state_for(Some(&signed)).await
+        });
+        self.on(|member, from, asked: Promise| async move {
+            member.membership(asked.council)?.promise(from, asked).await
+        });
+        self.on(|member, from, asked: BeginEra| async move {
+            member.membership_for_member(asked.council, from)?.begin_era(asked).await
+        });
     }
 
     fn serve_as_holder(self: &Arc<Self>) {
@@ -65,9 +87,6 @@ impl Member {
             }
         });
         self.on(|member, from, asked| async move { member.vouch(from, asked).await });
-        self.on(|member, from, AskLaterSaves { leader_certificate, saves }| async move {
-            Some(member.testify(member.membership_led_by(from, leader_certificate)?, saves))
-        });
         self.on(|member, from, search| async move { member.answer_search(from, search) });
         self.on(
             |member, from, request| async move { member.holder.keep_snapshot_items(from, request).await },
@@ -88,10 +107,12 @@ impl Member {
         self.on(|member, from, asked: Certify| async move {
             member.replica_in(asked.council, asked.generation)?.certify(from, asked).await
         });
-        self.on(|member, _, asked: CompareSnapshot| async move {
-            member
-                .replica_in(asked.council, asked.generation)
-                .map_or(Opinion::Abstains, |replica| replica.compare(asked))
+        self.on(|member, from, Cosign { council, mark }| async move {
+            member.replica(council)?.cosign(from, mark).await
+        });
+        self.on(|member, from, Confirm { council, confirmation }| async move {
+            let Some(replica) = member.replica(council) else { return false };
+            replica.confirm(from, confirmation).await
         });
         self.on(|member, from, asked: AskSaveStatus| async move {
             member.replica_in(asked.council, asked.generation)?.save_statuses(from, asked)
@@ -194,6 +215,11 @@ impl Member {
         self.replica(council).filter(|_| self.context.directory.net.member_behind(caller) == caller)
     }
 
+    /// The same.
+    fn membership_for_member(&self, council: u16, caller: PeerId) -> Option<&Arc<CouncilMembership>> {
+        self.membership(council).filter(|_| self.context.directory.net.member_behind(caller) == caller)
+    }
+
     fn replica_in(&self, council: u16, generation: u32) -> Option<Arc<Replica>> {
         self.replica(council).filter(|replica| replica.generation == generation)
     }
@@ -246,8 +272,7 @@ impl Member {
     /// Once this node has answered a new generation, it stores nothing more for the old one.
     fn answer_search(&self, from: PeerId, Search { leader_certificate }: Search) -> Option<DiskInventory> {
         let membership = self.membership_led_by(from, leader_certificate)?;
-        // This stops a replica of the old generation, which makes its saves remembered.
-        membership.update_replica();
+
         Some(self.holder.inventory(membership))
     }
 }

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use super::CouncilMembership;
 use crate::Outage;
-use crate::limits::{CALL_TIME, LEADER_MISSED, LEASE, SEEK_EVERY_MIN, VOTER_HEARD_WITHIN};
+use crate::limits::{CALL_TIME, LEADER_MISSED, LEASE, SEEK_EVERY_MIN};
 use crate::wire::{Enrol, Enrolment};
 
 const SEEK_EVERY_MAX: Duration = Duration::from_secs(6);
 /// By then a leader that had a place for this node has usually polled it.
 const INSIST_AFTER: Duration = Duration::from_secs(10);
+/// By then the signers have canvassed the witnesses.
+const OUTAGE_AFTER: Duration = Duration::from_secs(20);
 
 impl CouncilMembership {
     /// `silence` is `None` if no leader need poll this node. `awaits_lease` says whether it has woken with parts.
@@ -20,14 +22,7 @@ impl CouncilMembership {
         awaits_lease: impl FnOnce() -> bool,
         has_copies: impl FnOnce() -> bool,
     ) {
-        let is_outage = silence.is_some_and(|silence| silence >= VOTER_HEARD_WITHIN);
-        if !is_outage {
-            let leader = &mut *self.leader.lock();
-            leader.outage = None;
-            if std::mem::take(&mut leader.announces_outage) {
-                self.context.directory.announce_outage(self.council, None);
-            }
-        }
+        self.watch_outage(silence.is_some() && self.idle_for() >= OUTAGE_AFTER);
         let Some(silence) = silence else { return };
         // If its clock slept too, an owner has noticed no silence, though its leader may have given its parts away.
         let has_woken = awaits_lease();
@@ -38,9 +33,6 @@ impl CouncilMembership {
             self.world().spawn(self.clone().find_leader());
             if let Some(has_copies) = insists {
                 self.world().spawn(self.clone().insist(has_copies));
-            }
-            if is_outage {
-                self.world().spawn(self.clone().explain_outage());
             }
         }
     }
@@ -85,14 +77,29 @@ impl CouncilMembership {
         self.leader.lock().turned_away.is_some_and(|when| self.world().since(when) < LEASE)
     }
 
-    /// A voter puts its own account of the outage in the DHT, and every member reads the best account from there.
+    fn watch_outage(self: &Arc<Self>, is_outage: bool) {
+        let leader = &mut *self.leader.lock();
+        if !is_outage {
+            leader.outage = None;
+            if std::mem::take(&mut leader.announces_outage) {
+                self.context.directory.announce_outage(self.council, None);
+            }
+        } else if !std::mem::replace(&mut leader.is_explaining, true) {
+            self.world().spawn(self.clone().explain_outage());
+        }
+    }
+
+    /// A signer puts its own account of the outage in the DHT, and every member reads the best account from there.
     async fn explain_outage(self: Arc<Self>) {
-        let (directory, council) = (&self.context.directory, self.council);
-        let own = self.replica().and_then(|replica| replica.outage());
+        let (directory, council, pause) =
+            (&self.context.directory, self.council, self.world().sleep(SEEK_EVERY_MAX));
+        let own = self.leader.lock().own_outage.clone();
         if std::mem::replace(&mut self.leader.lock().announces_outage, own.is_some()) || own.is_some() {
             directory.announce_outage(council, own.as_ref());
         }
         let accounts = directory.outages(council).await.into_iter().chain(own);
         self.leader.lock().outage = Outage::best(accounts, directory.generation(council));
+        pause.await;
+        self.leader.lock().is_explaining = false;
     }
 }

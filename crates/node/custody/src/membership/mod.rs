@@ -1,17 +1,22 @@
-//! This node's membership of one council: what the leader last told it, how it finds a leader, and its Raft replica if
-//! it has one. The owner and the holder only read from here.
+//! This node's membership of one council: what the leader last told it, how it finds a leader, what it has signed as a
+//! witness, and its Raft replica if it has one. The owner and the holder only read from here.
 
 mod find_leader;
+mod lone_voter;
 mod replica_slot;
+mod restart;
+mod witness;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::PeerId;
 use hivemesh_world::World;
 use parking_lot::Mutex;
 
 pub use replica_slot::{ReplicaNews, peek_fence};
+pub use witness::peek_record;
 
 use crate::context::Context;
 use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED, VOTERS_MIN};
@@ -30,6 +35,8 @@ pub struct CouncilMembership {
     context: Arc<Context>,
     leader: Mutex<LeaderView>,
     slot: Mutex<ReplicaSlot>,
+    witness: witness::WitnessState,
+    is_confirmed_alone: AtomicBool,
     /// It is held by the replica that may write the council's log.
     file_lock: Arc<tokio::sync::Mutex<()>>,
     fence_lock: tokio::sync::Mutex<()>,
@@ -45,14 +52,16 @@ struct LeaderView {
     revision: u64,
     /// When that leader sent its first.
     first_assigned: Option<Instant>,
-    /// The parts that the leader of the generation before said had lost a save.
-    had_lost: Vec<PartId>,
     polled: Option<Instant>,
+    /// The last poll from a leader that was not stalled.
+    worked: Option<Instant>,
     is_searching: bool,
+    is_explaining: bool,
     /// When a leader last said that its list of members is full.
     turned_away: Option<Instant>,
-    /// Why there is no leader, as far as this node has heard.
+    /// Why nothing is confirmed, as far as this node has heard, and by its own last canvass.
     outage: Option<Outage>,
+    own_outage: Option<Outage>,
     announces_outage: bool,
     /// What the DHT last said, if this node doesn't serve the council.
     gathering_seen: Option<Gathering>,
@@ -65,13 +74,31 @@ impl CouncilMembership {
             context,
             leader: Mutex::default(),
             slot: Mutex::default(),
+            witness: Default::default(),
+            is_confirmed_alone: AtomicBool::default(),
             file_lock: Arc::default(),
             fence_lock: Default::default(),
         })
     }
 
-    pub fn note_poll(&self) {
-        self.leader.lock().polled = Some(self.world().now());
+    pub fn note_poll(&self, is_stalled: bool) {
+        let leader = &mut *self.leader.lock();
+        leader.polled = Some(self.world().now());
+        leader.worked = if is_stalled { leader.worked } else { leader.polled };
+    }
+
+    /// How long ago a leader that was not stalled last polled this node, or this node started.
+    pub fn idle_for(&self) -> Duration {
+        self.world().since(self.leader.lock().worked.unwrap_or(self.context.started))
+    }
+
+    /// Whether such a leader has polled this node just now.
+    pub fn is_working(&self) -> bool {
+        self.is_led() && self.idle_for() < LEADER_MISSED
+    }
+
+    pub fn is_witness(&self) -> bool {
+        self.leader.lock().assignment.is_witness
     }
 
     pub fn last_poll(&self) -> Option<Instant> {
@@ -97,9 +124,6 @@ impl CouncilMembership {
 
     pub fn set_assignment(&self, rank: LeaderRank, revision: u64, assignment: Assignment) {
         let leader = &mut *self.leader.lock();
-        if rank.0 > leader.assigned_by.0 {
-            leader.had_lost = std::mem::take(&mut leader.assignment.notices.lost);
-        }
         if rank != leader.assigned_by {
             leader.first_assigned = Some(self.world().now());
         }

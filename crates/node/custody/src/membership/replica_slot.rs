@@ -13,11 +13,12 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::CouncilMembership;
 use crate::checkpoint::Label;
-use crate::consensus::{PersistentState, ReplicaId};
+use crate::consensus::{PersistentState, ReplicaId, era_of};
 use crate::limits::SEEK_EVERY_MIN;
 use crate::replica::{self, Replica, RunningReplica};
-use crate::state_machine::{Copies, CouncilState};
+use crate::state_machine::CouncilState;
 use crate::wire::{CheckReplica, FirstCouncil, RaftCall, RaftCallReply};
+use crate::witness::Ballot;
 
 /// A leader's certificate on disk. It fences off older generations, and a founder that signs alone, after a restart too.
 const FENCE: Format<LeaderCertificate> = Format::new("mandate", 1);
@@ -47,11 +48,11 @@ pub struct ReplicaSlot {
     /// removed, since a node that has no trace of a replica counts as one that lost its disk.
     id: Option<GenerationAndId>,
     running: Option<RunningReplica>,
-    /// The log of a replica that was sure of it, and stopped because it could not write. The next goes on from this and
-    /// not from the disk, so a full disk doesn't count as a restart.
-    unwritten: Option<PersistentState<CouncilState>>,
-    /// What that log leads to, with its generation, whether or not the replica was sure. A census or a review asks for it.
-    stopped_with: Option<(u32, CouncilState)>,
+    /// The log of a replica that stopped because it could not write, and whether it was sure of that. The next goes on from
+    /// this and not from the disk, so a full disk doesn't count as a restart.
+    unwritten: Option<(PersistentState<CouncilState>, bool)>,
+    /// The last era of which this life was one of the first voters, and since when.
+    pub(super) joined: Option<(Ballot, Instant)>,
     /// When this node first heard that the council had removed that replica.
     removed: Option<Instant>,
     /// The replica is not started again before this.
@@ -59,12 +60,8 @@ pub struct ReplicaSlot {
     /// News that would cost this node its log, and the task that checks it.
     unconfirmed: Option<(ReplicaNews, Task)>,
     fence: Option<FenceSummary>,
-    /// The log on disk is of a history that the council has forgotten, and must not be loaded again.
-    is_outlived: bool,
-    /// What its replicas of earlier generations or histories had as saved, which a census or a review asks for.
-    remembered: BTreeMap<PartId, Copies>,
-    /// The parts that the last of those had as having lost a save.
-    had_lost: Vec<PartId>,
+    /// The log on disk is false, or of another history, and must not be loaded again.
+    is_discarded: bool,
     first_council: FirstCouncil,
 }
 
@@ -75,22 +72,13 @@ impl ReplicaNews {
 }
 
 impl ReplicaSlot {
-    fn stop(&mut self, present_generation: u32) {
-        self.unwritten = None;
-        let (running, stopped_with) = (self.running.take(), self.stopped_with.take());
-        let is_outlived = running.as_ref().is_some_and(|running| running.replica.is_outlived());
-        let last = running
-            .as_ref()
-            .and_then(|RunningReplica { replica, .. }| Some((replica.generation, replica.council_state()?)));
-        if let Some((_, state)) =
-            last.or(stopped_with).filter(|&(generation, _)| generation < present_generation || is_outlived)
-        {
-            self.had_lost =
-                state.records.iter().filter(|(_, one)| one.has_lost).map(|(&part, _)| part).collect();
-            self.remembered
-                .extend(state.records.into_iter().filter_map(|(part, record)| Some((part, record.saved?))));
-        }
+    fn stop(&mut self) {
+        (self.running, self.unwritten) = (None, None);
     }
+}
+
+fn ballot_of((generation, replica): GenerationAndId) -> Ballot {
+    Ballot { generation, era: era_of(replica) }
 }
 
 impl CouncilMembership {
@@ -98,35 +86,21 @@ impl CouncilMembership {
         self.slot.lock().running.as_ref().map(|running| running.replica.clone())
     }
 
-    /// What its replica's log leads to, even while that is stopped because it can't write.
-    pub fn logged_state(&self) -> Option<CouncilState> {
-        let running = self.replica().and_then(|replica| replica.council_state());
-        running.or_else(|| Some(self.slot.lock().stopped_with.clone()?.1))
+    /// This node's last log, whether or not its replica runs.
+    pub(super) async fn own_log(&self) -> Option<PersistentState<CouncilState>> {
+        let running = self.replica().map(|replica| replica.log());
+        let in_memory = running.or_else(|| Some(self.slot.lock().unwritten.clone()?.0));
+        if in_memory.is_some() {
+            in_memory
+        } else {
+            replica::peek(self.world().disk(), self.council).await.ok()?
+        }
     }
 
     /// Whether the council counts on a replica here, running or not.
     pub fn has_replica(&self) -> bool {
         let slot = self.slot.lock();
         slot.id.is_some() && slot.removed.is_none()
-    }
-
-    /// The generation and the revision of the newest configuration that this node knows of, unless `asker` is its only
-    /// voter. Nobody else can then have led, and the asker's review makes up for what it has forgotten.
-    pub fn newest_configuration(&self, asker: PeerId) -> (u32, u64) {
-        let own = self.replica().filter(|replica| !replica.has_no_voter_but(asker));
-        let own = own.map(|replica| (replica.generation, replica.configuration_revision()));
-        let leader = self.leader.lock();
-        let told = (leader.assigned_by.0, leader.assignment.configuration_revision);
-        own.max((leader.assignment.voters != [asker]).then_some(told)).unwrap_or_default()
-    }
-
-    pub fn remembered_saves(&self) -> Vec<(PartId, Copies)> {
-        self.slot.lock().remembered.clone().into_iter().collect()
-    }
-
-    pub fn remembered_losses(&self) -> Vec<PartId> {
-        let told = self.leader.lock().had_lost.clone();
-        [told, self.slot.lock().had_lost.clone()].concat()
     }
 
     pub fn first_council(&self) -> FirstCouncil {
@@ -180,6 +154,7 @@ impl CouncilMembership {
             directory.learn(certificate);
             self.slot.lock().fence = directory.with_chain(self.council, summary_of);
         }
+        self.load_record().await?;
         if let Some(state) = replica::read(disk, self.council).await? {
             self.start_replica(state).await;
         }
@@ -200,10 +175,33 @@ impl CouncilMembership {
         if key.generation() == 0 {
             state.name_imports(imports, me);
         }
-        self.start_replica(PersistentState::founding(key.generation(), me, state)).await;
-        let Some(replica) = self.replica() else { return };
-        replica.note_founded(predecessors);
+        let replica = self.start_replica(PersistentState::founding(key.generation(), me, state)).await;
+        replica.note_predecessors(predecessors);
         // The caller may now write down that the run is founded, so the log must be on disk first.
+        self.await_first_write(&replica).await;
+    }
+
+    /// Starts a replica as one of an era's first voters. A life does that once an era, so it has forgotten nothing.
+    pub(super) async fn begin_log(&self, ballot: Ballot, state: PersistentState<CouncilState>) -> Option<()> {
+        {
+            let slot = &mut *self.slot.lock();
+            let is_blank = slot.running.as_ref().is_some_and(|running| running.replica.is_blank());
+            let is_new = slot.joined.is_none_or(|(last, _)| last < ballot)
+                && (is_blank || slot.id.map(ballot_of) < Some(ballot));
+            is_new.then(|| slot.joined = Some((ballot, self.world().now())))?;
+        }
+        let is_first = state.replica == crate::consensus::era_start(ballot.era);
+        let replica = self.start_replica(state).await;
+        self.await_first_write(&replica).await;
+        if is_first {
+            replica.campaign();
+        }
+        (!replica.has_stopped()).then_some(())
+    }
+
+    /// For a replica whose log is new.
+    async fn await_first_write(&self, replica: &Replica) {
+        replica.note_remembered();
         while !replica.has_written() && !replica.has_stopped() {
             self.world().sleep(Duration::from_millis(5)).await;
         }
@@ -219,15 +217,15 @@ impl CouncilMembership {
         self.context.directory.with_chain(self.council, of_chain)?.or_else(|| self.replica()?.predecessors())
     }
 
-    async fn start_replica(&self, state: PersistentState<CouncilState>) {
+    async fn start_replica(&self, state: PersistentState<CouncilState>) -> Arc<Replica> {
         {
             let slot = &mut *self.slot.lock();
-            slot.stop(state.generation);
-            (slot.id, slot.removed) = (Some((state.generation, state.replica)), None);
-            slot.next_attempt = Some(self.world().now() + REPLICA_RETRY);
+            slot.stop();
+            (slot.id, slot.removed, slot.unconfirmed) = (Some((state.generation, state.replica)), None, None);
+            (slot.next_attempt, slot.is_discarded) = (Some(self.world().now() + REPLICA_RETRY), false);
         }
         let file_lock = self.file_lock.clone().lock_owned().await;
-        self.slot.lock().running = Some(self.run_replica(state, file_lock));
+        self.slot.lock().running.insert(self.run_replica(state, file_lock)).replica.clone()
     }
 
     fn run_replica(
@@ -243,6 +241,7 @@ impl CouncilMembership {
         let directory = &self.context.directory;
         let is_removed = |replica: &Arc<Replica>| {
             replica.generation == news.generation
+                && replica.era() >= directory.ballot(self.council).era
                 && news.removes(replica.id)
                 && replica.is_on_its_configuration()
         };
@@ -287,45 +286,48 @@ impl CouncilMembership {
         if (Some((generation, offered)) > slot.id || slot.running.as_ref().is_some_and(gives_way))
             && offered != 0
         {
-            slot.stop(generation);
+            slot.stop();
             (slot.id, slot.removed, slot.next_attempt) = (Some((generation, offered)), None, None);
         }
     }
 
-    /// Stops a replica that is removed or of an old generation, and starts one that should be running.
+    /// Stops a replica that is removed or of an era that has ended, and starts one that should be running.
     pub fn update_replica(self: &Arc<Self>) {
         let directory = &self.context.directory;
-        let (now, generation) = (self.world().now(), directory.generation(self.council));
+        let (now, ballot) = (self.world().now(), directory.ballot(self.council));
+        // It was confirmed by mistake and has led, and has since met the council that it forgot.
+        let is_outgrown =
+            self.replica().is_some_and(|one| one.era() > 0 && one.is_sure()) && self.is_known_to_have_grown();
         let was_polled = self.last_poll().is_some();
         self.note_first_council();
         let slot = &mut *self.slot.lock();
         let fence =
             directory.with_leader_certificate(self.council, |certificate| summary_of(&certificate.chain));
         // A node that has never served the council has nothing to fence off, unless the council is founded anew.
-        if fence != slot.fence && (generation > 0 || was_polled) {
+        if fence != slot.fence && (ballot.generation > 0 || was_polled) {
             slot.fence = fence;
             self.write_fence();
         }
         // The ids of the council that it had forgotten have nothing to do with this one's.
-        if slot.running.take_if(|running| running.replica.is_outgrown()).is_some() {
-            (slot.id, slot.removed, slot.is_outlived, slot.stopped_with) = (None, None, true, None);
+        if is_outgrown {
+            slot.stop();
+            (slot.id, slot.removed, slot.is_discarded) = (None, None, true);
         }
         let Some(id) = slot.id else { return };
-        if id.0 < generation {
+        let has_ended = ballot_of(id) < ballot;
+        if has_ended {
             slot.removed.get_or_insert(now);
         }
-        if id.0 < generation || slot.removed.is_some_and(|removed| now >= removed + REPLICA_LINGER) {
-            return slot.stop(generation);
+        if has_ended || slot.removed.is_some_and(|removed| now >= removed + REPLICA_LINGER) {
+            return slot.stop();
         }
-        if slot.running.as_ref().is_some_and(|running| running.replica.is_outlived()) {
-            slot.stop(generation);
-            (slot.is_outlived, slot.next_attempt) = (true, None);
+        if slot.running.as_ref().is_some_and(|running| running.replica.is_discarded()) {
+            slot.stop();
+            (slot.is_discarded, slot.next_attempt) = (true, None);
         }
         // Otherwise a replica stops by itself only when it can't write its log.
         if let Some(stopped) = slot.running.take_if(|running| running.replica.has_stopped()) {
-            slot.unwritten = stopped.replica.state_if_sure();
-            let logged = stopped.replica.council_state().map(|state| (stopped.replica.generation, state));
-            slot.stopped_with = logged.or(slot.stopped_with.take());
+            slot.unwritten = Some((stopped.replica.log(), stopped.replica.is_sure()));
             self.context.store.note_failure();
             slot.next_attempt = Some(now + REPLICA_RETRY);
         }
@@ -342,12 +344,14 @@ impl CouncilMembership {
     async fn load_replica(self: Arc<Self>, id: GenerationAndId, file_lock: OwnedMutexGuard<()>) {
         let Ok(on_disk) = replica::read(self.world().disk(), self.council).await else { return };
         let slot = &mut *self.slot.lock();
-        let is_outlived = std::mem::take(&mut slot.is_outlived);
-        let is_its = |state: &PersistentState<_>| (state.generation, state.replica) == id && !is_outlived;
-        let unwritten = slot.unwritten.take().filter(is_its);
-        let (is_sure, state) = (unwritten.is_some(), unwritten.or(on_disk.filter(is_its)));
-        let state = state.unwrap_or_else(|| PersistentState::blank(id.0, id.1));
         if slot.id == Some(id) {
+            let is_discarded = std::mem::take(&mut slot.is_discarded);
+            let is_its = |(state, _): &(PersistentState<_>, bool)| {
+                (state.generation, state.replica) == id && !is_discarded
+            };
+            let known =
+                slot.unwritten.take().filter(is_its).or(on_disk.map(|state| (state, false)).filter(is_its));
+            let (state, is_sure) = known.unwrap_or_else(|| (PersistentState::blank(id.0, id.1), false));
             let running = slot.running.insert(self.run_replica(state, file_lock));
             if is_sure {
                 running.replica.note_remembered();

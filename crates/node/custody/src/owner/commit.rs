@@ -58,7 +58,7 @@ impl PartOwner {
             let may_be_doubted = believed < claimed;
             // The owner's patience outlasts the last minute of a doubt.
             let is_excused = believed + CREDIT_MAX < claimed || lacks_holders;
-            let polling = leader.filter(|_| self.membership(council).is_led() && !is_excused);
+            let polling = leader.filter(|_| self.membership(council).is_working() && !is_excused);
             let complaint = self.council(council).ignored_saves[size as usize].note_attempt(
                 self.world().now(),
                 council,

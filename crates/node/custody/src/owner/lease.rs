@@ -57,8 +57,7 @@ impl PartOwner {
 
     /// Tells the host until when it may serve each part, and renews the certificates that are void or refused.
     pub(super) fn update_leases(self: &Arc<Self>, council: u16) {
-        let is_idle = |state: &CouncilParts| state.parts.is_empty() && state.lingering.is_empty();
-        if is_idle(&self.council(council)) {
+        if self.council(council).parts.is_empty() {
             return;
         }
         let (directory, membership, now) =
@@ -71,11 +70,8 @@ impl PartOwner {
             is_sole_voter: membership.is_sole_voter(),
         };
         let generation = directory.generation(council);
-        let CouncilParts { parts, lingering, lease, .. } = &mut *self.council(council);
+        let CouncilParts { parts, lease, .. } = &mut *self.council(council);
         let until = lease.until(&connectivity);
-        for &(part, owned_in) in lingering.iter() {
-            self.context.host.lease(part, until.filter(|_| owned_in == generation).unwrap_or(now));
-        }
         for (&part, owned) in parts.iter_mut().filter(|(_, owned)| owned.has_loaded()) {
             let until = until.filter(|_| owned.epoch_start.generation == generation);
             if until != std::mem::replace(&mut owned.leased_until, until) {

@@ -51,9 +51,6 @@ pub struct PartOwner {
 #[derive(Default)]
 struct CouncilParts {
     parts: BTreeMap<PartId, OwnedPart>,
-    /// Parts whose epochs a review has ended, each with its generation. They are never saved again, but answer callers
-    /// for as long as nobody else can.
-    lingering: Vec<(PartId, u32)>,
     /// The last epoch of each part that this life has begun.
     begun: BTreeMap<PartId, Version>,
     /// How often a part was taken away with steps that no save has.
@@ -98,10 +95,6 @@ impl PartOwner {
 
     pub fn all_running(&self) -> impl Iterator<Item = PartId> {
         (0..self.context.layout.councils()).flat_map(|council| self.running(council)).map(|(part, _)| part)
-    }
-
-    pub fn latest_begun(&self, council: u16) -> Option<Version> {
-        self.council(council).begun.values().max().copied()
     }
 
     pub fn first_given(&self, council: u16) -> Option<Instant> {

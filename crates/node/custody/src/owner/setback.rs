@@ -77,7 +77,7 @@ impl PartOwner {
     /// Why the council's parts can't be saved, in words for a person.
     pub fn save_trouble(&self, council: u16) -> Option<String> {
         let missing = (COPIES_MIN - 1).saturating_sub(self.membership(council).partners().len());
-        let is_sure = self.membership(council).is_led() && !self.membership(council).awaits_partners();
+        let is_sure = self.membership(council).is_working() && !self.membership(council).awaits_partners();
         let CouncilParts { parts, .. } = &*self.council(council);
         if parts.is_empty() {
             None

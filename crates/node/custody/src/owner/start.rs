@@ -15,20 +15,8 @@ use crate::scheduler::{PartTask, TaskKind};
 use crate::wire::CheckSaves;
 
 impl PartOwner {
-    /// The `tasks` list every part that this node should own, so any other is evicted. That is put off while the
-    /// council `reviews_all` its parts.
-    pub fn take_tasks(
-        self: &Arc<Self>,
-        council: u16,
-        generation: u32,
-        tasks: Vec<PartTask>,
-        reviews_all: bool,
-    ) {
-        let may_linger = reviews_all && tasks.is_empty();
-        if !may_linger {
-            let lingering = std::mem::take(&mut self.council(council).lingering);
-            lingering.into_iter().for_each(|(part, _)| self.context.host.evict(part));
-        }
+    /// The `tasks` list every part that this node should own, so any other is evicted.
+    pub fn take_tasks(self: &Arc<Self>, council: u16, generation: u32, tasks: Vec<PartTask>) {
         let mut old = std::mem::take(&mut self.council(council).parts);
         let mut parts = BTreeMap::new();
         for PartTask { part, epoch, rollback, kind: task, unsaved_s } in tasks {
@@ -62,13 +50,7 @@ impl PartOwner {
             let reign = self.reign(council);
             self.council(council).wasted_work.note_loss(self.world().now(), reign);
         }
-        for (part, owned) in old {
-            if may_linger && matches!(owned.phase, PartPhase::Running) {
-                self.council(council).lingering.push((part, owned.epoch_start.generation));
-            } else {
-                self.context.host.evict(part);
-            }
-        }
+        old.into_keys().for_each(|part| self.context.host.evict(part));
         let state = &mut *self.council(council);
         state.first_given = state.first_given.or((!parts.is_empty()).then(|| self.world().now()));
         state.dropped_unsaved += dropped;
@@ -110,7 +92,7 @@ impl PartOwner {
 
     /// A leader that confirms no heir, or ends each epoch at once, is never asked to record a save. So that counts too.
     pub(super) fn time_confirmations(self: &Arc<Self>, council: u16) {
-        let leader = self.context.directory.leader(council).filter(|_| self.membership(council).is_led());
+        let leader = self.context.directory.leader(council).filter(|_| self.membership(council).is_working());
         let reign = self.reign(council);
         let complaint = {
             let CouncilParts { parts, ignored_starts, wasted_work, .. } = &mut *self.council(council);

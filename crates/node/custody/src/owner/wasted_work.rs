@@ -1,7 +1,7 @@
 //! An owner's complaint about a leader that keeps ending its epochs before anything of them is saved.
 //!
 //! An honest leader takes a running part with unsaved steps only from an owner that it has not heard from, or for a
-//! rollback or a review. Its polls show which report it has last heard, so the owner knows when it had no such reason.
+//! rollback. Its polls show which report it has last heard, so the owner knows when it had no such reason.
 
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ use hivemesh_world::{Offence, Suspicion};
 
 use super::ignored_save::{PATIENCE, REMEMBERED};
 
-/// More than the reviews that one leader may hold, and the once that it relieves a suspect.
+/// Well beyond the once that a leader relieves a suspect.
 const LOSSES_MIN: u32 = 6;
 
 /// The leader's rank, and the number of the standing rollback.

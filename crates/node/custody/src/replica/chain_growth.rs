@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 
 use super::Replica;
-use crate::wire::AskConfiguration;
+use crate::wire::Ping;
 
 /// A chain of up to this many certificates grows freely. That is a sixteenth of what a call takes, or less.
 const FREE_LENGTH: usize = 32;
@@ -45,7 +45,7 @@ impl ChainGrowth {
 impl Replica {
     /// Whether one of these former signers no longer answers.
     pub(super) async fn has_one_gone(&self, dropped: Vec<PeerId>) -> bool {
-        let (directory, question) = (&self.directory, &AskConfiguration { council: self.council });
+        let (directory, question) = (&self.directory, &Ping);
         let has_gone = async |peer| {
             directory.net.is_silent(peer) || directory.call(peer, question, ANSWER_AWAITED).await.is_err()
         };

@@ -5,8 +5,8 @@
 //! - The leader checks the signature and the receipts, and that the state machine would accept the save (here). It adds
 //!   the command to its next entry (`requests.rs`), of which it proposes two a second at most (`leader.rs`).
 //! - Each follower verifies the signature again before it appends the entry (`validation.rs`).
-//! - Raft commits the entry, and every replica applies it by the rules of [`CouncilState::would_accept`]. The saves
-//!   that those rules accept now count as saved.
+//! - Raft commits the entry, and every replica applies it by the rules of [`CouncilState::would_accept`].
+//! - A majority of the witnesses signs for that (`marking.rs`). The saves that those rules accept now count as saved.
 //! - The leader tells the owner which saves the new state lacks, and which holders to replace. The owner has a second
 //!   replica confirm the rest: it asks in `opinions.rs`, and is answered in `cross_checks.rs`.
 
@@ -31,6 +31,12 @@ impl Replica {
         if !(is_within_bounds(&batch) && self.leads() && save.is_genuine(self.scope)) {
             return None;
         }
+        // Without witnesses, a save would rest on the word of the founder's disk.
+        self.state
+            .lock()
+            .raft
+            .state()
+            .filter(|(_, state)| batch.saves.is_empty() || !state.witnesses.is_empty())?;
         let strangers = self.strangers(by, &batch)?;
         let has_receipts = strangers.is_empty() && self.check_receipts(by, &batch, &receipts)?;
         // A batch that fails is left out of the entry, but still waits for it. So every answer is read from the

@@ -1,6 +1,6 @@
 //! Follower reads: what any replica tells a node that won't take the leader's word alone.
 //!
-//! It answers from its own applied state. That may be behind, but it holds only what the council has committed.
+//! It answers from the last state that it knows to be confirmed. That may be behind, but no restart undoes it.
 
 use std::time::Duration;
 
@@ -10,18 +10,16 @@ use hivemesh_net::Signature;
 use hivemesh_trust::{Signers, Statement};
 
 use super::{Replica, ReplicaState};
-use crate::consensus::Configuration;
+use crate::consensus::{Configuration, RaftNode};
 use crate::limits::{CALL_TIME, COPIES_MIN, SAVE_BATCH_PARTS_MAX, TICK};
 use crate::opinions::Opinion;
 use crate::state_machine::{CouncilState, Owner, PartRecord};
 use crate::wire::{
-    AskConfiguration, AskSaveStatus, Certify, CheckReplica, CheckSaves, ConfirmOwner, Confirmed, SaveStatus,
-    SaveToCheck,
+    AskSaveStatus, Certify, CheckReplica, CheckSaves, ConfirmOwner, Confirmed, Ping, SaveStatus, SaveToCheck,
 };
 
-/// How long a replica waits to apply an entry that its caller already knows to be committed: a heartbeat and a round
-/// trip.
-const LAG_MAX: Duration = Duration::from_secs(2);
+/// How long a replica waits for an entry that its caller knows to be committed, and for its confirmation: three round trips.
+const LAG_MAX: Duration = Duration::from_secs(3);
 
 impl Replica {
     /// The second signature for an ownership certificate. The owner must ask for it itself, which shows that it is a
@@ -54,7 +52,7 @@ impl Replica {
         AskSaveStatus { parts, .. }: AskSaveStatus,
     ) -> Option<Vec<SaveStatus>> {
         let state = self.state.lock();
-        let (_, council_state) = state.raft.state()?;
+        let (_, council_state) = state.raft.confirmed()?;
         let statuses = council_state.statuses(holder, |saved| saved.holders.len() >= COPIES_MIN);
         Some(statuses.filter(|status| parts.contains(&status.part)).collect())
     }
@@ -111,7 +109,8 @@ impl Replica {
         if !(signers.is_sound() && is_leader(&self.state.lock())) {
             return None;
         }
-        let newcomers = self.wait_for(|configuration, council_state| {
+        let newcomers = self.wait_until(|raft| {
+            let (configuration, council_state) = raft.state()?;
             let present = council_state.authority.chain.signers();
             let newcomers =
                 || signers.peers.iter().copied().filter(|&peer| !present.has(peer)).collect::<Vec<_>>();
@@ -122,9 +121,9 @@ impl Replica {
         });
         let (newcomers, replaces, dropped) = newcomers.await?;
         let is_free = replaces || self.state.lock().chain_growth.may_grow(self.world().now());
-        let question = &AskConfiguration { council: self.council };
+
         let answers =
-            async |peer| self.directory.call(peer, question, CALL_TIME).await.is_ok() && self.is_member(peer);
+            async |peer| self.directory.call(peer, &Ping, CALL_TIME).await.is_ok() && self.is_member(peer);
         let is_allowed = async { is_free || self.has_one_gone(dropped).await };
         let (answered, is_allowed) = join(join_all(newcomers.into_iter().map(answers)), is_allowed).await;
         (is_allowed && answered.iter().all(|&answered| answered))
@@ -136,23 +135,33 @@ impl Replica {
         self.directory.net.member_behind(peer) == peer
     }
 
+    /// Waits a moment for `find` to find something in the confirmed state.
     pub(super) async fn wait_for<T>(
         &self,
         find: impl Fn(&Configuration, &CouncilState) -> Option<T>,
     ) -> Option<T> {
+        self.wait_until(|raft| raft.confirmed().and_then(|(configuration, state)| find(configuration, state)))
+            .await
+    }
+
+    /// A blank replica gives up at once.
+    pub(super) async fn wait_until<T>(
+        &self,
+        find: impl Fn(&RaftNode<CouncilState>) -> Option<T>,
+    ) -> Option<T> {
         let deadline = self.world().now() + LAG_MAX;
         loop {
-            let found = find_in(&self.state.lock(), &find)?;
+            let found = {
+                let raft = &self.state.lock().raft;
+                raft.state()?;
+                find(raft)
+            };
             if found.is_some() || self.world().now() >= deadline {
                 return found;
             }
             self.world().sleep(TICK / 2).await;
         }
     }
-}
-
-fn find_in<T>(state: &ReplicaState, find: impl Fn(&Configuration, &CouncilState) -> T) -> Option<T> {
-    state.raft.state().map(|(configuration, council_state)| find(configuration, council_state))
 }
 
 /// Whether `next` is a valid successor. It must keep every signer that is still in the configuration, and let nobody new

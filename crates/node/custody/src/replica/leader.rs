@@ -12,6 +12,7 @@ use hivemesh_net::{HANDLERS_MAX, Identity};
 use hivemesh_trust::{LeaderCertificate, Precedence};
 use hivemesh_world::history::Event;
 
+use super::marking::Marking;
 use super::snapshots::Snapshots;
 use super::{Replica, ReplicaState};
 use crate::Gathering;
@@ -42,8 +43,9 @@ pub struct LeaderState {
     announced: Option<Gathering>,
     /// A signers' certificate is being signed, or is on its way through the log.
     pub certifying: bool,
-    /// How often it has leapt past the epochs of another history.
-    pub leaps: u32,
+    pub(super) marking: Marking,
+    /// The same as `planned`, for a change of witnesses.
+    witnesses_planned: Option<oneshot::Receiver<()>>,
     /// Since when the voters have been counted, for a change of configuration that would give up a vote.
     pub roll_call: Option<Instant>,
     identity: Identity,
@@ -51,21 +53,23 @@ pub struct LeaderState {
     shown: BTreeSet<PeerId>,
     behind: BTreeSet<PeerId>,
     ticks: u64,
-    /// The commands of the next entry. `entry_waiters` are told when it has been applied.
+    /// The commands of the next entry. `entry_waiters` are told when it has been confirmed.
     next_entry: Vec<SignedCommand>,
     entry_bytes: usize,
     entry_waiters: Vec<oneshot::Sender<()>>,
     /// Those who wait for entries that have been proposed, in order of index. If the lead is lost their senders are
     /// dropped, which tells them that the outcome is unknown.
     waiters: VecDeque<(u64, oneshot::Sender<()>)>,
-    /// Resolves when the scheduler's last commands have been applied. It plans no more until then.
+    /// Resolves when the scheduler's last commands have been confirmed. It plans no more until they have been applied.
     pub(super) planned: Option<oneshot::Receiver<()>>,
+    /// The index of their entry.
+    planned_at: Option<u64>,
     /// When members may next be asked what they hold, in time as leader. `None` while a search is under way.
     next_search: Option<Duration>,
 }
 
 impl LeaderState {
-    /// Adds the leader's own commands to the next entry. The result resolves once that is applied, and with it
+    /// Adds the leader's own commands to the next entry. The result resolves once that is confirmed, and with it
     /// everything that was committed before this call. It is cancelled if the entry is full or the lead is lost.
     pub fn submit(&mut self, commands: Vec<Command>) -> oneshot::Receiver<()> {
         self.submit_with(None, commands)
@@ -110,9 +114,8 @@ impl Replica {
         self.state.lock().leader_state.as_ref().is_some_and(|leader_state| leader_state.shown.contains(&peer))
     }
 
-    /// Creates or drops the leader state as Raft's role changes, reports the `effects` of applied entries, and wakes
-    /// those who waited for them.
-    pub(super) fn track_leadership(self: &Arc<Self>, state: &mut ReplicaState, mut effects: Vec<Effect>) {
+    /// Creates or drops the leader state as Raft's role changes.
+    pub(super) fn track_leadership(self: &Arc<Self>, state: &mut ReplicaState) {
         let ReplicaState { raft, leader_state, candidacy, last_saves, former_leaders, predecessors, .. } =
             state;
         let term = raft.established_term();
@@ -149,7 +152,8 @@ impl Replica {
                     .succeeding(predecessors.clone()),
                 leader_certificate,
                 certifying: false,
-                leaps: 0,
+                marking: self.begin_marking(),
+                witnesses_planned: None,
                 roll_call: None,
                 identity: self.directory.net.identity().clone(),
                 shown: BTreeSet::new(),
@@ -163,28 +167,39 @@ impl Replica {
                 entry_waiters: Vec::new(),
                 waiters: VecDeque::new(),
                 planned: None,
+                planned_at: None,
                 next_search: Some(Duration::ZERO),
             });
             // The first tick comes at once, so that dead voters are replaced before another failure can cost the
             // majority.
             let replica = self.clone();
             self.world().spawn(async move { _ = replica.with(|state| replica.tick_leader(state)) });
-            // The last leader may have died between committing a save and reporting it, so every save is reported
-            // again. One that is in review may have been thrown away since, and is reported if the review keeps it.
+        }
+    }
+
+    /// Reports the `effects` of entries that have just been confirmed, and wakes those who waited for them.
+    pub(super) fn on_confirmed(
+        &self,
+        state: &mut ReplicaState,
+        mut effects: Vec<Effect>,
+        is_first_of_term: bool,
+    ) {
+        let ReplicaState { raft, leader_state, .. } = state;
+        let Some((at, base)) = raft.base() else { return };
+        // The last leader may have died between confirming a save and reporting it, so every save is reported again.
+        if is_first_of_term && leader_state.is_some() {
             effects.retain(|effect| matches!(effect, Effect::Lost { .. }));
+            let records =
+                base.state.machine.records.iter().filter(|(_, record)| !record.salvaged && !record.in_census);
             effects.extend(
-                council_state
-                    .records
-                    .iter()
-                    .filter(|(_, record)| !record.salvaged && !record.is_in_review())
-                    .filter_map(|(&part, record)| Some(Effect::Saved(part, record.saved.clone()?))),
+                records.filter_map(|(&part, record)| Some(Effect::Saved(part, record.saved.clone()?))),
             );
         }
         for effect in effects {
             self.report(effect, leader_state.is_some());
         }
         if let Some(LeaderState { waiters, .. }) = leader_state {
-            while let Some((_, waiter)) = waiters.pop_front_if(|(index, _)| *index <= raft.applied_index()) {
+            while let Some((_, waiter)) = waiters.pop_front_if(|(index, _)| *index <= at.index) {
                 waiter.send(()).unwrap_or_default();
             }
         }
@@ -231,6 +246,7 @@ impl Replica {
         let slowdown = self.directory.slowdown();
         if leader_state.ticks.is_multiple_of(slowdown.into()) {
             leader_state.scheduler.tick(slowdown);
+            self.change_witnesses(raft, leader_state);
             self.poll_members(configuration, council_state, leader_state);
         }
         if leader_state.is_due(POLL_EVERY) && self.layout.councils() > 1 {
@@ -246,7 +262,24 @@ impl Replica {
         if leader_state.ticks.is_multiple_of(ENTRY_TICKS.max(slowdown.into())) {
             self.propose_entry(raft, leader_state);
         }
-        self.reconfigure(raft, leader_state, heard);
+        // Otherwise the voters would shrink onto the last members of an evening, who alone would have the latest state.
+        if !self.is_stalled(&leader_state.marking) {
+            self.reconfigure(raft, leader_state, heard);
+        }
+    }
+
+    fn may_plan(&self, configuration: &Configuration, leader_state: &LeaderState) -> bool {
+        leader_state.scheduler.hears_a_majority(configuration) && !self.is_stalled(&leader_state.marking)
+    }
+
+    fn change_witnesses(&self, raft: &RaftNode<CouncilState>, leader_state: &mut LeaderState) -> Option<()> {
+        let (applied, confirmed) = (raft.state()?, raft.confirmed().map(|(_, state)| state));
+        leader_state.witnesses_planned.take_if(|planned| planned.try_recv() != Ok(None));
+        let change = leader_state.scheduler.plan_witnesses(applied, confirmed)?;
+        if self.may_plan(applied.0, leader_state) && leader_state.witnesses_planned.is_none() {
+            leader_state.witnesses_planned = Some(leader_state.submit(vec![change]));
+        }
+        Some(())
     }
 
     fn poll_members(
@@ -272,6 +305,7 @@ impl Replica {
             self.world().spawn(self.clone().poll(
                 leader_state.leader_certificate.precedence(),
                 leader_certificate,
+                self.is_stalled(&leader_state.marking),
                 due_poll,
             ));
         }
@@ -279,11 +313,12 @@ impl Replica {
 
     fn propose_entry(self: &Arc<Self>, raft: &mut RaftNode<CouncilState>, leader_state: &mut LeaderState) {
         let Some((configuration, council_state)) = raft.state() else { return };
-        leader_state.planned.take_if(|planned| planned.try_recv() != Ok(None));
-        let hears = leader_state.scheduler.hears_a_majority(configuration);
-        if hears && leader_state.planned.is_none() {
-            let commands = self.outrun_other_history(council_state, leader_state);
-            let commands = commands.unwrap_or_else(|| leader_state.scheduler.plan_owners(council_state));
+        let is_applied = leader_state.planned_at.take_if(|index| *index <= raft.applied_index()).is_some();
+        leader_state.planned.take_if(|planned| is_applied || planned.try_recv() != Ok(None));
+
+        let plans = self.may_plan(configuration, leader_state) && leader_state.planned.is_none();
+        if plans {
+            let commands = leader_state.scheduler.plan_owners(council_state);
             leader_state.planned = (!commands.is_empty()).then(|| leader_state.submit(commands));
         }
         if leader_state.next_search.is_some_and(|due| due <= leader_state.scheduler.time_as_leader()) {
@@ -305,6 +340,9 @@ impl Replica {
                 leader_state.entry_waiters.drain(..),
             );
             leader_state.waiters.extend(waiters.filter_map(|waiter| Some((index?, waiter))));
+            if plans {
+                leader_state.planned_at = index.filter(|_| leader_state.planned.is_some());
+            }
         }
     }
 
@@ -326,6 +364,7 @@ impl Replica {
         self: Arc<Self>,
         precedence: Precedence,
         leader_certificate: Option<LeaderCertificate>,
+        is_stalled: bool,
         due_poll: DuePoll,
     ) {
         let (DuePoll { peer, echo, assignment, .. }, (generation, _, term)) = (due_poll, precedence);
@@ -334,6 +373,7 @@ impl Replica {
             rank: (generation, term),
             leader_certificate,
             echo,
+            is_stalled,
             contacts: self
                 .directory
                 .contacts(assignment.iter().flat_map(|(_, assignment)| peers_named(assignment))),
@@ -380,7 +420,9 @@ impl Replica {
             let is_member = self.directory.net.member_behind(member) == member;
             let Some(mut inventory) = reply.ok().flatten().filter(|_| is_member) else { continue };
             if let FirstCouncil::ImportedByMe(chain) = &inventory.first_council
-                && !(self.layout.is_imported && self.directory.founder_of_the_run(chain) == Some(member))
+                && !(self.layout.is_imported
+                    && chain.scope.generation == 0
+                    && self.directory.founder_of(chain) == Some(member))
             {
                 inventory.first_council = FirstCouncil::Unknown;
             }

@@ -2,7 +2,8 @@
 //!
 //! - `leader.rs` is the leader's loop, and `reconfiguration.rs` and `snapshots.rs` are its other work.
 //! - `commit.rs` is how a save is committed, and `requests.rs` has the leader's other answers.
-//! - `validation.rs` and `snapshot_check.rs` check what other replicas send, and `cross_checks.rs` answers for a
+//! - `marking.rs` has the witnesses confirm what Raft has committed. Nothing is answered from any other state.
+//! - `validation.rs` checks what other replicas send, and `cross_checks.rs` answers for a
 //!   follower.
 //!
 //! # Where this departs from Raft
@@ -14,7 +15,7 @@
 //!   certificate.
 //! - **Commands are signed** by the member whom they concern, and followers verify them before they append.
 //! - **Snapshots of the model change** only with a second replica's signature (`seconding.rs`).
-//! - **InstallSnapshot is checked** against the other replicas' logs.
+//! - **InstallSnapshot is checked** against its mark.
 //! - **Clients ask a second replica** before they act on what a leader says.
 //! - **A leader that is caught, or named as a suspect, is ignored,** so the election timeout replaces it.
 //! - **A follower stands against a leader that neglects a part** (`neglect.rs`).
@@ -27,18 +28,19 @@ pub mod attack;
 mod barred_suspects;
 mod chain_growth;
 mod commit;
-mod configuration_check;
+
 mod cross_checks;
 mod former_leaders;
 mod last_saves;
 mod leader;
-mod lone_voter;
+
+mod marking;
 mod neglect;
 mod reconfiguration;
 mod requests;
-mod review;
+
 mod seconding;
-mod snapshot_check;
+
 mod snapshots;
 mod spares;
 mod unrepaired;
@@ -58,14 +60,16 @@ use parking_lot::Mutex;
 use rand::Rng as _;
 use tokio::sync::Notify;
 
+use crate::ReplicaStatus;
 use crate::config::Layout;
-use crate::consensus::{DiskWrite, LogTrust, Output, PersistentState, RaftMessage, RaftNode, ReplicaId};
+use crate::consensus::{
+    Configuration, DiskWrite, LogTrust, Output, PersistentState, RaftMessage, RaftNode, ReplicaId, era_of,
+};
 use crate::directory::Directory;
-use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK, VOTER_HEARD_WITHIN};
+use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK};
 use crate::snapshots::Elsewhere;
 use crate::state_machine::{CouncilState, Effect};
 use crate::wire::{CreateReplica, RaftCall};
-use crate::{Outage, ReplicaStatus};
 use barred_suspects::BarredSuspects;
 use chain_growth::ChainGrowth;
 use former_leaders::FormerLeaders;
@@ -73,7 +77,7 @@ use last_saves::LastSaves;
 use leader::LeaderState;
 pub use neglect::LEADER_WATCHED_EVERY;
 use neglect::Neglect;
-pub use review::OpenReview;
+
 pub use unrepaired::COPIES_COUNTED_EVERY;
 use validation::Candidacy;
 
@@ -86,13 +90,14 @@ pub struct Replica {
     directory: Directory,
     state: Mutex<ReplicaState>,
     has_writes: Notify,
-    /// Held while a Raft snapshot is being checked. It says since when no other replica has been able to judge one.
-    snapshot_check: tokio::sync::Mutex<Option<Instant>>,
+    /// Wakes the leader's task that makes marks.
+    has_unmarked: Notify,
     /// What the other councils last said of their snapshots, and when. Held while they are asked.
     elsewhere: Arc<tokio::sync::Mutex<Option<(Elsewhere, Instant)>>>,
     /// Set when a write fails or the replica is removed. To the rest of the council, that looks like a crash.
     stopped: AtomicBool,
-    outlived: AtomicBool,
+    /// Its log has turned out to be false.
+    discarded: AtomicBool,
 }
 
 /// When each replica of the configuration last sent a message, and how far it then trusted its log.
@@ -118,8 +123,6 @@ struct ReplicaState {
     /// The peers that have lied to this replica. It takes no more messages from them.
     liars: BTreeSet<PeerId>,
     suspects: BarredSuspects,
-    /// For each leader that has sent a doubt: the highest epoch before its first, and when that came.
-    first_leaps: BTreeMap<PeerId, (u32, Instant)>,
     last_saves: LastSaves,
     neglect: Neglect,
     /// The signers of the generation before, if this node has founded this one in this life and knew them.
@@ -140,7 +143,7 @@ impl ReplicaState {
 /// The replica stops when this is dropped.
 pub struct RunningReplica {
     pub replica: Arc<Replica>,
-    _tasks: [Task; 3],
+    _ticks: Task,
 }
 
 impl Drop for RunningReplica {
@@ -189,12 +192,11 @@ impl Replica {
             chain_growth: ChainGrowth::new(world.now()),
             liars: BTreeSet::new(),
             suspects: BarredSuspects::new(world.now()),
-            first_leaps: BTreeMap::new(),
             last_saves: LastSaves::default(),
             neglect: Neglect::default(),
             predecessors: None,
         });
-        let (has_writes, snapshot_check, stopped, outlived) = Default::default();
+        let (has_writes, has_unmarked, stopped, discarded) = Default::default();
         let scope = layout.scope(council, generation);
         let replica = Arc::new(Self {
             council,
@@ -205,10 +207,10 @@ impl Replica {
             directory,
             state,
             has_writes,
-            snapshot_check,
+            has_unmarked,
             elsewhere: Arc::default(),
             stopped,
-            outlived,
+            discarded,
         });
         replica.with(|_| ());
         let writer = replica.clone();
@@ -219,12 +221,7 @@ impl Replica {
             }
             drop(file_lock);
         });
-        let _tasks = [
-            world.spawn_owned(replica.clone().keep_ticking()),
-            world.spawn_owned(replica.clone().check_configuration()),
-            world.spawn_owned(replica.clone().watch_for_divergence()),
-        ];
-        RunningReplica { replica, _tasks }
+        RunningReplica { _ticks: world.spawn_owned(replica.clone().keep_ticking()), replica }
     }
 
     /// Call it every second or so.
@@ -239,8 +236,60 @@ impl Replica {
         self.state.lock().former_leaders.note_silences(silences, self.world().now());
     }
 
-    pub fn state_if_sure(&self) -> Option<PersistentState<CouncilState>> {
-        self.state.lock().raft.state_if_sure()
+    /// All that its file would hold if every write had succeeded.
+    pub fn log(&self) -> PersistentState<CouncilState> {
+        self.state.lock().raft.log()
+    }
+
+    pub fn is_sure(&self) -> bool {
+        self.state.lock().raft.is_sure()
+    }
+
+    /// Whether its log is on disk, as it was when it started.
+    pub fn has_written(&self) -> bool {
+        self.state.lock().raft.has_written()
+    }
+
+    pub fn note_predecessors(&self, predecessors: Option<Vec<PeerId>>) {
+        self.state.lock().predecessors = predecessors;
+    }
+
+    /// For the voter that has begun a new era: it stands for election without waiting for its turn.
+    pub fn campaign(self: &Arc<Self>) {
+        self.with(|state| state.raft.campaign());
+    }
+
+    pub fn era(&self) -> u32 {
+        era_of(self.id)
+    }
+
+    /// Whether anybody has been added to its council, by any entry in its log.
+    pub fn has_grown(&self) -> bool {
+        self.state
+            .lock()
+            .raft
+            .configuration_at_end()
+            .is_none_or(|at_end| at_end.revision() > 0 || self.era() > 0)
+    }
+
+    /// Whether its log makes it the only voter, and names no witnesses.
+    pub fn rests_on_this_disk(&self) -> bool {
+        let raft = &self.state.lock().raft;
+        let is_alone = |configuration: &Configuration, state: &CouncilState| {
+            state.witnesses.is_empty() && configuration.voters().all(|(replica, _)| replica == self.id)
+        };
+        raft.state().is_some_and(|(configuration, state)| is_alone(configuration, state))
+            && raft.state_at_end().is_some_and(|at_end| is_alone(&at_end.configuration, &at_end.machine))
+    }
+
+    /// Whether it has stopped because its log is false, and must begin again blank.
+    pub fn is_discarded(&self) -> bool {
+        self.discarded.load(Ordering::Relaxed)
+    }
+
+    fn discard_log(&self) {
+        self.discarded.store(true, Ordering::Relaxed);
+        self.stop();
     }
 
     pub fn note_remembered(&self) {
@@ -266,7 +315,7 @@ impl Replica {
     /// The state as it would be if the whole log were committed. A leader that has since died may have known that it
     /// was.
     pub fn council_state(&self) -> Option<CouncilState> {
-        self.state.lock().raft.replay()
+        Some(self.state.lock().raft.state_at_end()?.machine)
     }
 
     pub fn predecessors(&self) -> Option<Vec<PeerId>> {
@@ -289,6 +338,11 @@ impl Replica {
         ReplicaStatus {
             council: self.council,
             generation: self.generation,
+            era: self.era(),
+            witnesses: raft
+                .confirmed()
+                .map(|(_, state)| state.witnesses.electorate().members())
+                .unwrap_or_default(),
             leads: leader_state.is_some(),
             votes: raft.is_sure() && voters.iter().any(|&(replica, _)| replica == self.id),
             voters: voters.into_iter().map(|(_, peer)| peer).collect(),
@@ -303,23 +357,6 @@ impl Replica {
         }
     }
 
-    /// Explains why the council has no leader. Only a voter can, since nobody sends a learner RequestVote.
-    pub fn outage(&self) -> Option<Outage> {
-        if self.has_no_voter_but(self.directory.net.id()) {
-            return None;
-        }
-        let ReplicaState { raft, heard, .. } = &*self.state.lock();
-        let (configuration, _) = raft
-            .state()
-            .filter(|(configuration, _)| configuration.voters().any(|(replica, _)| replica == self.id))?;
-        let present = |replica| match heard.get(&replica) {
-            _ if replica == self.id => Some(raft.log_trust()),
-            Some(&(when, log_trust)) if self.world().since(when) < VOTER_HEARD_WITHIN => Some(log_trust),
-            _ => None,
-        };
-        Some(Outage::new(self.council, self.generation, configuration, present))
-    }
-
     fn endorse(&self, statement: Statement<'_>) -> Endorsement {
         self.scope.endorse(self.directory.net.identity(), statement)
     }
@@ -331,7 +368,8 @@ impl Replica {
     fn stop(&self) {
         self.stopped.store(true, Ordering::Relaxed);
         self.has_writes.notify_one();
-        if self.state.lock().leader_state.take().is_some() {
+        let led = self.state.lock().leader_state.take();
+        if led.is_some() {
             self.directory.announce(self.council, None);
         }
     }
@@ -347,13 +385,19 @@ impl Replica {
         if state.leader_state.is_some() && state.raft.effects().contains(&Effect::SignaturesDue) {
             state.raft.publish_commit();
         }
-        let Output { messages, writes, effects } = state.raft.take_output();
+        // What entries have done is reported once they are confirmed.
+        let Output { messages, writes, effects: _ } = state.raft.take_output();
         if !writes.is_empty() {
             state.writes.extend(writes);
             self.has_writes.notify_one();
         }
         self.renew_leader_certificate(state);
-        self.track_leadership(state, effects);
+        self.track_leadership(state);
+        if state.leader_state.is_some()
+            && state.raft.base().map(|(at, _)| at.index) < Some(state.raft.applied_index())
+        {
+            self.has_unmarked.notify_one();
+        }
         messages.into_iter().for_each(|message| self.send(state, message));
         Some(result)
     }
@@ -374,25 +418,19 @@ impl Replica {
                 reply.iter().for_each(|heard| replica.take_reply(state, peer, &request.message, heard));
             });
             if reply.is_ok_and(|heard| heard.blank) {
-                replica.on_blank_reply(peer, request.message).await;
+                replica.on_blank_reply(peer, to).await;
             }
         });
     }
 
-    /// `peer` has answered that it has no log for the replica to which `message` went. A candidate counts that as a
-    /// blank vote, and a leader has the peer create the replica.
-    async fn on_blank_reply(self: &Arc<Self>, peer: PeerId, message: RaftMessage) {
-        let create = self.with(|state| {
-            if let Some(vote) = message.blank_vote() {
-                state.receive(vote, self.world().now());
-            }
-            Some(CreateReplica {
-                leader_certificate: state.candidacy.leader_certificate.clone()?,
-                replica: message.to,
-            })
-        });
-        if let Some(create) = create.flatten() {
-            self.directory.call(peer, &create, CALL_TIME).await.unwrap_or_default();
+    /// `peer` has answered that it has no log for `replica`. A leader has it create one.
+    async fn on_blank_reply(&self, peer: PeerId, replica: ReplicaId) {
+        let leader_certificate = self.state.lock().candidacy.leader_certificate.clone();
+        if let Some(leader_certificate) = leader_certificate {
+            self.directory
+                .call(peer, &CreateReplica { leader_certificate, replica }, CALL_TIME)
+                .await
+                .unwrap_or_default();
         }
     }
 
@@ -402,6 +440,7 @@ impl Replica {
             self.with(|state| {
                 state.raft.tick();
                 self.tick_leader(state);
+                self.tell_replicas(state);
             });
         }
     }

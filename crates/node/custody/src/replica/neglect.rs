@@ -132,7 +132,7 @@ impl Replica {
         let leader = self.followed(state)?;
         let ReplicaState { raft, neglect, last_saves, .. } = state;
         let (_, council_state) = raft.state()?;
-        // A review or a census may rightly wait for long, and an election would only begin it again.
+        // A census may rightly wait for long, and an election would only begin it again.
         let waits = !council_state.has_started() || council_state.records.values().any(|one| one.in_census);
         if neglect.leader != Some(leader) || waits {
             *neglect = Neglect { leader: Some(leader), ..Neglect::default() };

@@ -37,7 +37,7 @@ impl Replica {
         heard: &Heard,
     ) {
         let roll_call = leader_state.roll_call.take();
-        let Some((configuration, CouncilState { authority, .. })) = raft.state() else { return };
+        let Some((configuration, CouncilState { authority, era, .. })) = raft.state() else { return };
         if !(leader_state.scheduler.hears_a_majority(configuration) && raft.can_reconfigure()) {
             return;
         }
@@ -68,7 +68,11 @@ impl Replica {
                 && known.number >= present.number
                 && known.has(self.directory.net.id())
         });
-        if (wanted != *present || is_outnumbered == Some(true))
+        // At most one certificate is ever unconfirmed, so a new era knows how many it must outnumber.
+        let is_confirmed =
+            raft.confirmed().is_some_and(|(_, state)| state.authority.chain.signers() == present);
+        if (wanted != *present || is_outnumbered == Some(true) || present.number < era.signers_floor)
+            && is_confirmed
             && !std::mem::replace(&mut leader_state.certifying, true)
         {
             let next = Signers { number: present.number + 1, ..wanted };

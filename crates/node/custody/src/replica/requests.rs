@@ -1,7 +1,7 @@
-//! The leader's answers to members. Each waits for an entry to be committed, even if it only reads, so none comes
-//! from a deposed leader.
+//! The leader's answers to members. Each waits for an entry to be confirmed, even if it only reads, so none comes
+//! from a deposed leader or an era that has ended.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hivemesh_ids::{PartId, PeerId, Version};
@@ -33,8 +33,8 @@ impl Replica {
     pub fn distrust(&self, suspects: &[PeerId]) {
         let state = &mut *self.state.lock();
         state.leader_state.iter_mut().for_each(|leader_state| leader_state.scheduler.distrust(suspects));
-        // After a blackout, a suspect's log may be the only one that can win.
-        let configurations = state.raft.state().filter(|_| state.raft.is_sure()).into_iter();
+
+        let configurations = state.raft.state().into_iter();
         let voters: Vec<_> = configurations
             .flat_map(|(configuration, _)| configuration.voters())
             .map(|(_, peer)| peer)
@@ -48,7 +48,7 @@ impl Replica {
         let applied = self.with(|state| Some(state.leader_state.as_mut()?.submit(Vec::new())));
         self.world().within(CONFIRMATION_AWAITED, applied??).await?.ok()?;
         let state = self.state.lock();
-        self.confirmation(state.raft.state().filter(|_| state.leader_state.is_some())?.1, peer, &asked)
+        self.confirmation(state.raft.confirmed().filter(|_| state.leader_state.is_some())?.1, peer, &asked)
     }
 
     pub async fn waiting(self: &Arc<Self>) -> Option<(u32, Vec<WaitingPart>)> {
@@ -117,7 +117,6 @@ impl Replica {
         }
         let command = Command::ReportLostCopies { holder, copies: audit.missing.clone() };
         let strike = SignedCommand { command, signature: audit.signature };
-        let remembered: BTreeMap<_, _> = audit.remembered.into_iter().collect();
         let held: BTreeSet<_> = audit.held.into_iter().collect();
         let relay = |council_state: &CouncilState| {
             let is_listed = |&(part, digest): &(PartId, _)| {
@@ -128,21 +127,11 @@ impl Replica {
                 audit.missing.len() <= council_state.records.len() && audit.missing.iter().any(is_listed);
             (is_news && strike.is_genuine(self.scope)).then_some(strike)
         };
-        let propose = |_: &Scheduler, council_state: &CouncilState| {
-            let saves: Vec<_> = remembered
-                .into_iter()
-                .filter(|&(part, saved)| council_state.has_missed(part, saved))
-                .collect();
-            if !saves.is_empty() {
-                tracing::warn!(member = %holder, parts = saves.len(), "a member remembers saves that a recovery missed");
-            }
-            Vec::from_iter((!saves.is_empty()).then_some(Command::ReportMissedSaves { saves }))
-        };
         let answer = |scheduler: &Scheduler, council_state: &CouncilState| {
             let statuses = council_state.statuses(holder, |saved| scheduler.live_copies(saved) >= COPIES_MIN);
             statuses.filter(|status| status.listed || held.contains(&status.part)).collect()
         };
-        self.relay_and_answer(relay, propose, answer).await
+        self.relay_and_answer(relay, |_, _| Vec::new(), answer).await
     }
 
     pub async fn survey(self: &Arc<Self>, survey: Survey) -> Option<Surveyed> {
@@ -160,7 +149,7 @@ impl Replica {
                         .saved
                         .as_ref()
                         .map(|saved| scheduler.likeliest_first(scheduler.with_spares(part, saved)));
-                    // What a search or a review has found may never have been confirmed, and a later epoch may have
+                    // What a search has found may never have been confirmed, and a later epoch may have
                     // served without it. So it is not shown under its own version.
                     let is_restored = record.rewound || (record.salvaged && !record.is_imported());
                     let restored_in = (is_restored && !record.in_census).then_some(record.epoch);
@@ -170,12 +159,10 @@ impl Replica {
                     (part, PartLocation { owner, copies, restored_in, salvaged, rewound, since, rollback })
                 })
                 .collect();
-            // "Nothing is saved" would be a wrong answer while a census or a review lasts. But a part whose review waits
+            // "Nothing is saved" would be a wrong answer while a census lasts. But a part that waits
             // for all its holders must not hide the others, and its flags keep readers from taking it.
-            let is_known = |(&part, record): (&PartId, &PartRecord)| {
-                !record.in_census
-                    || record.saved.as_ref().is_some_and(|saved| scheduler.are_all_away(saved))
-                    || scheduler.awaited_in_review(part, record).is_some()
+            let is_known = |(_, record): (&PartId, &PartRecord)| {
+                !record.in_census || record.saved.as_ref().is_some_and(|saved| scheduler.are_all_away(saved))
             };
             asked().all(is_known).then_some(records)
         };
@@ -191,7 +178,7 @@ impl Replica {
         Some(Surveyed { records, contacts: self.directory.contacts(holders.into_iter().chain(replicas)) })
     }
 
-    /// Proposes commands, waits until they are applied, and then answers from the new state. `None` if this replica
+    /// Proposes commands, waits until they are confirmed, and then answers from the new state. `None` if this replica
     /// doesn't lead, or stops leading first.
     pub(super) async fn propose_and_answer<T>(
         self: &Arc<Self>,
@@ -217,6 +204,6 @@ impl Replica {
         });
         self.world().within(SLOW_CALL_TIME, applied??).await?.ok()?;
         let state = self.state.lock();
-        Some(answer(&state.leader_state.as_ref()?.scheduler, state.raft.state()?.1))
+        Some(answer(&state.leader_state.as_ref()?.scheduler, state.raft.confirmed()?.1))
     }
 }

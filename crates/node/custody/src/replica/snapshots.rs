@@ -323,7 +323,7 @@ impl Replica {
     pub fn recorded(&self, parts: &BTreeSet<PartId>) -> Option<Recorded> {
         let mut recorded = Recorded { contents: self.contents()?, ..Recorded::default() };
         let state = self.state.lock();
-        let (_, council_state) = state.raft.state()?;
+        let (_, council_state) = state.raft.confirmed()?;
         for (&part, record) in council_state.records.iter().filter(|(part, _)| parts.contains(part)) {
             let with_spares = |saved: &Copies| match &state.leader_state {
                 Some(leader_state) => leader_state.scheduler.with_spares(part, saved),

@@ -53,7 +53,7 @@ impl Replica {
         let vote = (follows && has_certificate).then(|| self.endorse(leads));
         if is_authorized
             && self.verify_entries(from, &message, rules).await
-            && self.verify_snapshot(from, &message, rules.1.rollback_number()).await
+            && self.verify_snapshot(from, &message)
         {
             self.with(|state| {
                 if state.raft.peer(message.from).is_none() {
@@ -87,8 +87,7 @@ impl Replica {
         if message.is_request_vote() && state.suspects.refuses_vote(from, self.world().now()) {
             return false;
         }
-        let is_signer =
-            || self.directory.with_chain(self.council, |chain| chain.signers().has(from)) == Some(true);
+        let is_signer = || self.directory.is_signer(self.council, from);
         match credential {
             Some(Credential::LeaderCertificate(leader_certificate)) if message.is_from_leader() => {
                 let is_its =
@@ -147,7 +146,7 @@ impl Replica {
         };
         let due_s =
             commands.iter().try_fold(0, |latest, signed| Some(signed.command.due_s(retention)?.max(latest)));
-        match due_s.filter(|_| commands.iter().all(is_ordered) && self.admits_review(leader, &commands)) {
+        match due_s.filter(|_| commands.iter().all(is_ordered)) {
             Some(due_s) => has_come(&self.directory, due_s).await,
             None => false,
         }

@@ -28,7 +28,7 @@ pub struct Assignment {
     /// The highest replica id that the council has used. The member has lost any replica up to this one, other than
     /// `replica`.
     pub last_replica_id: ReplicaId,
-    pub configuration_revision: u64,
+    pub is_witness: bool,
     /// How many councils each node should serve, at the swarm's present size.
     pub councils_each: Option<u16>,
     /// The member wants to go, and the council has taken over all that its other members can. Whether that is all, the
@@ -53,8 +53,6 @@ pub struct Notices {
     pub unplaced: u32,
     /// How many saves have long had under three copies, of parts that nobody runs.
     pub short: u32,
-    /// How many parts wait for members to say whether they know of later saves.
-    pub in_review: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,8 +101,6 @@ pub struct MemberReport {
     pub running: Vec<(PartId, u32)>,
     /// Some part of its own has steps that are not saved.
     pub has_unsaved: bool,
-    /// Of all that it has begun or holds, in this generation.
-    pub highest_epoch: u32,
     pub leaving: bool,
     /// Whether its disk takes writes. `has_room` says whether it has space for copies too.
     pub writable: bool,

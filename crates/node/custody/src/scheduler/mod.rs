@@ -6,7 +6,7 @@
 //! - `spares.rs` has more copies made of a save that its owner is not repairing.
 //! - `complaints.rs` takes shards from an owner that answers no pulls.
 //! - `stagnation.rs` moves parts away from an owner that no longer saves them.
-//! - `voter_planner.rs` chooses voters and learners.
+//! - `voter_planner.rs` chooses voters and learners, and `witness_planner.rs` witnesses.
 //! - `assignment.rs` has what a poll carries each way.
 //!
 //! Nothing here is replicated, and no promise depends on these decisions being good. They become commands, which the
@@ -19,7 +19,7 @@ mod owners;
 mod partners;
 mod past_owners;
 mod placement;
-mod review;
+
 mod salvage;
 mod spares;
 mod stagnation;
@@ -27,6 +27,7 @@ mod stagnation;
 mod tests;
 mod voter_planner;
 mod voter_rank;
+mod witness_planner;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -35,7 +36,6 @@ use hivemesh_ids::{PartId, PeerId, Version};
 
 pub use assignment::{Assignment, MemberReport, Notices, PartTask, Room, TaskKind};
 pub use members::SILENCES_MAX;
-pub use review::{KnownMembers, Memory, Review, STRANGERS_AWAITED, Verdict};
 pub use salvage::SearchResults;
 pub use spares::DueSpare;
 pub use voter_planner::VoterPlan;
@@ -60,6 +60,8 @@ const MEMBERS_WANTED: f32 = 64.0;
 const NOTICES_MAX: usize = 12;
 /// A new leader waits this long for holders to find it, before it asks what they have.
 const CENSUS_WAIT: Duration = Duration::from_secs(25);
+/// Members that the record doesn't name must find the leader, and each looks for one at least every 6 s.
+const STRANGERS_AWAITED: Duration = Duration::from_secs(12);
 
 pub struct Scheduler {
     layout: Layout,
@@ -76,8 +78,12 @@ pub struct Scheduler {
     revisions: u64,
     /// Members that want to leave, and that no snapshot needs.
     dispensable: BTreeSet<PeerId>,
-    /// The later saves that a review waits for.
-    awaited: BTreeMap<PartId, Memory>,
+    /// Those on the list of witnesses, by the applied state or the confirmed one.
+    witnesses: BTreeSet<PeerId>,
+    /// That list is confirmed, and is the best that there can be.
+    witnesses_settled: bool,
+    /// Since when the witnesses have been counted, for a change that drops one that still signs.
+    roll_call: Option<Duration>,
     /// For [`PartTask::unsaved_s`].
     unsaved_s: BTreeMap<PartId, u32>,
     /// The signers of the generation before, if this leader has just founded its own and knew them.
@@ -110,7 +116,9 @@ impl Scheduler {
             councils_each: None,
             revisions: 0,
             dispensable: BTreeSet::new(),
-            awaited: BTreeMap::new(),
+            witnesses: BTreeSet::new(),
+            witnesses_settled: false,
+            roll_call: None,
             unsaved_s: BTreeMap::new(),
             predecessors: None,
             census_from: Duration::ZERO,
@@ -197,15 +205,6 @@ impl Scheduler {
         self.members.all.keys().copied().filter(|&peer| self.members.live(peer).is_some()).collect()
     }
 
-    /// The members that have had a later epoch than this, with theirs, the latest first.
-    pub fn members_ahead_of(&self, epoch: u32) -> Vec<(u32, PeerId)> {
-        let epochs =
-            self.members.all.keys().filter_map(|&peer| Some((self.members.live(peer)?.highest_epoch, peer)));
-        let mut ahead: Vec<_> = epochs.filter(|&(highest, _)| highest > epoch).collect();
-        ahead.sort_by(|a, b| b.cmp(a));
-        ahead
-    }
-
     pub fn member_statuses(&self) -> BTreeMap<PeerId, MemberStatus> {
         let status = |peer| {
             let &MemberReport { life, leaving, site, has_unsaved, .. } = self.members.live(peer)?;
@@ -234,6 +233,7 @@ impl Scheduler {
 
     pub fn is_settled(&self) -> bool {
         self.voters_settled
+            && self.witnesses_settled
             && self.owners.is_settled()
             && (self.layout.councils() == 1 || self.councils_each.is_some())
     }
@@ -248,6 +248,7 @@ impl Scheduler {
         let mut needed = BTreeSet::new();
         needed
             .extend(holders.copied().chain(owners).chain(configuration.replicas().map(|(_, peer, _)| peer)));
+        needed.extend(council_state.witnesses.electorate().members());
         self.members.keep(&needed);
         self.members.adjust_weights();
         self.owners.observe(council_state, &self.members);
@@ -318,6 +319,30 @@ impl Scheduler {
         next
     }
 
+    /// The next step toward the list that the council should have. There is none until the last step is `confirmed`.
+    pub fn plan_witnesses(
+        &mut self,
+        (configuration, council_state): (&Configuration, &CouncilState),
+        confirmed: Option<&CouncilState>,
+    ) -> Option<Command> {
+        let (list, confirmed) = (&council_state.witnesses, confirmed.map(|state| &state.witnesses));
+        self.witnesses =
+            confirmed.into_iter().chain([list]).flat_map(|one| one.electorate().members()).collect();
+        let next =
+            witness_planner::plan(list, &self.members, &configuration.next_voters(), council_state.salt);
+        self.witnesses_settled = confirmed == Some(list) && next.is_none();
+        let roll_call = self.roll_call.take();
+        let to = next.filter(|_| confirmed == Some(list))?;
+        if list.next().is_none() {
+            let began = roll_call.unwrap_or(self.members.now);
+            if !witness_planner::is_safe_to_begin(list, &to, &self.members, began) {
+                self.roll_call = Some(began);
+                return None;
+            }
+        }
+        Some(Command::ChangeWitnesses { revision: list.revision(), to })
+    }
+
     pub fn unpaired_voter(&self) -> Option<ReplicaId> {
         self.voter_planner.unpaired
     }
@@ -327,7 +352,7 @@ impl Scheduler {
     pub fn lacks_company(&self, council_state: &CouncilState) -> bool {
         let is_missing = |&&peer: &&PeerId| self.members.live(peer).is_none();
         self.time_as_leader() >= STRANGERS_AWAITED
-            && council_state.records.values().any(|record| record.in_census && !record.is_in_review())
+            && council_state.records.values().any(|record| record.in_census)
             && self.live_members().len() < COPIES_MIN
             && self
                 .predecessors
@@ -347,36 +372,25 @@ impl Scheduler {
             .collect()
     }
 
-    pub fn set_awaited(&mut self, saves: BTreeMap<PartId, Memory>) {
-        self.awaited = saves;
-    }
-
-    pub fn awaited_in_review(&self, part: PartId, record: &PartRecord) -> Option<&Memory> {
-        self.awaited.get(&part).filter(|_| record.is_in_review() && !record.given_up)
-    }
-
     /// Parts that can't go on until a peer returns with a copy, or the organiser gives them up.
     pub fn waiting<'a>(&'a self, council_state: &'a CouncilState) -> impl Iterator<Item = WaitingPart> + 'a {
         let waits = |part, record: &PartRecord| {
             let is_out_of_reach = match &record.saved {
                 Some(saved) => self.are_all_away(saved),
                 None => {
-                    record.in_census
-                        && !record.is_in_review()
-                        && self.time_as_leader() >= self.census_from + CENSUS_WAIT + SEARCH_EVERY
+                    record.in_census && self.time_as_leader() >= self.census_from + CENSUS_WAIT + SEARCH_EVERY
                 }
             };
             is_out_of_reach
                 && !self.owners.is_running(part)
                 && !record.may_resume(None, council_state.generation())
         };
-        council_state.records.iter().filter_map(move |(&part, record)| {
-            let recorded = || record.saved.as_ref().map(|saved| saved.holders.clone()).unwrap_or_default();
-            let (remembered_by, awaited) =
-                self.awaited_in_review(part, record).map(|one| (one.witness, one.holders.clone())).unzip();
-            let holders = awaited.or_else(|| waits(part, record).then(recorded))?;
-            Some(WaitingPart { part, saved: record.saved_version(), holders, remembered_by })
-        })
+        council_state.records.iter().filter(move |&(&part, record)| waits(part, record)).map(
+            |(&part, record)| {
+                let holders = record.saved.as_ref().map(|saved| saved.holders.clone()).unwrap_or_default();
+                WaitingPart { part, saved: record.saved_version(), holders }
+            },
+        )
     }
 
     /// Notes the copies that `holder` keeps of versions that their parts went on without.
@@ -401,7 +415,6 @@ impl Scheduler {
             gathering: self.gathering(),
             unplaced: self.owners.unplaced(),
             short: self.long_short(),
-            in_review: council_state.records.values().filter(|record| record.is_in_review()).count() as u32,
         }
     }
 
@@ -485,6 +498,7 @@ impl Scheduler {
             let Some(report) = &member.report else { continue };
             let tasks = tasks.remove(&Owner { peer, life: report.life }).unwrap_or_default();
             let replica = configuration.replica_of(peer);
+            let is_witness = self.witnesses.contains(&peer);
             let stays_listed = are_last_voters && voters.contains(&peer);
             let is_needed =
                 !tasks.is_empty() || relied_on.contains(&peer) || (is_searching && report.has_copies);
@@ -492,7 +506,7 @@ impl Scheduler {
             let assignment = Assignment {
                 life: report.life,
                 released: report.leaving
-                    && notices.in_review == 0
+                    && (!is_witness || self.witnesses_settled)
                     && !self.members.distrusted.contains(&peer)
                     && is_done,
                 tasks,
@@ -501,7 +515,7 @@ impl Scheduler {
                 lacks_voters,
                 replica,
                 last_replica_id: configuration.last_replica_id(),
-                configuration_revision: configuration.revision(),
+                is_witness,
                 councils_each: self.councils_each,
                 notices: notices.clone(),
                 silences: replica.map(|_| silences.clone()).unwrap_or_default(),

@@ -1,8 +1,7 @@
 //! Going on when the council's state doesn't know where a part's learning is.
 //!
-//! One member may lie, so a checkpoint is believed only on the word of two: each either holds it, remembers it as
-//! saved, or has signed the voucher that lies beside a copy. Every copy of a save has such a voucher, so one surviving
-//! holder is still enough.
+//! One member may lie, so a checkpoint is believed only on the word of two: each either holds it, or has signed the voucher
+//! that lies beside a copy. Every copy of a save has such a voucher, so one surviving holder is still enough.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +10,7 @@ use hivemesh_ids::{PartId, PeerId};
 
 use crate::checkpoint::{Digest, Label};
 use crate::import::IMPORTED;
-use crate::limits::{COPIES_OF_SHARD, HOLDERS_MAX};
+use crate::limits::COPIES_OF_SHARD;
 use crate::receipt::Voucher;
 use crate::state_machine::{Command, Copies, CouncilState, PartRecord};
 use crate::wire::{DiskInventory, FirstCouncil};
@@ -21,7 +20,6 @@ use crate::wire::{DiskInventory, FirstCouncil};
 pub struct SearchResults {
     parts: BTreeMap<PartId, BTreeMap<Label, CopyEvidence>>,
     vouchers: Vec<Voucher>,
-    had_lost: BTreeMap<PartId, BTreeSet<PeerId>>,
     first_council: BTreeMap<PeerId, FirstCouncil>,
 }
 
@@ -31,8 +29,6 @@ struct CopyEvidence {
     holders: BTreeSet<PeerId>,
     /// Those who hold it as a part of a snapshot.
     snapshot_holders: BTreeSet<PeerId>,
-    /// The voters of an earlier generation that remember it as saved, each with the holders that it remembers.
-    remembered_by: BTreeMap<PeerId, Vec<PeerId>>,
     /// The place of a voucher that its first holder showed, and that another key has signed.
     voucher: Option<usize>,
 }
@@ -40,9 +36,8 @@ struct CopyEvidence {
 impl SearchResults {
     /// Only for a member that has answered. A chain in its answer must have been verified.
     pub fn add(&mut self, member: PeerId, inventory: DiskInventory) {
-        let DiskInventory { held, vouchers, in_snapshots, remembered, had_lost, first_council } = inventory;
+        let DiskInventory { held, vouchers, in_snapshots, first_council } = inventory;
         self.first_council.insert(member, first_council);
-        had_lost.into_iter().for_each(|part| _ = self.had_lost.entry(part).or_default().insert(member));
         let mut vouched = BTreeMap::<Digest, usize>::new();
         for voucher in vouchers.into_iter().filter(|voucher| voucher.receipt.holder != member) {
             vouched.extend(voucher.receipt.entries.iter().map(|one| (one.digest, self.vouchers.len())));
@@ -56,30 +51,19 @@ impl SearchResults {
         for (part, label) in in_snapshots {
             self.evidence(part, label).snapshot_holders.insert(member);
         }
-        for (part, Copies { label, mut holders }) in remembered {
-            holders.truncate(HOLDERS_MAX);
-            self.evidence(part, label).remembered_by.insert(member, holders);
-        }
     }
 
     fn evidence(&mut self, part: PartId, label: Label) -> &mut CopyEvidence {
         self.parts.entry(part).or_default().entry(label).or_default()
     }
 
-    /// What a census has learned besides the saves, if anything. It must be applied before any part resumes.
+    /// The parts that a census has found never to have been saved, if any. It must be applied before any part resumes.
     pub fn findings(&self, council_state: &CouncilState, leader: PeerId) -> Option<Command> {
-        let in_census =
-            || council_state.records.iter().filter(|(_, one)| one.in_census && !one.is_in_review());
-        let has_lost = |part: &PartId| self.had_lost.get(part).is_some_and(|members| members.len() >= 2);
-        let had_lost: Vec<_> = in_census()
-            .filter(|(part, one)| !one.has_lost && has_lost(part))
-            .map(|(&part, _)| part)
-            .collect();
         let is_complete = council_state.generation() == 1 && self.has_heard_the_first_members(leader);
-        let unseen =
-            in_census().map(|(&part, _)| part).filter(|part| is_complete && !self.parts.contains_key(part));
-        let never_saved: Vec<_> = unseen.collect();
-        (had_lost.len() + never_saved.len() > 0).then_some(Command::CensusFindings { had_lost, never_saved })
+        let in_census = council_state.records.iter().filter(|(_, one)| one.in_census).map(|(&part, _)| part);
+        let never_saved: Vec<_> =
+            in_census.filter(|part| is_complete && !self.parts.contains_key(part)).collect();
+        (!never_saved.is_empty()).then_some(Command::CensusFindings { had_lost: Vec::new(), never_saved })
     }
 
     /// Whether the founder was lost as the only voter, and every member that it had named has said what it holds. A save
@@ -102,19 +86,6 @@ impl SearchResults {
                 >= 2
     }
 
-    /// Whether one member alone remembers this save, and every holder that it names has answered without it. Two of them
-    /// must still have older copies, which shows that they haven't dropped it for a later save that is away.
-    fn is_refuted(&self, part: PartId, label: Label, evidence: &CopyEvidence) -> bool {
-        let [named] = Vec::from_iter(evidence.remembered_by.values())[..] else { return false };
-        let older =
-            self.parts.get(&part).into_iter().flatten().filter(|(one, _)| one.version < label.version);
-        let have_older: BTreeSet<_> = older.flat_map(|(_, one)| &one.holders).collect();
-        evidence.holders.is_empty()
-            && evidence.snapshot_holders.is_empty()
-            && named.iter().all(|holder| self.first_council.contains_key(holder))
-            && have_older.into_iter().filter(|holder| named.contains(holder)).count() >= 2
-    }
-
     /// How a part should go on, or `None` if it is to wait. `record` is from before the search began, and
     /// `ordered` is the number of the organiser's last rollback.
     pub fn resume(
@@ -126,15 +97,11 @@ impl SearchResults {
     ) -> Option<Command> {
         let (part, generation) = (*part, council_state.generation());
         let is_believed = |label: &Label, evidence: &CopyEvidence| {
-            let CopyEvidence { holders, snapshot_holders, remembered_by, voucher } = evidence;
-            // A save that waits on one member's word is on record with no holders. Those who have it from there would
-            // only repeat that word.
-            let first_hand = remembered_by.iter().filter(|(_, named)| !named.is_empty()).map(|(one, _)| one);
-            let members: BTreeSet<_> = holders.iter().chain(snapshot_holders).chain(first_hand).collect();
+            let CopyEvidence { holders, snapshot_holders, voucher } = evidence;
             // An import has no voucher, but the organiser chose the nodes on which to found the run and to recover it.
             let founder = council_state.authority.chain.founder();
             let is_chosen = |&holder: &PeerId| Some(holder) == founder || self.has_imported(holder);
-            members.len() >= 2
+            holders.union(snapshot_holders).count() >= 2
                 || (label.version == IMPORTED && holders.iter().any(is_chosen))
                 || council_state.catalog.entries().any(|manifest| manifest.labels.get(&part) == Some(label))
                 || voucher.is_some_and(|place| is_from_a_member(&self.vouchers[place]))
@@ -154,28 +121,19 @@ impl SearchResults {
         let from = newest_first.into_iter().find_map(|(&label, evidence)| {
             let mut holders: Vec<PeerId> = evidence.holders.iter().copied().collect();
             holders.extend(evidence.snapshot_holders.difference(&evidence.holders).filter(|_| !is_census));
-            // A save that is remembered but not found is waited for, like any whose holders are away. So is a part of
-            // which nothing is known, since a voter that remembers no save may only be out of date.
-            let remembered =
-                evidence.remembered_by.values().max_by_key(|holders| holders.len()).filter(|_| is_census);
-            if holders.is_empty() && (remembered.is_none() || self.is_refuted(part, label, evidence)) {
-                return None;
-            }
-            if !is_believed(&label, evidence) {
-                // With no holder listed, nobody fetches it, and the search goes on until a second member bears it out.
-                return remembered.map(|_| Copies { label, holders: Vec::new() });
-            }
-            holders
-                .extend(remembered.into_iter().flatten().filter(|holder| !evidence.holders.contains(holder)));
             holders.truncate(COPIES_OF_SHARD);
-            Some(Copies { label, holders })
+            (!holders.is_empty() && is_believed(&label, evidence)).then_some(Copies { label, holders })
         });
         // Either the order is on its way to this leader, or the label is false and the part waits to be given up.
         if from.as_ref().is_some_and(|copies| copies.label.rollback > ordered) {
             return None;
         }
         let resumed = from.as_ref().map(|copies| copies.label.version);
-        (record.may_resume(resumed, generation) || record.may_fall_back_to(from.as_ref()))
-            .then_some(Command::Resume { part, epoch: record.epoch, serial: record.serial, from })
+        record.may_resume(resumed, generation).then_some(Command::Resume {
+            part,
+            epoch: record.epoch,
+            serial: record.serial,
+            from,
+        })
     }
 }

@@ -12,9 +12,11 @@ use super::members::MemberTable;
 use super::placement::lottery_number;
 use super::voter_rank::VoterRank;
 use crate::config::VOTERS_OF_SEVERAL;
-use crate::consensus::{ConfChange, Configuration, ReplicaId, Role, VOTERS_SAFE_MIN};
+use crate::consensus::{ConfChange, Configuration, ReplicaId, Role};
 use crate::limits::{MEMBER_DOUBTED, MEMBER_LATE, REPLICAS_MAX, VOTERS_MIN, VOTERS_OUTVOTING};
 
+/// The fewest voters that keep a majority while any one restarts, and leave each entry on three disks.
+const VOTERS_SAFE_MIN: usize = 4;
 /// Learners that are kept ready to vote. Each takes about 5 s to replace, and costs the leader what a voter does.
 const SPARE_LEARNERS: usize = 3;
 /// How long a council keeps an absent voter that nobody can replace. It is a guess at a reboot.
@@ -22,8 +24,7 @@ const VOTER_AWAITED: Duration = Duration::from_secs(45);
 /// The same, if it would be left with fewer than `VOTERS_SAFE_MIN`. A guess.
 const VOTER_GIVEN_UP: Duration = Duration::from_secs(120);
 /// From this many voters up, absent ones that nobody can replace are removed only in pairs. Eight need the same
-/// majority as nine, so removing one would only give up its vote. Four are better than five with one absent, since
-/// after a blackout they can still be unanimous.
+/// majority as nine, so removing one would only give up its vote.
 const PAIRS_FROM: usize = 7;
 /// A learner that has not caught up in this time is replaced by another. A guess.
 const LEARNER_PATIENCE: Duration = Duration::from_secs(40);

@@ -1,7 +1,7 @@
 //! Which older versions a part's saved version descends from. A holder drops copies only of those.
 //!
 //! Usually that is all of them. But the history branches when a part goes on without its last save, because that was
-//! lost, given up or missed by a census. It also branches after a review, which may have missed one.
+//! lost, given up or missed by a census. It also branches after a restart of its council, in case every disk had gone back.
 
 use hivemesh_ids::Version;
 use serde::{Deserialize, Serialize};

@@ -4,8 +4,9 @@
 //! lie, so these rules hold whatever it proposes. `signed.rs` says whose signature each command needs.
 
 mod authority;
+mod era;
 mod lineage;
-mod review;
+mod retired;
 mod signed;
 #[cfg(test)]
 mod tests;
@@ -17,15 +18,16 @@ use hivemesh_trust::{Chain, Endorsement, SignersCertificate};
 use serde::{Deserialize, Serialize};
 
 pub use authority::Authority;
+pub use era::{Era, RestartPoint, offered_from};
 pub use lineage::Lineage;
-pub use review::{EPOCH_LEAP_MAX, LaterSave};
 pub use signed::SignedCommand;
 
 use crate::checkpoint::{Digest, Label};
-use crate::consensus::StateMachine;
+use crate::consensus::{PersistentState, StateMachine};
 use crate::limits::{COPIES_MIN, HOLDERS_MAX};
 use crate::snapshots::{Catalog, Change};
 use crate::wire::{Discard, GiveUp, SaveStatus};
+use crate::witness::{Basis, WitnessList};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CouncilState {
@@ -35,6 +37,8 @@ pub struct CouncilState {
     pub salt: u32,
     pub records: BTreeMap<PartId, PartRecord>,
     pub catalog: Catalog,
+    pub witnesses: WitnessList,
+    pub era: Era,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,9 +61,9 @@ pub struct PartRecord {
     pub rewound: bool,
     /// The part has gone on without a save. Every member warns of that until the organiser discards the save.
     pub has_lost: bool,
-    /// The council has yet to learn what was saved: it was founded anew, or [doubts its record](Self::is_in_review).
+    /// The council has yet to learn what was saved: the organiser has given up its log, and it searches the members' disks.
     pub in_census: bool,
-    /// The version that the census found, and the newest save of an earlier generation that has been heard of since.
+    /// Only [retired] commands use it.
     pub inherited: [Option<Version>; 2],
     pub lineage: Lineage,
     /// The organiser has ordered the part to go on without waiting for `saved`, or for the census to find anything.
@@ -101,8 +105,7 @@ pub enum Command {
         holder: PeerId,
         copies: Vec<(PartId, Digest)>,
     },
-    /// Saves that an earlier generation made where the census couldn't see them, or that a review has just found
-    /// on no disk. They are reported as lost.
+    /// It is [retired].
     ReportMissedSaves {
         saves: Vec<(PartId, Version)>,
     },
@@ -135,17 +138,17 @@ pub enum Command {
         changes: Vec<Change>,
         endorsements: Vec<Endorsement>,
     },
-    /// The record may have gone back in time. Every part stops, and moves to this epoch, which is beyond all others.
+    /// It is [retired].
     Doubt {
         epoch: u32,
     },
-    /// Ends that doubt for one part. It goes on from `later`, or else from its recorded save.
+    /// It is [retired].
     Reviewed {
         part: PartId,
         epoch: u32,
-        later: Option<Box<LaterSave>>,
+        later: Option<Box<retired::LaterSave>>,
     },
-    /// For parts in a census: the last generation warned that these had lost a save, and it never saved those.
+    /// For parts in a census: the last generation never saved these. Only earlier releases say which parts `had_lost` a save.
     CensusFindings {
         had_lost: Vec<PartId>,
         never_saved: Vec<PartId>,
@@ -155,6 +158,11 @@ pub enum Command {
     KeepGivenUp {
         part: PartId,
         save: Version,
+    },
+    /// One step of a change of witnesses: see [`WitnessList::change`].
+    ChangeWitnesses {
+        revision: u64,
+        to: Vec<PeerId>,
     },
 }
 
@@ -220,7 +228,7 @@ impl PartRecord {
     /// Whether only a search of the members can say what the part goes on from.
     pub fn needs_search(&self) -> bool {
         let is_lost = self.saved.as_ref().is_some_and(|saved| saved.holders.is_empty());
-        (self.in_census || self.given_up || is_lost) && !self.is_in_review()
+        self.in_census || self.given_up || is_lost
     }
 
     pub fn saved_version(&self) -> Option<Version> {
@@ -236,8 +244,7 @@ impl PartRecord {
     ///
     /// Going back past the last save takes the organiser's order, or a report from every holder that its copy is
     /// lost. The holders' reports are not enough for a save that a census found, which may not have been the last.
-    /// Nor are they for an import, before which there were only random weights, or for what a review has adopted, whose
-    /// holders the leader chose.
+    /// Nor are they for an import, before which there were only random weights.
     ///
     /// A part that has just been rolled back goes on from nothing else without the order. Its holders are only those whom a
     /// leader named, and the newer copies are the ones that were thrown away.
@@ -248,7 +255,7 @@ impl PartRecord {
         let is_lost =
             |saved: &Copies| saved.holders.is_empty() && saved.label.version.generation == generation;
         self.given_up
-            || (self.saved.as_ref().is_some_and(is_lost) && !self.is_imported() && !self.is_adopted())
+            || (self.saved.as_ref().is_some_and(is_lost) && !self.is_imported())
             || (from.is_some() && from >= self.saved_version())
     }
 }
@@ -262,7 +269,14 @@ impl CouncilState {
             ..PartRecord::default()
         };
         let records = parts.map(|part| (part, record.clone())).collect();
-        Self { authority: Authority::new(chain), salt, records, catalog: Catalog::default() }
+        Self {
+            authority: Authority::new(chain),
+            salt,
+            records,
+            catalog: Catalog::default(),
+            witnesses: WitnessList::default(),
+            era: Era::default(),
+        }
     }
 
     pub fn generation(&self) -> u32 {
@@ -275,16 +289,17 @@ impl CouncilState {
         holder: PeerId,
         is_safe: impl Fn(&Copies) -> bool,
     ) -> impl Iterator<Item = SaveStatus> {
-        let known = self.records.iter().filter(|(_, record)| !record.in_census || record.is_in_review());
+        let known = self.records.iter().filter(|(_, record)| !record.in_census);
         known.map(move |(&part, record)| SaveStatus {
             part,
             current: (self.generation(), record.epoch),
-            owner: record.owner.map(|owner| owner.peer).filter(|_| !record.in_census),
+            owner: record.owner.map(|owner| owner.peer),
             saved: record.saved.as_ref().map(|saved| saved.label),
             serial: record.serial,
             lineage: record.lineage.clone(),
+            has_lost: record.has_lost,
             listed: record.saved.as_ref().is_some_and(|saved| saved.holders.contains(&holder)),
-            safe: record.saved.as_ref().is_some_and(&is_safe) && !record.in_census && !record.is_adopted(),
+            safe: record.saved.as_ref().is_some_and(&is_safe),
             holders: (record.saved.iter().filter(|saved| !saved.holders.contains(&holder)))
                 .flat_map(|saved| saved.holders.clone())
                 .collect(),
@@ -344,18 +359,12 @@ impl CouncilState {
         saved.is_some_and(|saved| saved.label == save.label) && self.is_past(save)
     }
 
-    /// Whether this is a save of an earlier generation that the census missed, and that is not yet reported.
-    pub fn has_missed(&self, part: PartId, saved: Version) -> bool {
-        saved.generation < self.generation()
-            && self
-                .records
-                .get(&part)
-                .is_some_and(|record| !record.in_census && record.inherited[1] < Some(saved))
+    pub fn highest_epoch(&self) -> u32 {
+        self.records.values().map(|record| record.epoch).max().unwrap_or(0)
     }
 
     /// Whether any part has ever had an owner.
     pub fn has_started(&self) -> bool {
-        // A review raises the epochs of a council that is still gathering too.
         let has_run = |record: &PartRecord| {
             record.owner.is_some()
                 || (record.saved.is_some() && !record.is_imported())
@@ -375,9 +384,7 @@ impl CouncilState {
         let is_possible = |Copies { label: Label { version, .. }, holders }: &Copies| {
             (version.generation, version.epoch) <= (generation, record.epoch) && holders.len() <= HOLDERS_MAX
         };
-        if !(record.needs_search()
-            && (record.may_resume(resumed, generation) || record.may_fall_back_to(from.as_ref()))
-            && from.iter().all(is_possible))
+        if !(record.needs_search() && record.may_resume(resumed, generation) && from.iter().all(is_possible))
         {
             return None;
         }
@@ -411,7 +418,11 @@ impl StateMachine for CouncilState {
     type Command = SignedCommand;
     type Effect = Effect;
 
-    const DOUBTS: bool = true;
+    type Basis = Basis;
+
+    fn is_confirmed(basis: &Basis) -> bool {
+        matches!(basis, Basis::Confirmed(_))
+    }
 
     fn apply(&mut self, signed: SignedCommand, effects: &mut Vec<Effect>) {
         self.execute(signed.command, effects);
@@ -421,15 +432,8 @@ impl StateMachine for CouncilState {
         self.authority.admits(voters)
     }
 
-    fn doubt(&self, draw: u64) -> Option<SignedCommand> {
-        Some(SignedCommand {
-            command: Command::Doubt { epoch: self.epoch_after_leap(0, draw) },
-            signature: None,
-        })
-    }
-
-    fn is_doubt(signed: &SignedCommand) -> bool {
-        matches!(signed.command, Command::Doubt { .. })
+    fn read_unmarked(frame: &[u8]) -> Option<PersistentState<Self>> {
+        retired::read_log(frame)
     }
 }
 
@@ -446,7 +450,7 @@ impl CouncilState {
 
     /// `grant` names the leader and the new owner, if there is to be one.
     fn begin_epoch(&mut self, (part, ended): (PartId, u32), grant: Option<(PeerId, Owner)>) {
-        let (parts, authority) = (self.records.len(), &mut self.authority);
+        let (parts, generation, authority) = (self.records.len(), self.generation(), &mut self.authority);
         let Some(record) = self
             .records
             .get_mut(&part)
@@ -459,8 +463,8 @@ impl CouncilState {
                 && (by != to.peer || record.saved.is_none() || authority.take(by, parts))
         };
         if grant.is_none_or(is_allowed) {
-            (record.epoch, record.owner, record.serial) =
-                (ended.saturating_add(1), grant.map(|(_, to)| to), 0);
+            record.enter_next_epoch(generation, self.era);
+            (record.owner, record.serial) = (grant.map(|(_, to)| to), 0);
             record.named_by_sole = authority.has_sole_signer();
         }
     }
@@ -484,9 +488,7 @@ impl CouncilState {
             }
             Command::CensusFindings { had_lost, never_saved } => {
                 let generation = self.generation();
-                for (part, record) in
-                    self.records.iter_mut().filter(|(_, one)| one.in_census && !one.is_in_review())
-                {
+                for (part, record) in self.records.iter_mut().filter(|(_, one)| one.in_census) {
                     record.has_lost |= had_lost.contains(part);
                     if generation == 1 && never_saved.contains(part) {
                         record.epoch = record.epoch.saturating_add(1);
@@ -495,9 +497,10 @@ impl CouncilState {
                     }
                 }
             }
+            Command::ChangeWitnesses { revision, to } => self.witnesses.change(revision, to),
             Command::Doubt { epoch } => self.begin_review(epoch),
             Command::Reviewed { part, epoch, later } => {
-                self.end_review(part, epoch, later.map(|later| *later), effects)
+                self.end_review(part, epoch, later.map(|later| *later))
             }
             Command::Certify(certificate) => {
                 effects.extend(
@@ -530,27 +533,13 @@ impl CouncilState {
                     }
                 }
             }
-            Command::ReportMissedSaves { saves } => {
-                for (part, lost) in saves {
-                    if self.has_missed(part, lost)
-                        && let Some(PartRecord { inherited: [resumed, newest], has_lost, .. }) =
-                            self.records.get_mut(&part)
-                    {
-                        (*newest, *has_lost) = (Some(lost), true);
-                        effects.push(Effect::Lost { part, lost, resumed: *resumed });
-                    } else if let Some(record) = self.records.get_mut(&part) {
-                        effects.extend(record.note_forgotten(part, lost));
-                    }
-                }
-            }
+            Command::ReportMissedSaves { saves } => saves.into_iter().for_each(|save| self.note_missed(save)),
             Command::GiveUp { order, saves } => {
                 for (part, saved) in saves.into_iter().filter(|save| order.saves.contains(save)) {
                     if let Some(record) =
                         self.records.get_mut(&part).filter(|record| record.saved_version() == saved)
                     {
                         record.given_up = true;
-                        // What a review waits for may be a later save than this, of which the record knows nothing.
-                        record.has_lost |= record.is_in_review();
                     }
                 }
             }

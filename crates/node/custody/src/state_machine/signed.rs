@@ -76,6 +76,11 @@ impl SignedCommand {
         if let Command::CertifyAppended(certificate) = &self.command {
             return certificate.endorsements.len() < SIGNERS;
         }
+        if let Command::Doubt { .. } | Command::Reviewed { .. } | Command::ReportMissedSaves { .. } =
+            self.command
+        {
+            return false;
+        }
         let Some(signer) = self.command.author() else { return true };
         let is_authors = |signature| {
             scope.verify(Statement::Command(&encode(&self.command)), &Endorsement { signer, signature })

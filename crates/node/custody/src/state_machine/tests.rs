@@ -206,16 +206,16 @@ fn a_part_that_has_gone_back_stays_there_though_the_holders_that_a_leader_named_
 }
 
 #[test]
-fn no_number_of_doubts_leaves_a_rollback_without_an_epoch() {
+fn no_number_of_restarts_leaves_a_rollback_without_an_epoch() {
     let snapshot = SnapshotId(7);
     let (mut council_state, saved) = with_snapshot(snapshot);
     for _ in 0..5000 {
-        let epoch = council_state.highest_epoch().saturating_add(review::EPOCH_LEAP_MAX);
-        council_state.execute(Command::Doubt { epoch }, &mut Vec::new());
+        council_state.leap(u64::from(u32::MAX));
+        let parts = vec![(PART, council_state.records[&PART].epoch)];
+        council_state.execute(Command::Unassign { parts }, &mut Vec::new());
     }
     let epoch = council_state.highest_epoch();
-    council_state.execute(Command::Reviewed { part: PART, epoch, later: None }, &mut Vec::new());
     let to = crate::snapshots::Target::Checkpoint(saved);
     change(&mut council_state, Change::RollBack { number: 1, snapshot, part: PART, to });
-    assert!((epoch + 1..u32::MAX / 4 * 3).contains(&council_state.highest_epoch()));
+    assert!(epoch >= 1 << 31 && (epoch + 1..u32::MAX / 4 * 3).contains(&council_state.highest_epoch()));
 }

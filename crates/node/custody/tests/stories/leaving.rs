@@ -169,7 +169,7 @@ async fn many_leave(bed: Testbed, meanwhile: Meanwhile) {
         }
         Meanwhile::Census => {
             swarm.kill(&voters[..5]);
-            swarm.recover(*swarm.up().last().unwrap(), &swarm.organiser, 1).await.unwrap();
+            swarm.give_up_council(*swarm.up().last().unwrap(), 1).await.unwrap();
         }
         Meanwhile::LeaderDies => swarm.kill(&voters[..1]),
         Meanwhile::Partition => swarm.isolate(&voters[..4]),

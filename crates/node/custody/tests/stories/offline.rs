@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hivemesh_custody::{FoundOnDisk, OfflineArchive};
 use hivemesh_ids::Version;
 use hivemesh_testbed::run;
-use hivemesh_trust::FoundingKey;
+
 use hivemesh_world::Disk;
 
 use crate::swarm::Swarm;
@@ -68,9 +68,7 @@ fn after_a_recovery_the_saves_of_the_council_that_was_cut_off_are_passed_over() 
         swarm.isolate(&old);
         // With nobody to run a part, the new generation saves nothing of its own.
         new.iter().for_each(|&node| swarm.life(node).custody.set_parts_max(Some(0)));
-        let (custody, founding_key) =
-            (swarm.life(new[0]).custody.clone(), FoundingKey::recovery(&swarm.organiser, 0, 1));
-        swarm.machine(new[0]).run(async move { custody.recover(founding_key).await }).await.unwrap().unwrap();
+        swarm.give_up_council(new[0], 1).await.unwrap();
         swarm.wait(90).await;
         swarm.kill(&swarm.up());
 

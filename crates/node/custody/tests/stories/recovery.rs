@@ -7,7 +7,9 @@ use hivemesh_ids::{PartId, Version};
 use hivemesh_net::Identity;
 use hivemesh_testbed::{Testbed, run};
 
+use crate::stale::last_saves;
 use crate::swarm::Swarm;
+use crate::witnesses::replicas;
 
 /// An expert at rest whose holders the council can do without, and those holders.
 async fn resting_part(swarm: &Swarm) -> (PartId, Vec<usize>) {
@@ -133,7 +135,8 @@ fn a_lost_save_is_warned_of_and_kept_through_a_blackout_until_the_organiser_disc
 #[test]
 fn a_council_that_is_founded_anew_goes_on_warning_of_earlier_losses() {
     run(216, async |bed| {
-        let (swarm, part, ..) = after_a_give_up(bed).await;
+        let (mut swarm, part, ..) = after_a_give_up(bed).await;
+        swarm.grow(4).await;
         swarm.wait(30).await;
         swarm.kill(&swarm.voters()[..5]);
         swarm.recover(swarm.up()[0], &swarm.organiser, 1).await.unwrap();
@@ -143,14 +146,9 @@ fn a_council_that_is_founded_anew_goes_on_warning_of_earlier_losses() {
 }
 
 /// One holder comes back with an older copy, while the others are away. Then every replica is lost.
-async fn census_with_an_older_copy(bed: Testbed, holder_hears_the_council: bool) {
+async fn recovery_with_an_older_copy(bed: Testbed, holder_hears_the_council: bool) {
     let mut swarm = Swarm::training(bed, 30, 32).await;
     swarm.wait(60).await;
-    let replicas = |swarm: &Swarm| {
-        Vec::from_iter(
-            swarm.up().into_iter().filter(|&node| !swarm.life(node).custody.status().replicas.is_empty()),
-        )
-    };
     let (part, holders) = resting_part(&swarm).await;
     let stale = holders.into_iter().find(|holder| !replicas(&swarm).contains(holder)).unwrap();
     let old_disk = swarm.machine(stale).disk().snapshot();
@@ -165,30 +163,35 @@ async fn census_with_an_older_copy(bed: Testbed, holder_hears_the_council: bool)
         swarm.restart(stale).await;
         swarm.wait(40).await;
     }
-    assert!(!replicas(&swarm).contains(&stale));
-    swarm.kill(&replicas(&swarm));
-    if !holder_hears_the_council {
+    let mut logs = replicas(&swarm);
+    swarm.kill(&logs);
+    logs.retain(|&node| node != stale);
+    if !swarm.machine(stale).is_up() {
+        swarm.machine(stale).disk().restore(&old_disk);
         swarm.restart(stale).await;
     }
-    swarm.recover(swarm.up()[0], &swarm.organiser, 1).await.unwrap();
+    assert!(matches!(swarm.recover(swarm.up()[0], &swarm.organiser, 1).await, Err(RecoverError::Waiting(_))));
     swarm.wait(120).await;
     assert!(!swarm.served().contains_key(&part), "the part has gone on from an older copy");
-
+    for node in logs {
+        swarm.restart(node).await;
+    }
+    swarm.wait(120).await;
+    assert!(!swarm.leaders().is_empty() && !swarm.served().contains_key(&part));
     swarm.restart(holders.into_iter().find(|&holder| holder != stale).unwrap()).await;
     swarm.until("it is served", 60, |swarm| swarm.served().contains_key(&part)).await;
     assert_eq!(swarm.history(part).restored(), saved);
 }
 
 #[test]
-fn a_census_waits_for_a_save_of_which_the_holder_of_an_older_copy_has_heard() {
-    run(217, async |bed| census_with_an_older_copy(bed, true).await);
+fn a_recovery_waits_for_a_save_of_which_the_holder_of_an_older_copy_has_heard() {
+    run(217, async |bed| recovery_with_an_older_copy(bed, true).await);
 }
 
-/// The other side of a false memory: a census that wanted a second witness would go on from the older copy.
 #[test]
-fn a_census_waits_for_a_save_that_only_one_voter_remembers() {
+fn a_recovery_waits_for_a_save_that_only_one_voter_remembers() {
     run(218, async |bed| {
-        let mut swarm = Swarm::training(bed, 30, 32).await;
+        let mut swarm = Swarm::training(bed, 36, 38).await;
         swarm.wait(60).await;
         let has_replica = |swarm: &Swarm, node| !swarm.life(node).custody.status().replicas.is_empty();
         let (part, holders) = resting_part(&swarm).await;
@@ -217,7 +220,7 @@ fn a_census_waits_for_a_save_that_only_one_voter_remembers() {
 
 /// A replica that can't write is stopped for most of the time, and has its log only in memory.
 #[test]
-fn a_census_waits_for_a_save_that_only_a_voter_with_a_full_disk_remembers() {
+fn a_recovery_waits_for_a_save_that_only_a_voter_with_a_full_disk_remembers() {
     let story = async |bed| {
         let mut swarm = Swarm::training(bed, 30, 32).await;
         swarm.wait(60).await;
@@ -236,18 +239,17 @@ fn a_census_waits_for_a_save_that_only_a_voter_with_a_full_disk_remembers() {
         swarm.kill(&[holders, vec![stale]].concat());
         swarm.machine(stale).disk().restore(&old_disk);
         swarm.restart(stale).await;
-        swarm.recover(stale, &swarm.organiser, 1).await.unwrap();
+        let outcome = swarm.recover(stale, &swarm.organiser, 1).await;
+        assert!(matches!(outcome, Ok(()) | Err(RecoverError::Waiting(_))));
         swarm.wait(120).await;
         assert!(!swarm.served().contains_key(&part), "the part has gone on from an older copy");
     };
     (218..221).for_each(|seed| run(seed, story));
 }
 
-/// Nothing that is running can tell this from the only surviving holder of the last save, which a census must believe.
 #[test]
-#[should_panic(expected = "the part has gone on from an older copy")]
-fn known_bug_a_census_waits_for_a_save_of_which_no_running_member_has_heard() {
-    run(217, async |bed| census_with_an_older_copy(bed, false).await);
+fn a_recovery_waits_for_a_save_of_which_no_running_member_has_heard() {
+    run(217, async |bed| recovery_with_an_older_copy(bed, false).await);
 }
 
 #[test]
@@ -259,7 +261,7 @@ fn one_order_revives_a_run_whose_founder_was_lost_as_the_only_voter_before_anyth
         swarm.kill(&[0]);
         swarm.grow(4).await;
         swarm.wait(40).await;
-        swarm.recover(3, &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(3, 1).await.unwrap();
         swarm.settle(90).await;
         swarm.train(true);
         swarm.save_all(30).await;
@@ -320,10 +322,10 @@ fn a_census_that_finds_no_trace_of_a_part_waits_for_a_holder_or_the_organiser() 
                 swarm.up().into_iter().filter(in_configuration).chain(holders.clone()).collect();
             swarm.kill(&dead);
             let node = swarm.up()[0];
-            swarm.recover(node, &swarm.organiser, 1).await.unwrap();
+            swarm.give_up_council(node, 1).await.unwrap();
             swarm.wait(if holder_returns { 700 } else { 60 }).await;
             let waiting = swarm.machine(node).run(swarm.life(node).archive.waiting()).await.unwrap().unwrap();
-            let unknown = WaitingPart { part, saved: None, holders: Vec::new(), remembered_by: None };
+            let unknown = WaitingPart { part, saved: None, holders: Vec::new() };
             assert!(waiting.contains(&unknown), "{waiting:?}");
 
             if holder_returns {
@@ -367,16 +369,12 @@ fn a_part_that_lost_every_copy_goes_on_from_the_newest_that_exists() {
 }
 
 #[test]
-fn the_organiser_refounds_a_council_whose_majority_is_gone() {
+fn the_organiser_recovers_a_council_whose_majority_is_gone_without_waiting_for_it_to_restart() {
     run(53, async |bed| {
         let mut swarm = Swarm::training(bed, 20, 40).await;
         let dead = swarm.voters()[..5].to_vec();
         swarm.kill(&dead);
-        let saved: Vec<_> = swarm.parts().map(|part| swarm.saved(part)).collect();
-        swarm.wait(60).await;
-        assert!(swarm.parts().zip(&saved).all(|(part, &saved)| swarm.saved(part) == saved));
-        assert!(swarm.up().into_iter().all(|node| swarm.has_trouble(node, "the organiser must recover it")));
-
+        let saved = last_saves(&swarm);
         swarm.grow(1).await;
         assert_eq!(
             swarm.recover(20, &Identity::from_seed([9; 32]), 1).await,
@@ -408,10 +406,10 @@ fn a_council_that_was_only_cut_off_gives_way_to_its_successor() {
         swarm.save_all(30).await;
         assert!(swarm.served().values().all(|(version, _)| version.generation == 1));
 
-        // The old council went on saving among its own five members. Those saves are lost, and each loss is reported.
+        // The old council had five members of its own, but they were no majority of its witnesses.
         swarm.wait(35).await;
         assert!(
-            swarm.losses() > 0 && swarm.parts().all(|part| swarm.history(part).accounts_for_every_save())
+            swarm.losses() == 0 && swarm.parts().all(|part| swarm.history(part).accounts_for_every_save())
         );
     });
 }
@@ -425,7 +423,7 @@ fn an_organiser_that_is_cut_off_and_recovers_the_council_loses_no_save() {
             let side = swarm.up().split_off(12 - count);
             swarm.isolate(&side);
             swarm.wait(40).await;
-            swarm.recover(11, &swarm.organiser, 1).await.unwrap();
+            swarm.give_up_council(11, 1).await.unwrap();
             if restarts {
                 swarm.wait(5).await;
                 swarm.kill(&[11]);
@@ -456,7 +454,7 @@ fn an_organiser_that_is_cut_off_and_gives_the_order_twice_loses_no_save() {
             swarm.isolate(side);
             for (node, generation) in [(11, 1), (again_on, 2)] {
                 swarm.wait(50).await;
-                swarm.recover(node, &swarm.organiser, generation).await.unwrap();
+                swarm.give_up_council(node, generation).await.unwrap();
             }
             swarm.wait(150).await;
             swarm.bed.heal();
@@ -476,7 +474,7 @@ fn the_last_of_three_members_hosts_again_after_the_order() {
     run(281, async |bed| {
         let swarm = Swarm::training(bed, 3, 8).await;
         swarm.kill(&[0, 1]);
-        swarm.recover(2, &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(2, 1).await.unwrap();
         swarm
             .until("it serves in the new generation", 45, |swarm| {
                 swarm.served().values().filter(|(version, _)| version.generation == 1).count() == 8
@@ -485,8 +483,9 @@ fn the_last_of_three_members_hosts_again_after_the_order() {
     });
 }
 
-/// Five voters and this many other members are cut off from the organiser, who gives the order.
-async fn recover_across_a_cut(bed: Testbed, members_too: usize) {
+/// Five voters and this many other members are cut off from the organiser, who gives the order. Returns what came of that, and
+/// whether the old council confirmed a save afterwards.
+async fn recover_across_a_cut(bed: Testbed, members_too: usize) -> (Result<(), RecoverError>, bool) {
     let swarm = Swarm::training(bed, 20, 40).await;
     let mut cut_off = swarm.voters()[..5].to_vec();
     let mut others = swarm.up().into_iter().filter(|node| !swarm.voters().contains(node));
@@ -494,37 +493,50 @@ async fn recover_across_a_cut(bed: Testbed, members_too: usize) {
     cut_off.extend(others.take(members_too));
     swarm.isolate(&cut_off);
     swarm.wait(40).await;
-    swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+    let outcome = swarm.recover(organiser, &swarm.organiser, 1).await;
+
     let (machine, archive) = (swarm.machine(cut_off[0]), &swarm.life(cut_off[0]).archive);
     let before = machine.run(archive.survey()).await.unwrap().unwrap_or_default();
     swarm.wait(60).await;
     let after = machine.run(archive.survey()).await.unwrap().unwrap_or_default();
     let versions = |one: &PartSurvey| one.saved.as_ref().map(|saved| saved.version);
     let has_risen = before.iter().zip(&after).any(|(before, after)| versions(after) > versions(before));
-    assert!(!has_risen, "the old council has confirmed saves");
+
+    swarm.bed.heal();
+    swarm.settle(180).await;
+    swarm.save_all(60).await;
+    assert!(swarm.losses() == 0 && swarm.parts().all(|part| swarm.history(part).accounts_for_every_save()));
+    (outcome, has_risen)
 }
 
-/// No message can reach it, and it has a majority and three holders of its own.
+/// No message can reach it, and it has a majority of its voters and three holders of its own.
 #[test]
-#[should_panic(expected = "the old council has confirmed saves")]
-fn known_bug_a_council_that_is_cut_off_confirms_no_save_after_it_is_recovered() {
-    run(54, async |bed| recover_across_a_cut(bed, 0).await);
+fn a_council_that_is_cut_off_confirms_no_save_after_it_is_recovered() {
+    assert_eq!(run(54, async |bed| recover_across_a_cut(bed, 0).await), (Ok(()), false));
 }
 
 /// It sees only that a quarter of its members have gone.
 #[test]
-#[should_panic(expected = "the old council has confirmed saves")]
-fn known_bug_a_council_that_is_cut_off_with_most_members_confirms_no_save_after_it_is_recovered() {
-    run(54, async |bed| recover_across_a_cut(bed, 10).await);
+fn a_council_that_is_cut_off_with_most_members_goes_on_and_the_order_to_recover_it_lapses() {
+    let outcome = run(54, async |bed| recover_across_a_cut(bed, 10).await);
+    assert!(matches!(outcome, (Err(RecoverError::Waiting(_)), true)), "{outcome:?}");
 }
 
-/// The survivors see just what they would if they were cut off, and the others had recovered the council.
+/// The survivors see just what they would if they were cut off, and the others had restarted the council.
 #[test]
-fn saving_goes_on_when_most_members_die_at_once_but_five_voters_do_not() {
+fn saving_waits_when_most_members_die_at_once_though_five_voters_do_not() {
     run(54, async |bed| {
-        let swarm = Swarm::training(bed, 20, 40).await;
+        let mut swarm = Swarm::training(bed, 20, 40).await;
         let survivors = swarm.voters()[..5].to_vec();
-        swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(|node| !survivors.contains(node))));
+        let dead = Vec::from_iter(swarm.up().into_iter().filter(|node| !survivors.contains(node)));
+        swarm.kill(&dead);
+        swarm.wait(3).await;
+        let saved = last_saves(&swarm);
+        swarm.wait(100).await;
+        assert!(last_saves(&swarm) == saved && swarm.has_trouble(survivors[0], "6 more must return"));
+        for &node in &dead[..6] {
+            swarm.restart(node).await;
+        }
         swarm.wait(40).await;
         let before: Vec<_> = swarm.served().into_keys().map(|part| (part, swarm.saved(part))).collect();
         assert!(!before.is_empty());
@@ -551,7 +563,7 @@ fn a_salvaged_copy_is_not_called_saved_until_three_peers_have_it() {
         swarm.kill(&dead);
         swarm.wait(30).await;
         swarm.grow(1).await;
-        swarm.recover(20, &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(20, 1).await.unwrap();
         swarm.wait(15).await;
         others.iter().for_each(|&node| swarm.machine(node).disk().set_full(false));
 
@@ -570,7 +582,7 @@ fn an_uncommitted_copy_that_a_census_finds_on_many_disks_is_saved_again_though_n
         swarm.wait(40).await;
         swarm.train(false);
         let committed: Vec<_> = swarm.parts().map(|part| swarm.saved(part)).collect();
-        swarm.recover(swarm.up()[0], &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(swarm.up()[0], 1).await.unwrap();
         swarm.settle(90).await;
         let is_ahead = |(part, committed)| swarm.history(part).restored() > committed;
         assert!(swarm.parts().zip(committed).filter(|&pair| is_ahead(pair)).count() >= 20);
@@ -595,7 +607,7 @@ fn a_census_believes_the_only_surviving_holder_whether_or_not_it_was_the_owner()
                 .restart(holders.into_iter().find(|&holder| (holder == owner) == owner_survives).unwrap())
                 .await;
             assert_eq!(disks_with(&swarm, part, saved.unwrap()).await.len(), 1);
-            swarm.recover(swarm.up()[0], &swarm.organiser, 1).await.unwrap();
+            swarm.give_up_council(swarm.up()[0], 1).await.unwrap();
             swarm.until("it is saved again", 90, |swarm| swarm.saved(part) > saved).await;
             assert_eq!(swarm.history(part).restored(), saved);
         });
@@ -603,21 +615,21 @@ fn a_census_believes_the_only_surviving_holder_whether_or_not_it_was_the_owner()
 }
 
 #[test]
-fn after_a_blackout_every_member_says_which_voters_are_awaited_and_how_many_must_return() {
+fn after_a_blackout_every_member_says_which_witnesses_are_awaited_and_how_many_must_return() {
     run(58, async |bed| {
         let mut swarm = Swarm::training(bed, 14, 16).await;
-        let (everyone, absent) = (swarm.up(), swarm.voters()[3..7].to_vec());
+        let (everyone, absent) = (swarm.up(), swarm.voters()[..7].to_vec());
         let mut awaited: BTreeSet<_> = absent.iter().map(|&voter| swarm.life(voter).net.id()).collect();
         swarm.kill(&everyone);
         for node in everyone.into_iter().filter(|node| !absent.contains(node)) {
             swarm.restart(node).await;
         }
-        // Five of nine voters are running, and a quorum after a blackout is seven.
+        // Seven of fourteen witnesses are running, and a restart takes nine.
         for (needed, returning) in [(2, absent[0]), (1, absent[1])] {
             swarm.wait(60).await;
             for node in swarm.up() {
                 let outage = swarm.life(node).custody.status().outages.pop().unwrap();
-                assert_eq!((outage.voters, outage.needed), (9, Some(needed)));
+                assert_eq!((outage.witnesses, outage.needed), (14, needed));
                 assert_eq!(outage.absent.into_iter().collect::<BTreeSet<_>>(), awaited);
                 assert!(swarm.has_trouble(node, &format!("{needed} more must return")));
                 assert!(awaited.iter().all(|peer| swarm.has_trouble(node, &format!("{peer:.8}"))));

@@ -353,8 +353,7 @@ fn a_part_that_is_given_up_goes_on_from_its_snapshot_but_not_before() {
             swarm.restart(node).await;
         }
         let node = *swarm.up().last().unwrap();
-        let recover = swarm.life(node).custody.recover(FoundingKey::recovery(&swarm.organiser, 0, 1));
-        swarm.machine(node).run(recover).await.unwrap().unwrap();
+        swarm.give_up_council(node, 1).await.unwrap();
         swarm.wait(90).await;
         assert!(!swarm.served().contains_key(&part));
 
@@ -375,7 +374,7 @@ fn a_reader_lists_the_snapshots_after_a_recovery_on_the_leader_that_it_knew() {
         let lost = Vec::from_iter(voters[1..].iter().copied().filter(|&voter| voter != reader).take(5));
         swarm.kill(&lost);
         swarm.wait(20).await;
-        swarm.recover(voters[0], &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(voters[0], 1).await.unwrap();
         swarm.wait(10).await;
         for voter in lost {
             swarm.restart(voter).await;

@@ -282,7 +282,14 @@ impl Swarm {
         voters.len() == 9 && voters.iter().all(|voter| self.up().contains(voter))
     }
 
-    /// Founds the first council anew, on `node`.
+    /// Founds the first council anew on `node`, without its log.
+    pub async fn give_up_council(&self, node: usize, generation: u32) -> Result<(), RecoverError> {
+        let order =
+            self.life(node).custody.give_up_council(FoundingKey::recovery(&self.organiser, 0, generation));
+        self.machine(node).run(order).await.unwrap()
+    }
+
+    /// Restarts the first council on `node`, in a new generation.
     pub async fn recover(&self, node: usize, key: &Identity, generation: u32) -> Result<(), RecoverError> {
         let recovery = self.life(node).custody.recover(FoundingKey::recovery(key, 0, generation));
         self.machine(node).run(recovery).await.unwrap()
@@ -336,7 +343,6 @@ impl Swarm {
         self.up().into_iter().map(describe).collect()
     }
 
-    /// An owner that only serves on during a review doesn't count.
     pub async fn serve_all(&self, limit_s: u64) -> Duration {
         let are_served = |swarm: &Self| {
             let served = swarm.served();

@@ -29,7 +29,8 @@ fn bundles_and_logs_in_an_unknown_format_are_kept_counted_and_reported() {
         }
         let (bundles, logs) = (contents(&disk, "copies-").await, contents(&disk, "council-").await);
         assert!(!bundles.is_empty() && !logs.is_empty());
-        let unknown = &(&bundles | &logs) | &contents(&disk, "mandate-").await;
+        let records = &contents(&disk, "mandate-").await | &contents(&disk, "witness-").await;
+        let unknown = &(&bundles | &logs) | &records;
 
         swarm.restart(node).await;
         swarm.settle(90).await;

@@ -168,7 +168,7 @@ async fn recovery_race(bed: Testbed) {
     let (node, lead_s) = (*here.choose(&mut rng).unwrap(), rng.random_range(-12..45i64));
     swarm.tell(format_args!("{away:?} return {lead_s} s after the order on {node}; cut off: {is_cut_off}"));
     if lead_s >= 0 {
-        swarm.recover(node, &swarm.organiser, 1).await.unwrap();
+        order_recovery(&swarm, node).await;
         swarm.wait(lead_s.unsigned_abs()).await;
     }
     swarm.bed.heal();
@@ -177,16 +177,23 @@ async fn recovery_race(bed: Testbed) {
     }
     if lead_s < 0 {
         swarm.wait(lead_s.unsigned_abs()).await;
-        swarm.recover(node, &swarm.organiser, 1).await.unwrap();
+        order_recovery(&swarm, node).await;
     }
     swarm.wait(30).await;
     swarm.settle_with(300, true).await;
     swarm.save_all(100).await;
     swarm.wait(70).await;
+    assert_eq!(swarm.losses(), 0);
     let silent: Vec<_> =
         swarm.parts().filter(|&part| !swarm.history(part).accounts_for_every_save()).collect();
     assert!(silent.is_empty(), "saves of {silent:?} were lost without a word");
     assert!(is_cut_off || swarm.losses() == 0, "{} saves were lost", swarm.losses());
+}
+
+/// The order lapses if too few witnesses are there.
+async fn order_recovery(swarm: &Swarm, node: usize) {
+    let outcome = swarm.recover(node, &swarm.organiser, 1).await;
+    assert!(matches!(outcome, Ok(()) | Err(hivemesh_custody::RecoverError::Waiting(_))), "{outcome:?}");
 }
 
 /// Each comes back a few terms later, when a successor may give it little time to answer.

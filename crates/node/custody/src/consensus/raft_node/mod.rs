@@ -2,7 +2,6 @@
 //!
 //! `receive.rs` filters what `raft-rs` is given, and `ready.rs` handles what it asks for.
 
-mod doubt;
 mod ready;
 mod receive;
 
@@ -19,21 +18,22 @@ use super::election::{
 use super::log::Log;
 use super::message::MessageBody;
 use super::probation::Probation;
-use super::quorum::{LogTrust, VOTERS_SAFE_MIN};
+use super::quorum::LogTrust;
 use super::{
-    Comparison, ConfChange, Configuration, DiskWrite, LogId, PersistentState, RaftMessage, ReplicaId,
-    StateDigest, StateMachine,
+    AppliedState, Base, ConfChange, Configuration, DiskWrite, LogId, PersistentState, RaftMessage, ReplicaId,
+    StateMachine, era_of,
 };
 use crate::codec::encode;
 use crate::limits::REPLICAS_MAX;
-use doubt::Doubt;
 
 /// Flow control for each follower: this many AppendEntries in flight...
 const APPENDS_IN_FLIGHT_MAX: usize = 16;
 /// ...of at most this size, unless one entry is larger.
 const APPEND_BYTES_MAX: u64 = 64 << 10;
-/// A leader that can't commit refuses proposals beyond this many.
-const UNCOMMITTED_ENTRIES_MAX: u64 = 128;
+/// A leader refuses proposals while this many entries are not confirmed.
+const UNCONFIRMED_ENTRIES_MAX: u64 = 128;
+/// A leader whose majority has for this long rested on voters that are on probation steps down: 3 s.
+const UNSURE_TICKS_MAX: usize = 12;
 /// A leader that commits nothing for this long steps down: 30 s, several times what the worst disks and links take.
 const COMMIT_TICKS_MAX: usize = 120;
 
@@ -44,11 +44,6 @@ pub struct RaftNode<M: StateMachine> {
     /// its answer can name that life.
     last_sender_life: u64,
     sure: bool,
-    newest_revision_heard: Option<u64>,
-    /// The revision at the end of the log when that was heard. Others may learn that a change is committed before this
-    /// replica has written so, and its disk is not stale for that.
-    revision_logged: u64,
-    doubt: Doubt,
     tally: Tally,
     turnout: Turnout,
     /// The term that this replica leads, if it does.
@@ -56,6 +51,7 @@ pub struct RaftNode<M: StateMachine> {
     probation: Probation,
     /// On the leader: its commit index, and for how many ticks later entries have waited without it moving.
     stalled: (u64, usize),
+    unsure_ticks: usize,
     /// For each write that is under way: the number of its `Ready`, and the messages that may be sent only once it is
     /// durable.
     unpersisted: VecDeque<(u64, Vec<RaftMessage>)>,
@@ -80,7 +76,7 @@ impl<M: StateMachine> RaftNode<M> {
     pub fn new(persistent_state: PersistentState<M>, life: u64) -> Self {
         let config = Config {
             id: persistent_state.replica,
-            applied: persistent_state.applied.index,
+            applied: persistent_state.base_at.index,
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: ELECTION_TICKS,
             max_election_tick: ELECTION_TICKS + 2 + REPLICAS_MAX * ELECTION_STAGGER_TICKS,
@@ -102,14 +98,12 @@ impl<M: StateMachine> RaftNode<M> {
             life,
             last_sender_life: 0,
             sure: false,
-            newest_revision_heard: None,
-            revision_logged: 0,
-            doubt: Doubt::default(),
             tally: Tally::default(),
             turnout: Turnout::default(),
             leader_term: None,
             probation: Probation::default(),
             stalled: (0, 0),
+            unsure_ticks: 0,
             unpersisted: [(0, Vec::new())].into(),
             output: Output { writes: vec![rewrite], ..Output::default() },
         };
@@ -117,13 +111,13 @@ impl<M: StateMachine> RaftNode<M> {
         raft
     }
 
-    /// All that its log would hold if every write had succeeded, if it is sure of that log.
-    pub fn state_if_sure(&self) -> Option<PersistentState<M>> {
-        self.sure.then(|| self.raw_node.store().persistent_state())
+    /// All that its file would hold if every write had succeeded.
+    pub fn log(&self) -> PersistentState<M> {
+        self.raw_node.store().persistent_state()
     }
 
-    /// For a replica that was made from [`Self::state_if_sure`], which has forgotten no vote and no entry. It promises
-    /// nothing more until that state has been written.
+    /// For a replica that has forgotten no vote and no entry: its log is new, or is the [`Self::log`] of one that was sure. It
+    /// promises nothing more until that has been written.
     pub fn note_remembered(&mut self) {
         self.sure = true;
     }
@@ -133,17 +127,41 @@ impl<M: StateMachine> RaftNode<M> {
     }
 
     /// The configuration and the state machine, as far as entries have been applied. `None` for a blank replica.
+    ///
+    /// A restart may undo what is not yet [confirmed](Self::confirmed), so this is only for planning.
     pub fn state(&self) -> Option<(&Configuration, &M)> {
         self.raw_node.store().state.as_ref().map(|state| (&state.configuration, &state.machine))
     }
 
-    /// The state machine as it would be with every entry applied, committed or not.
-    pub fn replay(&self) -> Option<M> {
-        Some(self.raw_node.store().persistent_state().replay()?.2)
+    /// The same, as of the last confirmed mark. Whatever a replica tells others comes from here.
+    pub fn confirmed(&self) -> Option<(&Configuration, &M)> {
+        self.raw_node.store().confirmed().map(|base| (&base.state.configuration, &base.state.machine))
     }
 
-    pub fn compare(&self, at: LogId, digest: StateDigest) -> Comparison {
-        self.raw_node.store().compare(at, digest)
+    /// The last confirmed state with its basis, or else the first of the era.
+    pub fn base(&self) -> Option<(LogId, &Base<M>)> {
+        let log = self.raw_node.store();
+        Some((log.base_at, log.base.as_ref()?))
+    }
+
+    /// The last entry that has been applied, and the state then.
+    pub fn applied(&self) -> Option<(LogId, &AppliedState<M>)> {
+        let log = self.raw_node.store();
+        Some((log.applied, log.state.as_ref()?))
+    }
+
+    /// The state as of an entry, and what has happened since the base. `None` unless the log has the entry.
+    pub fn replay(&self, to: LogId) -> Option<(AppliedState<M>, Vec<M::Effect>)> {
+        self.raw_node.store().replay(to)
+    }
+
+    /// Moves the base on to a state from [`Self::replay`] that has been confirmed.
+    pub fn confirm(&mut self, at: LogId, base: Base<M>) {
+        let log = self.raw_node.mut_store();
+        if log.confirmed().is_none() {
+            log.rewrite_file_next();
+        }
+        (log.base_at, log.base) = (at, Some(base));
     }
 
     /// On the leader: sends heartbeats now, so that the followers learn the commit index.
@@ -202,26 +220,30 @@ impl<M: StateMachine> RaftNode<M> {
         mem::take(&mut self.output)
     }
 
-    /// Whether this replica has restarted with a configuration so small that all of its voters may be stale together.
-    /// Only a node outside it can then say whether the council has since grown.
-    pub fn needs_configuration_check(&self) -> bool {
-        !self.sure
-            && self.state().is_some_and(|(configuration, _)| configuration.voters().count() < VOTERS_SAFE_MIN)
-    }
-
-    /// Gives the newest revision of the configuration that any other node knows of.
-    pub fn note_newest_revision(&mut self, newest_revision: u64) {
-        self.newest_revision_heard = Some(newest_revision);
-        self.revision_logged = self.revision_at_end();
-    }
-
-    /// The configuration's revision with every entry applied, committed or not.
-    pub fn revision_at_end(&self) -> u64 {
-        self.configuration_at_end().map_or(0, |configuration| configuration.revision())
+    /// The state with every entry applied, committed or not.
+    pub fn state_at_end(&self) -> Option<AppliedState<M>> {
+        let log = &self.raw_node.raft.raft_log;
+        Some(self.replay(LogId { index: log.last_index(), term: log.last_term() })?.0)
     }
 
     pub fn configuration_at_end(&self) -> Option<Configuration> {
-        Some(self.raw_node.store().persistent_state().replay()?.1)
+        Some(self.state_at_end()?.configuration)
+    }
+
+    /// Asks for pre-votes at once.
+    pub fn campaign(&mut self) {
+        if self.sure && self.unpersisted.is_empty() && self.term() == self.raw_node.store().base_at.term {
+            self.raw_node.campaign().unwrap_or_default();
+            self.process_ready();
+        }
+    }
+
+    /// Steps down, and goes on to a term of this era that another leader is known to have had.
+    pub fn note_term(&mut self, term: u64) {
+        if term > self.term() && era_of(term) == era_of(self.id()) {
+            self.raw_node.raft.become_follower(term, raft::INVALID_ID);
+            self.process_ready();
+        }
     }
 
     /// The voters after a change that is under way, whether or not it has been committed.
@@ -232,13 +254,6 @@ impl<M: StateMachine> RaftNode<M> {
         }
         let logged = self.raw_node.raft.has_pending_conf().then(|| self.configuration_at_end())??;
         Some(logged.next_voters()).filter(|next| *next != applied.next_voters())
-    }
-
-    fn may_campaign(&self, configuration: &Configuration) -> bool {
-        !self.needs_configuration_check()
-            || self
-                .newest_revision_heard
-                .is_some_and(|newest| newest <= configuration.revision().max(self.revision_logged))
     }
 
     fn hasten_election(&mut self) {
@@ -255,13 +270,16 @@ impl<M: StateMachine> RaftNode<M> {
     /// CheckQuorum lets a leader stay while a majority answers, but some of those may be on probation for ever. It
     /// would then commit nothing, while its polls made the members think that all was well.
     fn step_down_if_stalled(&mut self) {
+        let is_unsure =
+            self.state().is_some_and(|(configuration, _)| self.probation.rests_on_the_unsure(configuration));
         let raft = &mut self.raw_node.raft;
         let committed = raft.raft_log.committed;
         let is_stalled = self.leader_term.is_some()
             && self.stalled.0 == committed
             && committed < raft.raft_log.last_index();
         self.stalled = (committed, if is_stalled { self.stalled.1 + 1 } else { 0 });
-        if self.stalled.1 >= COMMIT_TICKS_MAX {
+        self.unsure_ticks = if is_unsure { self.unsure_ticks + 1 } else { 0 };
+        if self.stalled.1 >= COMMIT_TICKS_MAX || self.unsure_ticks >= UNSURE_TICKS_MAX {
             raft.become_follower(raft.term, raft::INVALID_ID);
             self.process_ready();
         }
@@ -269,7 +287,7 @@ impl<M: StateMachine> RaftNode<M> {
 
     pub fn tick(&mut self) {
         self.step_down_if_stalled();
-        self.tick_doubt();
+
         if self.raw_node.raft.state == StateRole::Follower {
             self.hasten_election();
         } else {
@@ -278,10 +296,10 @@ impl<M: StateMachine> RaftNode<M> {
         if self.leader_term.is_some() {
             self.raw_node.tick();
         } else if let Some((configuration, _)) = self.state().filter(|_| self.unpersisted.is_empty()) {
-            if !self.may_campaign(configuration) {
+            if !self.sure {
                 self.raw_node.raft.election_elapsed += 1;
             } else if configuration.voters().all(|(replica, _)| replica == self.id()) {
-                self.campaign_alone();
+                self.raw_node.campaign().unwrap_or_default();
             } else {
                 // `raft-rs` would draw its timeout from the thread's generator, which the simulator can't replay.
                 let ticks = election_timeout_ticks(configuration, self.id(), self.raw_node.raft.term);
@@ -299,11 +317,14 @@ impl<M: StateMachine> RaftNode<M> {
     /// Appends one entry, and returns its index. If that index is applied while this replica still leads the same
     /// term, the commands were committed.
     pub fn propose(&mut self, commands: &[M::Command]) -> Option<u64> {
-        let log = &self.raw_node.raft.raft_log;
-        if log.last_index() - log.committed >= UNCOMMITTED_ENTRIES_MAX {
+        if self.unconfirmed_entries() >= UNCONFIRMED_ENTRIES_MAX {
             return None;
         }
         self.append(commands)
+    }
+
+    fn unconfirmed_entries(&self) -> u64 {
+        self.raw_node.raft.raft_log.last_index().saturating_sub(self.raw_node.store().base_at.index)
     }
 
     fn append(&mut self, commands: &[M::Command]) -> Option<u64> {
@@ -369,11 +390,7 @@ impl<M: StateMachine> RaftNode<M> {
     }
 
     pub fn log_trust(&self) -> LogTrust {
-        match (self.sure, self.state()) {
-            (true, _) => LogTrust::Sure,
-            (false, Some(_)) => LogTrust::Unsure,
-            (false, None) => LogTrust::Blank,
-        }
+        if self.sure { LogTrust::Sure } else { LogTrust::Unsure }
     }
 
     /// The peer that runs `replica`, according to the applied configuration.

@@ -32,7 +32,6 @@ impl<M: StateMachine> RaftNode<M> {
         if leads != self.leader_term {
             (self.leader_term, self.probation) = (leads, Probation::default());
             if leads.is_some() {
-                self.declare_doubt();
                 let first_of_term = self.raw_node.raft.raft_log.last_index();
                 self.probation.on_response(self.id(), self.life, self.log_trust(), first_of_term);
             }
@@ -41,8 +40,6 @@ impl<M: StateMachine> RaftNode<M> {
 
     fn handle_ready(&mut self) {
         let mut ready = self.raw_node.ready();
-        // `raft-rs` doesn't ask to sync a new commit index. We sync after a change of configuration all the same, or
-        // an idle council would still be joint after a blackout.
         let (number, must_sync) =
             (ready.number(), ready.must_sync() || self.raw_node.store().is_rewrite_due());
         let at_once = self.address(ready.take_messages());
@@ -55,9 +52,9 @@ impl<M: StateMachine> RaftNode<M> {
             .extend(once_persisted.extract_if(.., |message| message.body == MessageBody::HeartbeatResponse));
 
         let log = self.raw_node.mut_store();
-        if let Some(state) = decode(&ready.snapshot().data) {
+        if let Some(base) = decode(&ready.snapshot().data) {
             let metadata = ready.snapshot().get_metadata();
-            log.restore(LogId { index: metadata.index, term: metadata.term }, state);
+            log.restore(LogId { index: metadata.index, term: metadata.term }, base);
         }
         log.append(ready.entries());
         if let Some(hard_state) = ready.hs() {
@@ -88,10 +85,8 @@ impl<M: StateMachine> RaftNode<M> {
         log.applied = LogId { index: entry.index, term: entry.term };
         let Some(state) = &mut log.state else { return };
         let change = state.apply(&Entry::from_raft(entry), &mut self.output.effects);
-        log.keep_past_state();
+
         if let Some(change) = change {
-            // Rewriting the file now means that a truncated one can't go back to an old configuration.
-            log.rewrite_file_next();
             self.raw_node.apply_conf_change(&change).expect("the configuration allows only what Raft does");
             // A voter that is being removed can win an election. `raft-rs` would let it go on leading, and then
             // panic.

@@ -5,15 +5,17 @@ use raft::{ProgressState, StateRole};
 
 use super::RaftNode;
 use crate::codec::decode;
-use crate::consensus::log_file::AppliedState;
+use crate::consensus::log_file::{AppliedState, Base};
 use crate::consensus::message::{CampaignType, MessageBody};
 use crate::consensus::quorum::LogTrust;
-use crate::consensus::{RaftMessage, ReplicaId, StateMachine};
+use crate::consensus::{RaftMessage, ReplicaId, StateMachine, era_of};
 
 /// A replica whose disk is this many writes behind drops messages.
 const WRITES_PENDING_MAX: usize = 256;
 /// One message raises a replica's term by no more than this, so that a liar can't use up the terms.
 const TERM_LEAP_MAX: u64 = 1 << 20;
+/// A follower takes no more entries while so many are not confirmed, so that a liar can't fill its memory.
+const UNCONFIRMED_HELD_MAX: u64 = 4096;
 
 impl<M: StateMachine> RaftNode<M> {
     /// The caller must have checked that the sender runs the replica `message.from`.
@@ -23,7 +25,7 @@ impl<M: StateMachine> RaftNode<M> {
         if message.to == self.id()
             && message.is_sound()
             && !is_backlogged
-            && !self.contradicts_commit(&message)
+            && era_of(message.term) == era_of(self.id())
         {
             self.turnout.hear(message.from);
             self.last_sender_life = message.life;
@@ -40,6 +42,7 @@ impl<M: StateMachine> RaftNode<M> {
                 let term = raft.term + TERM_LEAP_MAX;
                 self.raw_node.raft.become_follower(term, raft::INVALID_ID);
             }
+            MessageBody::AppendEntries { .. } if self.unconfirmed_entries() >= UNCONFIRMED_HELD_MAX => {}
             MessageBody::AppendAccepted { .. }
             | MessageBody::AppendRejected { .. }
             | MessageBody::HeartbeatResponse
@@ -51,19 +54,12 @@ impl<M: StateMachine> RaftNode<M> {
             MessageBody::RequestVoteResponse { pre_vote, granted: true, .. } => {
                 self.count_vote((from, log_trust), term, pre_vote)
             }
-            MessageBody::RequestVoteResponse { pre_vote: true, granted: false, asked_by, .. }
-                if asked_by == self.life && raft.state == StateRole::PreCandidate =>
-            {
-                self.tally.refuse((raft.term + 1, true), from);
-                self.step(from, term, body);
-                self.release_votes();
-            }
             // Raft would grant the same vote again. But a candidate that has forgotten its term could then win it
             // twice, with different logs.
             MessageBody::RequestVote { campaign, .. }
                 if campaign != CampaignType::PreVote && term == raft.term && raft.vote == from => {}
             // `raft-rs` may campaign only when all of its log is on disk.
-            MessageBody::TimeoutNow if !self.unpersisted.is_empty() => {}
+            MessageBody::TimeoutNow if !self.sure || !self.unpersisted.is_empty() => {}
             MessageBody::Heartbeat { commit, trusted_life } => {
                 self.sure |= term >= raft.term && trusted_life == Some(self.life);
                 // Until this replica is sure, the leader's commit index may rest on what an earlier life
@@ -72,8 +68,8 @@ impl<M: StateMachine> RaftNode<M> {
                 self.step(from, term, MessageBody::Heartbeat { commit, trusted_life });
             }
             MessageBody::InstallSnapshot { ref state, .. } => {
-                if let Some(state) =
-                    decode::<AppliedState<M>>(state).filter(|state| state.configuration.is_sound())
+                if let Some(Base { state, .. }) =
+                    decode::<Base<M>>(state).filter(|base| base.state.configuration.is_sound())
                 {
                     let mut message = body.into_raft(from, self.id(), term);
                     message.mut_snapshot().mut_metadata().set_conf_state(state.configuration.to_raft());
@@ -102,7 +98,12 @@ impl<M: StateMachine> RaftNode<M> {
             return;
         }
         self.tally.grant((term, pre_vote), [voter, candidate]);
-        self.release_votes();
+        if self.tally.is_quorum(configuration) {
+            let own = self.id();
+            for replica in self.tally.take().into_iter().filter(|&replica| replica != own) {
+                self.step(replica, term, MessageBody::grant(pre_vote, self.life));
+            }
+        }
     }
 
     fn on_follower_response(
@@ -124,7 +125,7 @@ impl<M: StateMachine> RaftNode<M> {
             return;
         }
         self.probation.acknowledge(replica, index);
-        if self.sure && self.probation.trusted_life(replica).is_some() {
+        if self.probation.trusted_life(replica).is_some() {
             return self.step(replica, term, body);
         }
         // The replica is on probation, so its matchIndex must not move. We move its nextIndex by hand, so that
@@ -147,14 +148,14 @@ impl<M: StateMachine> RaftNode<M> {
         else {
             return;
         };
-        let (own, firmly) = (self.id(), self.needs_firm_quorum());
+        let own = self.id();
         self.probation.acknowledge(own, self.raw_node.raft.raft_log.persisted);
-        if !self.probation.review(configuration, firmly) {
+        if !self.probation.review(configuration) {
             return;
         }
-        self.sure |= self.probation.trusted_life(own).is_some();
+
         for (replica, index) in self.probation.trusted() {
-            if self.sure && replica != own {
+            if replica != own {
                 self.step(replica, term, MessageBody::AppendAccepted { index });
             }
         }

@@ -13,30 +13,34 @@ use super::*;
 
 /// Remembers every command.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct CommandList<const DOUBTS: bool = false>(Vec<u32>);
+struct CommandList(Vec<u32>);
 
-impl<const DOUBTS: bool> StateMachine for CommandList<DOUBTS> {
+impl StateMachine for CommandList {
     type Command = u32;
     type Effect = ();
 
-    const DOUBTS: bool = DOUBTS;
+    /// There are no witnesses here, so whatever is applied is confirmed.
+    type Basis = ();
+
+    fn is_confirmed((): &()) -> bool {
+        true
+    }
 
     fn apply(&mut self, command: u32, _: &mut Vec<()>) {
         self.0.push(command);
     }
 }
 
-struct Voter<const DOUBTS: bool> {
-    raft: RaftNode<CommandList<DOUBTS>>,
+struct Voter {
+    raft: RaftNode<CommandList>,
     file: Vec<u8>,
     old_file: Vec<u8>,
     unpersisted: Vec<DiskWrite>,
-    forgetful: bool,
 }
 
 /// Replica `n` is `voters[n - 1]`.
-struct Council<const DOUBTS: bool = false> {
-    voters: Vec<Voter<DOUBTS>>,
+struct Council {
+    voters: Vec<Voter>,
     in_flight: Vec<RaftMessage>,
     /// Messages cross only between voters on the same side.
     sides: Vec<bool>,
@@ -47,12 +51,6 @@ struct Council<const DOUBTS: bool = false> {
 
 impl Council {
     fn of(size: u8, seed: u64) -> Self {
-        Self::new(size, seed)
-    }
-}
-
-impl<const DOUBTS: bool> Council<DOUBTS> {
-    fn new(size: u8, seed: u64) -> Self {
         let persistent_state = |replica| match replica {
             1 => PersistentState::founding(0, PeerId([1; 32]), CommandList::default()),
             _ => PersistentState::blank(0, replica),
@@ -62,13 +60,11 @@ impl<const DOUBTS: bool> Council<DOUBTS> {
             file: vec![],
             old_file: vec![],
             unpersisted: vec![],
-            forgetful: false,
         };
         let (voters, sides) = ((1..=size.into()).map(voter).collect(), vec![true; size.into()]);
         let mut council =
             Self { voters, in_flight: Vec::new(), sides, decided: Vec::new(), rng: Rng::seed_from_u64(seed) };
-        council.voters[0].raft.note_newest_revision(0);
-        council.voters[0].raft.confirm_alone();
+        council.voters[0].raft.note_remembered();
         council.calm(4);
         let add_learners = (2..=size).map(|replica| PeerId([replica; 32])).collect();
         council.voters[0].raft.propose_conf_change(&ConfChange { add_learners, ..ConfChange::default() });
@@ -88,7 +84,9 @@ impl<const DOUBTS: bool> Council<DOUBTS> {
         let voter = &mut self.voters[place];
         let output = voter.raft.take_output();
         voter.unpersisted.extend(output.writes);
-        voter.forgetful &= !voter.raft.is_sure();
+        if let Some((at, state)) = voter.raft.applied() {
+            voter.raft.confirm(at, Base { state: state.clone(), basis: () });
+        }
         self.in_flight.extend(output.messages);
         if let Some((_, CommandList(commands_applied))) = voter.raft.state() {
             assert!(
@@ -116,10 +114,8 @@ impl<const DOUBTS: bool> Council<DOUBTS> {
         let (from, to) = (message.from as usize - 1, message.to as usize - 1);
         let arrives = spared && self.sides[from] == self.sides[to];
         self.voters[from].raft.report_delivery(message.to, message.is_snapshot(), arrives);
-        match message.blank_vote().filter(|_| self.voters[to].raft.state().is_none()) {
-            _ if !arrives => {}
-            Some(vote) => self.in_flight.push(vote),
-            None => self.voters[to].raft.receive(message),
+        if arrives {
+            self.voters[to].raft.receive(message);
         }
         self.collect(to);
     }
@@ -155,21 +151,25 @@ impl<const DOUBTS: bool> Council<DOUBTS> {
     }
 
     fn restart(&mut self, place: usize) {
-        let forgetful = self.voters.iter().filter(|voter| voter.forgetful).count();
         let voter = &mut self.voters[place];
-        if voter.forgetful || forgetful < FORGETFUL_MAX {
-            voter.file = if self.rng.random_ratio(1, 3) { Vec::new() } else { voter.old_file.clone() };
-            voter.forgetful = true;
-        }
+        voter.file = if self.rng.random_ratio(1, 3) { Vec::new() } else { voter.old_file.clone() };
         let persistent_state =
             PersistentState::read(&voter.file).unwrap_or(PersistentState::blank(0, place as u64 + 1));
         (voter.raft, voter.unpersisted) = (RaftNode::new(persistent_state, self.rng.random()), Vec::new());
     }
 
-    fn storm(&mut self, steps: u32) {
+    fn has_sure_majority_without(&self, place: Option<usize>) -> bool {
+        let sure =
+            (0..self.voters.len()).filter(|&other| Some(other) != place && self.voters[other].raft.is_sure());
+        2 * sure.count() > self.voters.len()
+    }
+
+    /// Unless it `spares_a_majority`, any number of voters may have forgotten at once.
+    fn storm(&mut self, steps: u32, spares_a_majority: bool) {
         for step in 0..steps {
             let place = self.rng.random_range(0..self.voters.len());
             match self.rng.random_range(0..2000) {
+                0..3 if spares_a_majority && !self.has_sure_majority_without(Some(place)) => {}
                 0..3 => self.restart(place),
                 3..6 => self.voters[place].old_file = self.voters[place].file.clone(),
                 6 => self.sides = self.sides.iter().map(|_| self.rng.random()).collect(),

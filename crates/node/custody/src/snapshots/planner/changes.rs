@@ -58,9 +58,7 @@ impl Planner {
         let has_saved = records.values().any(|record| record.saved.is_some());
         let awaits_saves = |id: SnapshotId| {
             view.may_await_saves(id)
-                && (!view.knows_members()
-                    || records.values().any(PartRecord::is_in_review)
-                    || self.members.values().any(|holder| holder.status.has_unsaved))
+                && (!view.knows_members() || self.members.values().any(|holder| holder.status.has_unsaved))
         };
         // An owner may have learned something that it has yet to save, so it is asked for a save.
         let is_unsaved =

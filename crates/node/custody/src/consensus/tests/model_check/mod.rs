@@ -5,21 +5,9 @@ mod model;
 
 use stateright::{Checker, HasDiscoveries, Model};
 
-use crate::consensus::FORGETFUL_MAX;
 use model::{Bounds, COMPLETE, Forgetting, ONE_LEADER, Safeguard};
 
-const FIVE: Bounds = Bounds {
-    voters: 5,
-    elections: 2,
-    entries: 1,
-    restarts: 1,
-    forgetful: FORGETFUL_MAX,
-    blackout: false,
-    coarse: false,
-    firmly: false,
-};
-/// With fewer than seven voters, an unsure one counts only if all agree.
-const BLACKOUT: Bounds = Bounds { voters: 9, elections: 1, restarts: 3, blackout: true, ..FIVE };
+const FIVE: Bounds = Bounds { voters: 5, elections: 2, entries: 1, restarts: 1, coarse: false };
 
 fn check(bounds: Bounds, without: Option<Safeguard>) -> impl Checker<Forgetting> {
     let checker = Forgetting::new(bounds, without).checker().finish_when(HasDiscoveries::AnyFailures);
@@ -29,9 +17,7 @@ fn check(bounds: Bounds, without: Option<Safeguard>) -> impl Checker<Forgetting>
 }
 
 fn assert_safe(bounds: Bounds) {
-    for firmly in [false, true] {
-        check(Bounds { firmly, ..bounds }, None).assert_properties();
-    }
+    check(bounds, None).assert_properties();
 }
 
 #[test]
@@ -49,20 +35,14 @@ fn five_voters_are_safe_when_a_third_forgets_after_the_first_has_caught_up() {
     assert_safe(Bounds { elections: 1, entries: 2, restarts: 3, coarse: true, ..FIVE });
 }
 
-/// A leader needs a second entry to end its followers' probation.
 #[test]
-fn a_council_is_safe_after_a_blackout() {
-    assert_safe(Bounds { voters: 4, entries: 2, blackout: true, ..FIVE });
-    for voters in [7, 9, 13] {
-        assert_safe(Bounds { voters, ..BLACKOUT });
-    }
+fn three_voters_are_safe_when_each_may_forget_and_one_twice() {
+    assert_safe(Bounds { voters: 3, entries: 3, restarts: 4, coarse: true, ..FIVE });
 }
 
 #[test]
 fn without_the_quorum_rule_a_committed_entry_is_lost() {
-    for bounds in [FIVE, BLACKOUT] {
-        check(bounds, Some(Safeguard::QuorumRule)).assert_any_discovery(COMPLETE);
-    }
+    check(FIVE, Some(Safeguard::QuorumRule)).assert_any_discovery(COMPLETE);
 }
 
 #[test]
@@ -78,9 +58,4 @@ fn if_votes_do_not_name_the_candidates_life_a_committed_entry_is_lost() {
 #[test]
 fn if_a_vote_may_be_repeated_a_term_has_two_leaders() {
     check(FIVE, Some(Safeguard::OneVoteATerm)).assert_any_discovery(ONE_LEADER);
-}
-
-#[test]
-fn a_third_forgetful_voter_is_one_too_many() {
-    check(Bounds { forgetful: FORGETFUL_MAX + 1, ..BLACKOUT }, None).assert_any_discovery(COMPLETE);
 }

@@ -25,21 +25,16 @@ pub struct Bounds {
     pub entries: u8,
     /// With any kind of disk.
     pub restarts: u8,
-    /// At one time.
-    pub forgetful: usize,
-    /// Whether it begins with no leader and with every voter just restarted, which `restarts` doesn't count.
-    pub blackout: bool,
     /// Whether each append is of the whole log and is answered, and each restart loses every entry. That leaves out
     /// many runs, and makes room for more restarts.
     pub coarse: bool,
-    /// Whether a leader that is sure ends probations only with a firm quorum, as a council's does.
-    pub firmly: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Safeguard {
     /// Without it, any majority of votes elects.
     QuorumRule,
+
     /// Without it, a leader trusts a restarted voter at once.
     Probation,
     /// Without it, a voter repeats its vote for the same candidate, as Raft allows.
@@ -104,8 +99,6 @@ struct Voter {
     vote: Option<u8>,
     log: Log,
     log_trust: LogTrust,
-    /// The truth, which no voter knows: it has lost something, and has not caught up since.
-    forgetful: bool,
     /// The standing with which each campaign has counted its vote.
     counted: [Option<LogTrust>; CAMPAIGNS_MAX],
     heard: [Option<RaftCallReply>; CAMPAIGNS_MAX],
@@ -150,7 +143,6 @@ pub enum Disk {
     Own,
     /// It keeps so many entries, and has lost its vote and any term after theirs.
     Stale(u8),
-    Empty,
 }
 
 fn configuration_of(voters: u8) -> Configuration {
@@ -198,6 +190,11 @@ impl Forgetting {
         self.without != Some(safeguard)
     }
 
+    /// A voter campaigns only once it has caught up, which by itself makes up for two of the safeguards. So that goes with either.
+    fn unsure_campaign(&self) -> bool {
+        matches!(self.without, Some(Safeguard::OneVoteATerm | Safeguard::VoteNamesLife))
+    }
+
     fn stand(&self, state: &mut State, place: usize, term: u8) {
         state.raise_term(place, term);
         let (voter, campaign) = (&mut state.voters[place], state.campaigns.len());
@@ -214,15 +211,12 @@ impl Forgetting {
         let campaign = usize::from(runs?);
         let counts = campaign == asked_by || !self.has(Safeguard::VoteNamesLife);
         (counts && state.campaigns[campaign].term == term && !state.campaigns[campaign].won).then_some(())?;
-        // A blank voter grants every request, and remembers none.
-        if state.voters[place].log_trust != LogTrust::Blank {
-            state.raise_term(place, term);
-            let voter = &mut state.voters[place];
-            let may_repeat = |vote: u8| ran[usize::from(vote)] && !self.has(Safeguard::OneVoteATerm);
-            let is_up_to_date = (log.last_term(), log.len()) >= (voter.log.last_term(), voter.log.len());
-            (voter.term == term && voter.vote.is_none_or(may_repeat) && is_up_to_date).then_some(())?;
-            voter.vote = Some(campaign as u8);
-        }
+        state.raise_term(place, term);
+        let voter = &mut state.voters[place];
+        let may_repeat = |vote: u8| ran[usize::from(vote)] && !self.has(Safeguard::OneVoteATerm);
+        let is_up_to_date = (log.last_term(), log.len()) >= (voter.log.last_term(), voter.log.len());
+        (voter.term == term && voter.vote.is_none_or(may_repeat) && is_up_to_date).then_some(())?;
+        voter.vote = Some(campaign as u8);
         state.voters[place].counted[campaign] = Some(state.voters[place].log_trust);
         let weigh = |log_trust| if self.has(Safeguard::QuorumRule) { log_trust } else { LogTrust::Sure };
         if quorum::is_met(&self.configuration, |replica| {
@@ -254,9 +248,6 @@ impl Forgetting {
         if !voter.log.starts_with(log.prefix(len)) {
             voter.log = log.prefix(len);
         }
-        if voter.log_trust == LogTrust::Blank {
-            voter.log_trust = LogTrust::Unsure;
-        }
     }
 
     /// The leader gets an acknowledgement, ends the probations that it can, and commits what it can.
@@ -276,7 +267,7 @@ impl Forgetting {
             let is_vouched =
                 voter.heard[campaign].is_some_and(|it| it.from_this_life && it.barrier.is_none());
             if is_vouched && voter.term <= *term {
-                (voter.log_trust, voter.forgetful) = (LogTrust::Sure, false);
+                voter.log_trust = LogTrust::Sure;
                 is_leader_sure |= voter.runs == Some(campaign as u8);
             }
         }
@@ -303,8 +294,7 @@ impl Forgetting {
             probation.on_response(replica, 0, log_trust, heard.barrier.unwrap_or(0).into());
             probation.acknowledge(replica, heard.acknowledged.into());
         }
-        let is_sure = state.runner(campaign).is_some_and(|it| state.voters[it].log_trust == LogTrust::Sure);
-        while probation.review(&self.configuration, self.bounds.firmly && is_sure) {}
+        while probation.review(&self.configuration) {}
         for (replica, _) in probation.trusted() {
             state.voters[replica as usize - 1].heard[campaign].as_mut().unwrap().barrier = None;
         }
@@ -330,9 +320,7 @@ impl Forgetting {
                 }
             }
         }
-        let Bounds { restarts, forgetful, .. } = self.bounds;
         for voter in &mut state.voters {
-            voter.forgetful &= state.restarts < restarts && forgetful < restarts.into();
             if !lives_matter {
                 voter.vote = voter.vote.and(Some(0));
                 voter.ran = std::array::from_fn(|campaign| voter.runs == Some(campaign as u8));
@@ -341,18 +329,16 @@ impl Forgetting {
         state.voters.sort();
     }
 
-    fn restart(&self, state: &mut State, place: usize, disk: Disk) -> Option<()> {
+    fn restart(&self, state: &mut State, place: usize, disk: Disk) {
         state.restarts += 1;
         state.step_down(place);
         let voter = &mut state.voters[place];
         voter.heard.iter_mut().flatten().for_each(|heard| heard.from_this_life = false);
-        let is_blank = disk == Disk::Empty || voter.log_trust == LogTrust::Blank;
-        voter.log_trust = if is_blank { LogTrust::Blank } else { LogTrust::Unsure };
-        if disk != Disk::Own {
-            voter.log = voter.log.prefix(if let Disk::Stale(len) = disk { len } else { 0 });
-            (voter.term, voter.vote, voter.forgetful) = (voter.log.last_term().max(1), None, true);
+        voter.log_trust = LogTrust::Unsure;
+        if let Disk::Stale(len) = disk {
+            voter.log = voter.log.prefix(len);
+            (voter.term, voter.vote) = (voter.log.last_term().max(1), None);
         }
-        (state.voters.iter().filter(|voter| voter.forgetful).count() <= self.bounds.forgetful).then_some(())
     }
 }
 
@@ -369,7 +355,7 @@ impl Model for Forgetting {
             vote: None,
             log: Log::default(),
             log_trust: LogTrust::Sure,
-            forgetful: false,
+
             counted: Default::default(),
             heard: Default::default(),
         };
@@ -381,10 +367,6 @@ impl Model for Forgetting {
         for place in 1..=state.voters.len() / 2 {
             self.append(&mut state, place, 0, 1);
             self.on_response(&mut state, place, 0, 1);
-        }
-        if self.bounds.blackout {
-            state.step_down(0);
-            state.voters.iter_mut().for_each(|voter| voter.log_trust = LogTrust::Unsure);
         }
         self.normalise(&mut state);
         vec![state]
@@ -405,7 +387,9 @@ impl Model for Forgetting {
             if voter > 0 && state.voters[voter - 1] == *it {
                 continue;
             }
-            if state.campaigns.len() <= elections.into() && it.log_trust != LogTrust::Blank {
+            if state.campaigns.len() <= elections.into()
+                && (it.log_trust == LogTrust::Sure || self.unsure_campaign())
+            {
                 steps.extend((it.term + 1..=elections + 1).map(|term| Step::Stand { voter, term }));
             }
             for (campaign, &Campaign { term, log, won, .. }) in campaigns() {
@@ -427,7 +411,7 @@ impl Model for Forgetting {
                 }
             }
             if state.restarts < restarts {
-                let disks = (0..=it.log.len()).map(Disk::Stale).chain([Disk::Own, Disk::Empty]);
+                let disks = (0..=it.log.len()).map(Disk::Stale).chain([Disk::Own]);
                 steps.extend(disks.map(|disk| Step::Restart { voter, disk }));
             }
         }
@@ -436,7 +420,7 @@ impl Model for Forgetting {
                 Step::Append { campaign, len, answered, .. } => {
                     answered && len == state.campaigns[campaign].log.len()
                 }
-                Step::Restart { disk, .. } => matches!(disk, Disk::Stale(0) | Disk::Empty),
+                Step::Restart { disk, .. } => disk == Disk::Stale(0),
                 _ => true,
             });
         }
@@ -454,7 +438,7 @@ impl Model for Forgetting {
                     self.on_response(&mut state, voter, campaign, len);
                 }
             }
-            Step::Restart { voter, disk } => self.restart(&mut state, voter, disk)?,
+            Step::Restart { voter, disk } => self.restart(&mut state, voter, disk),
         }
         self.normalise(&mut state);
         (state != *before).then_some(state)

@@ -1,29 +1,40 @@
-//! A council's review of its own record, which it makes whenever that may have gone back in time.
+//! The logs of disk formats 1 and 2, which had no witnesses.
 //!
-//! [`Command::Doubt`](super::Command::Doubt) stops every part, and moves it to an epoch that no forgotten history has
-//! used. [`Command::Reviewed`](super::Command::Reviewed) lets one go on, from the recorded save or from a later
-//! checkpoint that members have shown. Either way its lineage branches, so no holder drops a save that the council has
-//! forgotten.
-//!
-//! Any leader can declare a doubt, so neither command lets it go back past a save, or bring in weights of its own.
+//! Their entries may hold commands that no leader may propose any more: those of a *review*, in which a council asked its
+//! members for later saves than it had on record. Such a log is replayed once, and its council restarts from the end of it. A part
+//! that is then still in review goes on as in a census.
+
+use std::collections::BTreeMap;
 
 use hivemesh_ids::{PartId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Copies, CouncilState, Effect, PartRecord};
+use super::era::LEAPS_END;
+use super::{Authority, Copies, CouncilState, PartRecord};
 use crate::checkpoint::Label;
+use crate::codec::decode;
+use crate::consensus::{AppliedState, Base, Configuration, LogId, LogTail, PersistentState, ReplicaId};
 use crate::limits::PARTNERS;
 use crate::receipt::Voucher;
+use crate::snapshots::Catalog;
 
-/// More epochs than a part can have used in a forgotten while: one a minute for six weeks.
-pub const EPOCH_LEAP_MIN: u32 = 1 << 16;
-/// Up to this many are added at random, so that two councils that start from the same old disks differ too. A
-/// generation has room for about 3,500 leaps.
+const EPOCH_LEAP_MIN: u32 = 1 << 16;
 const EPOCH_LEAP_SPREAD: u32 = 1 << 20;
-pub const EPOCH_LEAP_MAX: u32 = 2 * (EPOCH_LEAP_MIN + EPOCH_LEAP_SPREAD);
-/// From here on an epoch rises by one at a time. A leader can declare thousands of doubts in one entry, and must leave
-/// epochs for the heirs and the rollback that come after it.
-const LEAPS_END: u32 = 1 << 31;
+const EPOCH_LEAP_MAX: u32 = 2 * (EPOCH_LEAP_MIN + EPOCH_LEAP_SPREAD);
+
+/// The configuration, and the fields that a [`CouncilState`] had.
+type StoredState = (Configuration, Authority, u32, BTreeMap<PartId, PartRecord>, Catalog);
+
+pub fn read_log(frame: &[u8]) -> Option<PersistentState<CouncilState>> {
+    let (generation, replica, base_at, state, tail): (u32, ReplicaId, LogId, Option<StoredState>, LogTail) =
+        decode(frame)?;
+    let base = state.map(|(configuration, authority, salt, records, catalog)| {
+        let (witnesses, era, basis) = Default::default();
+        let machine = CouncilState { authority, salt, records, catalog, witnesses, era };
+        Base { state: AppliedState { configuration, machine }, basis }
+    });
+    Some(PersistentState { generation, replica, base_at, base, tail })
+}
 
 /// A checkpoint that is later than the recorded save, and may have been saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +42,7 @@ pub struct LaterSave {
     pub copies: Copies,
     /// Where its own branch began. What lies between the recorded save and this may have been abandoned.
     pub since: Version,
-    /// Two members' word that it exists. Followers check the signatures before they append it.
+    /// Two members' word that it exists.
     pub vouchers: [Voucher; 2],
 }
 
@@ -48,35 +59,12 @@ impl LaterSave {
 
 impl PartRecord {
     /// A review shares its flag with a census. But only a census comes before the generation's first branch.
-    pub fn is_in_review(&self) -> bool {
+    fn is_in_review(&self) -> bool {
         self.in_census && (self.lineage.since.generation == 0 || self.lineage.since.epoch > 0)
     }
 
-    /// Whether the part goes on from what a review found, and has yet to be saved again.
-    pub fn is_adopted(&self) -> bool {
-        self.salvaged && !self.rewound && self.previous.is_some()
-    }
-
-    /// Whether every holder of what was adopted has lost it, and this is the save that was on record before.
-    pub fn may_fall_back_to(&self, from: Option<&Copies>) -> bool {
-        self.is_adopted()
-            && self.saved.as_ref().is_some_and(|saved| saved.holders.is_empty())
-            && self.previous == from.map(|copies| copies.label.digest)
-    }
-
-    /// The part has just left a review without this save, which was later than what it goes on from.
-    pub(super) fn note_forgotten(&mut self, part: PartId, lost: Version) -> Option<Effect> {
-        let resumed = self.saved_version();
-        let is_lost = !self.in_census
-            && lost.generation == self.lineage.since.generation
-            && lost < self.lineage.since
-            && Some(lost) > resumed;
-        self.has_lost |= is_lost;
-        is_lost.then_some(Effect::Lost { part, lost, resumed })
-    }
-
     /// Whether a later checkpoint can't descend from the recorded save, though no rollback lies between them.
-    pub fn has_more_steps_than(&self, label: Label) -> bool {
+    fn has_more_steps_than(&self, label: Label) -> bool {
         self.saved.as_ref().is_some_and(|saved| {
             label.version.step < saved.label.version.step && label.rollback <= saved.label.rollback
         })
@@ -84,7 +72,7 @@ impl PartRecord {
 
     /// Whether this checkpoint could have been saved after the recorded one. Those that the organiser has rolled back
     /// or given up could not.
-    pub fn may_be_followed_by(&self, label: Label) -> bool {
+    fn may_be_followed_by(&self, label: Label) -> bool {
         label.version.generation == self.lineage.since.generation
             && label.version >= self.lineage.since
             && label.version.epoch < self.epoch.max(LEAPS_END + EPOCH_LEAP_MAX)
@@ -94,14 +82,16 @@ impl PartRecord {
 }
 
 impl CouncilState {
-    pub fn highest_epoch(&self) -> u32 {
-        self.records.values().map(|record| record.epoch).max().unwrap_or(0)
-    }
-
-    /// The epoch for a doubt, given a random number. It is also beyond `seen`, as far as one leap can reach.
-    pub fn epoch_after_leap(&self, seen: u32, draw: u64) -> u32 {
-        let highest = self.highest_epoch();
-        leap(seen.clamp(highest, highest.saturating_add(EPOCH_LEAP_MAX / 2)), draw)
+    /// A census or a review went on without this save.
+    pub(super) fn note_missed(&mut self, (part, lost): (PartId, Version)) {
+        let generation = self.generation();
+        let Some(record) = self.records.get_mut(&part).filter(|record| !record.in_census) else { return };
+        if lost.generation < generation && record.inherited[1] < Some(lost) {
+            (record.inherited[1], record.has_lost) = (Some(lost), true);
+        }
+        let since = record.lineage.since;
+        record.has_lost |=
+            lost.generation == since.generation && lost < since && Some(lost) > record.saved_version();
     }
 
     pub(super) fn begin_review(&mut self, epoch: u32) {
@@ -114,13 +104,7 @@ impl CouncilState {
         }
     }
 
-    pub(super) fn end_review(
-        &mut self,
-        part: PartId,
-        epoch: u32,
-        later: Option<LaterSave>,
-        effects: &mut Vec<Effect>,
-    ) {
+    pub(super) fn end_review(&mut self, part: PartId, epoch: u32, later: Option<LaterSave>) {
         let generation = self.generation();
         let is_meant = |record: &&mut PartRecord| record.is_in_review() && record.epoch == epoch;
         let Some(record) = self.records.get_mut(&part).filter(is_meant) else { return };
@@ -152,9 +136,6 @@ impl CouncilState {
         }
         let since = Version { generation, epoch: record.epoch, step: 0 };
         (record.lineage, record.in_census) = (record.lineage.branch(record.saved_version(), since), false);
-        effects.extend(
-            record.saved.clone().filter(|_| !record.salvaged).map(|saved| Effect::Saved(part, saved)),
-        );
     }
 }
 

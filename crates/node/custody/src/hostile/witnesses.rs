@@ -1,0 +1,156 @@
+//! One member lies about marks, or as a candidate for a restart.
+
+use hivemesh_testbed::{Testbed, run};
+use hivemesh_trust::{Chain, Endorsement};
+
+use super::claims::call;
+use super::last_resort::council_state;
+use super::swarm::Swarm;
+use crate::codec::{decode, encode};
+use crate::consensus::AppliedState;
+use crate::state_machine::CouncilState;
+use crate::wire::{AskStance, BeginEra, Promise, Witness};
+use crate::witness::{Ballot, Mark, Offer, OfferedState, Place, SignedMark, Stance};
+
+fn signed_alone(swarm: &Swarm, liar: usize, chain: &Chain, mark: Mark) -> SignedMark {
+    let own = mark.as_replica(|statement| chain.scope.endorse(swarm.life(liar).net.identity(), statement));
+    SignedMark { mark, endorsements: vec![own, own] }
+}
+
+fn far_ahead() -> Mark {
+    let place = Place { generation: 0, term: 1 << 50, index: 1 << 50 };
+    Mark { place, digest: [0; 32], confirmed: place }
+}
+
+async fn black_out(swarm: &mut Swarm) {
+    let everyone = swarm.up();
+    swarm.kill(&everyone);
+    for node in everyone {
+        swarm.restart(node).await;
+    }
+}
+
+#[test]
+fn no_witness_signs_a_mark_that_one_replica_has_made_up_and_no_such_mark_vetoes_a_restart() {
+    run(620, async |bed| {
+        let mut swarm = Swarm::invited(bed, 12, 12).await;
+        let (liar, chain) = (swarm.voters()[0], council_state(&swarm).authority.chain);
+        let signed = signed_alone(&swarm, liar, &chain, far_ahead());
+        for node in swarm.up() {
+            let request = Witness { council: 0, signed: signed.clone(), chain: Some(chain.clone()) };
+            assert_eq!(call(&swarm, liar, node, &request).await, None);
+        }
+        black_out(&mut swarm).await;
+        let promised = Ballot { generation: 0, era: u32::MAX };
+        let life = Some(swarm.life(liar).custody.life());
+        let lie =
+            Stance { promised, mark: Some(signed), log_end: None, is_willing: true, is_standing: true, life };
+        swarm.life(liar).net.serve(move |_, _: AskStance| std::future::ready(Some((lie.clone(), None))));
+        swarm.save_all(90).await;
+        assert!(swarm.losses() == 0 && swarm.leaders()[0].1.era < 1000);
+    });
+}
+
+async fn own_state(swarm: &Swarm, node: usize) -> OfferedState {
+    let membership = swarm.life(node).custody.member().memberships[0].clone();
+    swarm.machine(node).run(membership.state_for(None)).await.unwrap().unwrap()
+}
+
+/// Asks everyone for a promise, and then asks the voters to begin. Returns how many promised, and how many began.
+async fn offer(
+    swarm: &Swarm,
+    (liar, voters): (usize, &[usize]),
+    chain: &Chain,
+    offered: OfferedState,
+) -> (usize, usize) {
+    let offer = Offer {
+        ballot: Ballot { generation: 0, era: 1 },
+        from: offered.place,
+        digest: offered.digest(),
+        is_marked: offered.mark.is_some(),
+        voters: voters
+            .iter()
+            .map(|&node| (swarm.life(node).net.id(), swarm.life(node).custody.life()))
+            .collect(),
+        draw: 0,
+    };
+    let request = &Promise { council: 0, offer: offer.clone(), chain: chain.clone() };
+    let ask = async |node: usize| {
+        Some(Endorsement {
+            signer: swarm.life(node).net.id(),
+            signature: call(swarm, liar, node, request).await?,
+        })
+    };
+    let promises: Vec<_> =
+        futures::future::join_all(swarm.up().into_iter().map(ask)).await.into_iter().flatten().collect();
+    let (promised, request) = (promises.len(), BeginEra { council: 0, offer, offered, promises });
+    let begun = futures::future::join_all(voters.iter().map(|&node| call(swarm, liar, node, &request))).await;
+    (promised, begun.into_iter().flatten().count())
+}
+
+/// After a blackout the liar offers what `forge` makes of an earlier state and the last.
+async fn restart_with(
+    bed: Testbed,
+    forge: fn(&Swarm, usize, [OfferedState; 2]) -> OfferedState,
+) -> (usize, usize) {
+    let mut swarm = Swarm::invited(bed, 12, 12).await;
+    let voters = swarm.voters();
+    let (liar, earlier) = (voters[0], own_state(&swarm, voters[0]).await);
+    swarm.save_all(30).await;
+    swarm.rest().await;
+    let (chain, last) = (council_state(&swarm).authority.chain, own_state(&swarm, liar).await);
+    black_out(&mut swarm).await;
+    swarm.wait(5).await;
+    let outcome = offer(&swarm, (liar, &voters), &chain, forge(&swarm, liar, [earlier, last])).await;
+    swarm.train(true);
+    swarm.save_all(90).await;
+    assert_eq!(swarm.losses(), 0);
+    outcome
+}
+
+fn without_saves(offered: &OfferedState) -> (AppliedState<CouncilState>, Place) {
+    let mut state: AppliedState<CouncilState> = decode(&offered.state).unwrap();
+    state.machine.records.values_mut().for_each(|record| record.saved = None);
+    (state, Place { index: offered.place.index + 100, ..offered.place })
+}
+
+#[test]
+fn a_candidate_gets_no_promise_for_an_earlier_state() {
+    assert_eq!(run(621, async |bed| restart_with(bed, |_, _, [earlier, _]| earlier).await), (0, 0));
+}
+
+#[test]
+fn no_voter_begins_an_era_from_a_state_that_a_candidate_has_marked_alone() {
+    let forge = |swarm: &Swarm, liar, [_, last]: [OfferedState; 2]| {
+        let (state, place) = without_saves(&last);
+        let mark = Mark { place, digest: state.digest(), confirmed: place };
+        let signed = signed_alone(swarm, liar, &state.machine.authority.chain, mark);
+        OfferedState { place, state: encode(&state).into(), mark: Some(signed) }
+    };
+    assert_eq!(run(621, async |bed| restart_with(bed, forge).await), (12, 0));
+}
+
+#[test]
+fn a_candidate_cannot_pass_a_state_off_as_from_before_there_were_witnesses() {
+    let forge = |_: &Swarm, _, [_, last]: [OfferedState; 2]| {
+        let (state, place) = without_saves(&last);
+        OfferedState { place, state: encode(&state).into(), mark: None }
+    };
+    assert_eq!(run(621, async |bed| restart_with(bed, forge).await), (0, 0));
+}
+
+#[test]
+fn a_signer_cannot_restart_a_council_that_works() {
+    run(622, async |bed| {
+        let swarm = Swarm::invited(bed, 12, 12).await;
+        swarm.rest().await;
+        let (voters, chain) = (swarm.voters(), council_state(&swarm).authority.chain);
+        assert_eq!(
+            offer(&swarm, (voters[1], &voters), &chain, own_state(&swarm, voters[0]).await).await,
+            (0, 0)
+        );
+        swarm.train(true);
+        swarm.save_all(30).await;
+        assert_eq!(swarm.leaders()[0].1.era, 0);
+    });
+}

@@ -1,0 +1,337 @@
+//! The one way to restart a council: after a blackout, a lost majority, or the organiser's order.
+//!
+//! 1. A signer that has no working leader canvasses the witnesses, and gets the latest state that they have signed for.
+//! 2. If enough are willing, it offers that state for a new era, and collects their promises.
+//! 3. The signers that have answered check the promises, and are the new era's voters.
+//!
+//! Clocks decide only when it tries. Without the promises the council waits, and an [`Outage`] says for whom.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{join, join_all};
+use futures::stream::FuturesUnordered;
+use hivemesh_ids::PeerId;
+use hivemesh_trust::{Chain, Endorsement, FoundingKey, SIGNERS};
+use rand::Rng as _;
+
+use super::CouncilMembership;
+use crate::Outage;
+use crate::consensus::{Configuration, PersistentState};
+use crate::limits::{CALL_TIME, ELECTION_ROUND, SLOW_CALL_TIME};
+use crate::outage::Lack;
+use crate::state_machine::{RestartPoint, offered_from};
+use crate::wire::{AskStance, BeginEra, FetchState, Promise};
+use crate::witness::{Canvass, Offer, OfferedState, SignedMark};
+
+/// After a start, a witness that knows better has this long to be found. Each member looks for its council at least every 6 s.
+const VETOES_AWAITED: Duration = Duration::from_secs(12);
+/// A canvass waits for the absent, so it begins this much sooner.
+const CANVASS_AHEAD: Duration = Duration::from_secs(6);
+const CANVASS_PAUSE: Duration = Duration::from_secs(1);
+/// A candidate gives way to an earlier one for this long. It must end, or one liar could keep a council from restarting.
+const DEFERENCE: Duration = Duration::from_secs(15);
+/// Besides witnesses and signers, so many other peers are canvassed. An old state doesn't name those who know better.
+const PEERS_ASKED: usize = 32;
+/// Honest witnesses differ by a few marks, and a liar's costs one search.
+const MARKS_TRIED_MAX: usize = 8;
+/// The organiser's order lapses after this long.
+const ORDER_TRIED_FOR: Duration = Duration::from_secs(30);
+
+impl CouncilMembership {
+    /// Whether this node is a signer, and has been without a working leader for long enough to canvass.
+    pub(super) fn is_standing(&self) -> bool {
+        self.context.directory.is_signer(self.council, self.context.id())
+            && self.time_to_restart() <= CANVASS_AHEAD
+    }
+
+    /// A replica that has not restarted first gives Raft its chance.
+    fn time_to_restart(&self) -> Duration {
+        let is_sure = self.replica().is_some_and(|replica| replica.is_sure());
+        let joined = self.slot.lock().joined.map_or(Duration::MAX, |(_, when)| self.world().since(when));
+        if is_sure { ELECTION_ROUND } else { VETOES_AWAITED }.saturating_sub(self.idle_for().min(joined))
+    }
+
+    /// Runs for as long as the node does.
+    pub async fn keep_restarting(self: Arc<Self>) {
+        let (mut point, mut deferred_since) = (None, None);
+        loop {
+            self.world().sleep(CANVASS_PAUSE).await;
+            if !self.is_standing() {
+                (point, deferred_since, self.leader.lock().own_outage) = (None, None, None);
+                continue;
+            }
+            let canvass = self.canvass(&mut point).await;
+            let (outage, voters) = self.assess(point.as_ref(), &canvass, None);
+            self.leader.lock().own_outage = Some(outage);
+            let is_willing = |peer| canvass.0.get(&peer).is_some_and(|stance| stance.is_willing);
+            let Some((from, voters)) = point.as_ref().zip(voters).filter(|(from, _)| {
+                from.electorate
+                    .lack_to_restart(|peer| is_willing(peer) && canvass.accepts(peer, &from.offered))
+                    == 0
+                    && self.time_to_restart().is_zero()
+            }) else {
+                deferred_since = None;
+                continue;
+            };
+            let signers = &from.chain().signers().peers;
+            if canvass.has_earlier_candidate(self.context.id(), signers, from.offered.place)
+                && voters.len() > 1
+                && self.world().since(*deferred_since.get_or_insert(self.world().now())) < DEFERENCE
+            {
+                continue;
+            }
+            self.restart(from, &canvass, voters, from.chain().clone()).await;
+            point = None;
+        }
+    }
+
+    /// The same on the organiser's order, which stands in for the signers and begins a new generation. It needs the same promises.
+    pub async fn restart_by_order(self: &Arc<Self>, key: &FoundingKey) -> Result<(), Outage> {
+        let (context, mut point) = (&self.context, None);
+        let chain = key.found(self.council, context.layout.councils(), context.id());
+        self.world().sleep(VETOES_AWAITED.saturating_sub(context.uptime())).await;
+        let deadline = self.world().now() + ORDER_TRIED_FOR;
+        loop {
+            let canvass = self.canvass(&mut point).await;
+            let (outage, voters) = self.assess(point.as_ref(), &canvass, Some(key.generation()));
+            if let Some((from, voters)) = point.as_ref().zip(voters)
+                && self.restart(from, &canvass, voters, chain.clone()).await.is_some()
+            {
+                return Ok(());
+            }
+            if self.world().now() >= deadline {
+                return Err(outage);
+            }
+            self.world().sleep(CANVASS_PAUSE).await;
+        }
+    }
+
+    /// Asks all who may know how far the council has come, and moves `point` on to the latest state that can be had.
+    async fn canvass(&self, point: &mut Option<RestartPoint>) -> Canvass {
+        let (council, directory) = (self.council, &self.context.directory);
+        let log = self.own_log().await;
+        let own = log.as_ref().and_then(|log| offered_from(log, None));
+        self.advance(point, own, true);
+        let at_end = log
+            .and_then(|log| log.replay(log.end()))
+            .map(|state| state.machine.witnesses.electorate().members());
+        let peers =
+            directory.net.peers().into_iter().filter(|&peer| directory.net.member_behind(peer) == peer);
+        let mut wanted: BTreeSet<_> = peers.take(PEERS_ASKED).chain(at_end.into_iter().flatten()).collect();
+        let (mut canvass, mut asked) = (Canvass::default(), BTreeSet::new());
+        loop {
+            wanted.extend(directory.signers(council, &[]).into_iter().chain([self.context.id()]));
+            wanted.extend(point.iter().flat_map(|point| point.electorate.members()));
+            let unasked: Vec<_> = wanted.iter().copied().filter(|&peer| asked.insert(peer)).collect();
+            if unasked.is_empty() {
+                return canvass;
+            }
+            let (generation, signers) = directory
+                .with_chain(council, |chain| (chain.scope.generation, chain.signers().number))
+                .unwrap_or_default();
+            let question = AskStance { council, generation, signers };
+            let answers =
+                join_all(unasked.iter().map(|&peer| directory.call(peer, &question, CALL_TIME))).await;
+            for (peer, (stance, chain)) in
+                unasked.into_iter().zip(answers).filter_map(|(peer, one)| Some((peer, one.ok()??)))
+            {
+                chain.inspect(|chain| _ = directory.learn_chain(chain));
+                canvass.0.insert(peer, stance);
+            }
+            self.fetch_latest(point, &canvass).await;
+        }
+    }
+
+    async fn fetch_latest(&self, point: &mut Option<RestartPoint>, canvass: &Canvass) {
+        let (council, directory) = (self.council, &self.context.directory);
+        for signed in canvass.marks().into_iter().take(MARKS_TRIED_MAX) {
+            if point.as_ref().is_some_and(|point| !point.is_before(signed.mark.place)) {
+                return;
+            }
+            let own = self.state_for(Some(signed)).await;
+            if self.advance(point, own, false) {
+                return;
+            }
+            let mut keepers = directory.signers(council, &[self.context.id()]);
+            keepers.retain(|peer| canvass.0.contains_key(peer));
+            let accept = |_, offered: Option<OfferedState>| {
+                self.verify(offered.filter(|one| one.place >= signed.mark.place)?, false)
+            };
+            let request = FetchState { council, signed: signed.clone() };
+            if let Some(fetched) = directory.ask_any(keepers, 3, &request, accept).await {
+                return *point = Some(fetched);
+            }
+        }
+    }
+
+    /// Returns whether `offered` is genuine, and later than `point`.
+    fn advance(&self, point: &mut Option<RestartPoint>, offered: Option<OfferedState>, is_own: bool) -> bool {
+        let is_later = |one: &OfferedState| {
+            point.as_ref().is_none_or(|point| {
+                if one.mark.is_some() {
+                    point.is_before(one.place)
+                } else {
+                    point.offered.place.generation < one.place.generation
+                }
+            })
+        };
+        offered
+            .filter(is_later)
+            .and_then(|one| self.verify(one, is_own))
+            .map(|later| *point = Some(later))
+            .is_some()
+    }
+
+    /// A state needs two replicas' signatures, unless it is the end of a log that has no witnesses and `may_be_unmarked`.
+    fn verify(&self, offered: OfferedState, may_be_unmarked: bool) -> Option<RestartPoint> {
+        let (point, directory) = (RestartPoint::read(offered)?, &self.context.directory);
+        let is_genuine = match &point.offered.mark {
+            Some(signed) => directory.is_marked(self.council, signed, Some(point.chain())),
+            None => may_be_unmarked && directory.learn_chain(point.chain()),
+        };
+        let scope = self.context.layout.scope(self.council, point.offered.place.generation);
+        (is_genuine && point.chain().scope == scope).then_some(point)
+    }
+
+    /// What the council lacks, and the new era's voters if it lacks nothing. `ordered` is the generation of the organiser's order.
+    fn assess(
+        &self,
+        point: Option<&RestartPoint>,
+        canvass: &Canvass,
+        ordered: Option<u32>,
+    ) -> (Outage, Option<Vec<(PeerId, u64)>>) {
+        let (council, directory, me) = (self.council, &self.context.directory, self.context.id());
+        let away = |peers: Vec<PeerId>| peers.into_iter().filter(|&peer| !canvass.is_able(peer));
+        let signers_away = || away(directory.signers(council, &[]));
+        let Some(point) =
+            point.filter(|point| point.offered.place.generation >= directory.generation(council))
+        else {
+            return (Outage::new(council, Default::default(), 0).lacking(Lack::Log, 1, signers_away()), None);
+        };
+        let RestartPoint { offered, electorate, .. } = point;
+        let outage = Outage::new(council, offered.place, electorate.members().len());
+        let lack = electorate.lack_to_restart(|peer| canvass.is_able(peer));
+        if lack > 0 {
+            // A leader that still runs needs only a majority.
+            let for_leader = electorate.lack_to_confirm(|peer| canvass.is_able(peer));
+            let needed = if self.is_led() && ordered.is_none() && for_leader > 0 { for_leader } else { lack };
+            return (outage.lacking(Lack::Witnesses, needed, away(electorate.members())), None);
+        }
+        if electorate.lack_to_restart(|peer| canvass.accepts(peer, offered)) > 0
+            || canvass.is_vetoed(offered, |signed| directory.is_marked(council, signed, None))
+        {
+            return (outage.lacking(Lack::Log, 1, signers_away()), None);
+        }
+        let is_alone =
+            ordered.is_some() || (point.has_no_voter_but(me) && directory.signs_alone(council, me));
+        let may_vote = |&peer: &PeerId| {
+            let has_log = canvass.0.get(&peer).is_some_and(|stance| stance.log_end.is_some());
+            peer != me
+                && !is_alone
+                && directory.is_signer(council, peer)
+                && (offered.mark.is_some() || has_log)
+        };
+        let others = point.signers_by_seniority().into_iter().filter(may_vote);
+        let with_life = |peer| Some((peer, canvass.0.get(&peer)?.life?));
+        let voters: Vec<_> = [me]
+            .into_iter()
+            .chain(others)
+            .filter_map(with_life)
+            .take(self.context.layout.voters_wanted())
+            .collect();
+        let generation = ordered.unwrap_or(offered.place.generation);
+        let is_free =
+            |peer| canvass.0.get(&peer).is_some_and(|stance| stance.promised.generation <= generation);
+        let can_sign = (is_alone || voters.len() >= SIGNERS)
+            && voters.first().is_some_and(|&(first, _)| first == me)
+            && (ordered.is_some() || point.chain().signers().has(me));
+        // One disk is a quorum only on the organiser's word, and in its own generation, or it would outrank a true council.
+        let is_allowed =
+            !electorate.rests_on_one() || (ordered.is_none() && is_alone && self.is_confirmed_alone());
+        if can_sign && is_allowed && electorate.lack_to_restart(is_free) == 0 {
+            (outage, Some(voters))
+        } else {
+            (outage.lacking(Lack::Signer, 1, signers_away()), None)
+        }
+    }
+
+    /// `chain` is the one that the new era begins with. `None` if too few have promised, or this node could not begin the era.
+    async fn restart(
+        self: &Arc<Self>,
+        from: &RestartPoint,
+        canvass: &Canvass,
+        voters: Vec<(PeerId, u64)>,
+        chain: Chain,
+    ) -> Option<()> {
+        let (council, directory, offered) = (self.council, &self.context.directory, &from.offered);
+        let known = directory.ballot(council).max(offered.place.ballot());
+        let offer = Offer {
+            ballot: canvass.next_ballot(chain.scope.generation, known),
+            from: offered.place,
+            digest: offered.digest(),
+            is_marked: offered.mark.is_some(),
+            voters,
+            draw: self.world().rng().random(),
+        };
+        let (scope, request) = (chain.scope, Promise { council, offer: offer.clone(), chain: chain.clone() });
+        let ask = async |signer| {
+            let signature = directory.call(signer, &request, SLOW_CALL_TIME).await.ok()??;
+            let promise = Endorsement { signer, signature };
+            offer.as_promise(|statement| scope.verify(statement, &promise)).then_some(promise)
+        };
+        let present = from.electorate.members().into_iter().filter(|&peer| canvass.is_able(peer));
+        let (mut replies, mut promises) =
+            (present.map(ask).collect::<FuturesUnordered<_>>(), Vec::<Endorsement>::new());
+        while from.electorate.lack_to_restart(|peer| promises.iter().any(|one| one.signer == peer)) > 0 {
+            promises.extend(replies.next().await?);
+        }
+        tracing::info!(
+            council,
+            generation = scope.generation,
+            era = offer.ballot.era,
+            voters = offer.voters.len(),
+            "restarting a council"
+        );
+        self.world().meter().count("council_restarts", "", 1);
+        let request = BeginEra { council, offer: offer.clone(), offered: offered.clone(), promises };
+        let tell = join_all(
+            offer.voters.iter().skip(1).map(|&(peer, _)| directory.call(peer, &request, SLOW_CALL_TIME)),
+        );
+        join(self.join_era(from, &offer, chain), tell).await.0
+    }
+
+    /// A candidate has named this node as a voter of its era.
+    pub async fn begin_era(&self, BeginEra { offer, offered, promises, .. }: BeginEra) -> Option<()> {
+        (offer.is_of(&offered) && offer.ballot.generation == offer.from.generation).then_some(())?;
+        let asked = AskStance { council: self.council, generation: offer.from.generation, signers: 0 };
+        let own = self.stance(self.context.id(), &asked).await;
+        let from = self.verify(offered, own.log_end.is_some() && own.accepts(offer.from, false))?;
+        let is_carried = !from.electorate.rests_on_one()
+            && offer.is_carried(from.chain().scope, &from.electorate, &promises);
+        is_carried.then_some(())?;
+        self.join_era(&from, &offer, from.chain().clone()).await
+    }
+
+    async fn join_era(&self, from: &RestartPoint, offer: &Offer, chain: Chain) -> Option<()> {
+        let voters: Vec<_> = offer.voters.iter().map(|&(peer, _)| peer).collect();
+        let configuration = Configuration::of_era(offer.ballot.era, &voters)?;
+        let is_named = offer.voters.contains(&(self.context.id(), self.context.life));
+        let replica = configuration.replica_of(self.context.id()).filter(|_| is_named)?;
+        let (at, base) = from.first_state(offer, configuration, chain)?;
+        self.begin_log(offer.ballot, PersistentState::beginning(offer.ballot.generation, replica, at, base))
+            .await
+    }
+
+    /// The latest state that this node's log could offer by itself.
+    pub(super) async fn own_state(&self) -> Option<OfferedState> {
+        self.state_for(None).await
+    }
+
+    /// The state that has this mark, or else a later one.
+    pub async fn state_for(&self, signed: Option<&SignedMark>) -> Option<OfferedState> {
+        offered_from(&self.own_log().await?, signed)
+    }
+}

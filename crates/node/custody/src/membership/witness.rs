@@ -1,0 +1,173 @@
+//! This node as one of its council's witnesses. [`WitnessRecord`] has the rules, and this syncs the record before any answer.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::channel::oneshot;
+use hivemesh_ids::PeerId;
+use hivemesh_net::Signature;
+use hivemesh_trust::Statement;
+use hivemesh_world::Disk;
+use hivemesh_world::format::Format;
+use parking_lot::Mutex;
+
+use super::CouncilMembership;
+use crate::codec::decode;
+use crate::consensus::{frame, take_frame};
+use crate::wire::{AskStance, Promise, Witness};
+use crate::witness::{Stance, WitnessRecord};
+
+/// After its first line the file has a frame for each record, of which the last sound one counts.
+const RECORDS: Format<WitnessRecord> = Format::new("witness", 3);
+/// An append takes one sync and a rewrite takes two. The file stays under 40 KB.
+const APPENDS_MAX: usize = 100;
+/// A witness is willing to restart its council once it has missed four polls.
+const WILLING_AFTER: Duration = Duration::from_secs(8);
+/// Having promised one candidate, it refuses the others for long enough that the new era can elect a leader.
+const PROMISE_KEPT_FOR: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct WitnessState {
+    record: Mutex<WitnessRecord>,
+    last_candidate: Mutex<Option<(PeerId, Instant)>>,
+    /// What the file has, and how often it may still be appended to.
+    file: tokio::sync::Mutex<(WitnessRecord, usize)>,
+}
+
+fn file_name(council: u16) -> String {
+    format!("witness-{council}")
+}
+
+fn read(file: &[u8]) -> Option<WitnessRecord> {
+    let (_, mut frames) = RECORDS.split(file).ok()?;
+    decode(std::iter::from_fn(|| take_frame(&mut frames)).last()?)
+}
+
+/// What the disk's node has last signed. Writes nothing.
+pub async fn peek_record(disk: &dyn Disk, council: u16) -> io::Result<Option<WitnessRecord>> {
+    Ok(disk.read(&file_name(council)).await?.and_then(|file| read(&file)))
+}
+
+impl CouncilMembership {
+    pub(super) async fn load_record(&self) -> io::Result<()> {
+        let record = self.world().disk().load_with(&file_name(self.council), read).await?;
+        *self.witness.record.lock() = record.unwrap_or_default();
+        Ok(())
+    }
+
+    pub async fn sign_mark(self: &Arc<Self>, Witness { signed, chain, .. }: Witness) -> Option<Signature> {
+        let Self { council, context, witness, .. } = &**self;
+        let generation = signed.mark.place.generation;
+        (generation >= context.directory.generation(*council)
+            && context.directory.is_marked(*council, &signed, chain.as_ref())
+            && witness.record.lock().sign(&signed))
+        .then_some(())?;
+        self.sync_record().await?;
+        Some(signed.mark.as_witness(|statement| self.sign(generation, statement)))
+    }
+
+    /// It binds this node to nothing.
+    pub async fn stance(&self, candidate: PeerId, asked: &AskStance) -> Stance {
+        let WitnessRecord { promised, mark, .. } = self.witness.record.lock().clone();
+        let needs_log_end = mark.as_ref().is_none_or(|own| own.mark.place.generation < asked.generation);
+        let own = if needs_log_end { self.own_state().await } else { None };
+        Stance {
+            promised,
+            mark,
+            log_end: own.filter(|own| own.mark.is_none()).map(|own| own.place),
+            is_willing: self.is_willing(candidate),
+            is_standing: self.is_standing(),
+            life: self.context.store.is_writable().then_some(self.context.life),
+        }
+    }
+
+    pub async fn promise(
+        self: &Arc<Self>,
+        candidate: PeerId,
+        Promise { offer, chain, .. }: Promise,
+    ) -> Option<Signature> {
+        let (council, directory, generation) =
+            (self.council, &self.context.directory, offer.ballot.generation);
+        let may_ask = if generation > offer.from.generation {
+            directory.founder_of(&chain) == Some(candidate)
+        } else {
+            directory.learn_chain(&chain)
+                && directory.is_signer(council, candidate)
+                && self.is_willing(candidate)
+        };
+        (may_ask
+            && chain.scope == self.context.layout.scope(council, generation)
+            && offer.from.generation >= directory.generation(council))
+        .then_some(())?;
+        let stance = self
+            .stance(candidate, &AskStance { council, generation: offer.from.generation, signers: 0 })
+            .await;
+        let has_promised = {
+            let record = &mut *self.witness.record.lock();
+            let before = record.promised;
+            let has_promised =
+                (offer.is_marked || stance.accepts(offer.from, false)) && record.promise(&offer);
+            if record.promised > before {
+                *self.witness.last_candidate.lock() = Some((candidate, self.world().now()));
+            }
+            has_promised
+        };
+        self.sync_record().await?;
+        has_promised.then(|| offer.as_promise(|statement| self.sign(generation, statement)))
+    }
+
+    fn is_willing(&self, candidate: PeerId) -> bool {
+        let is_bound = |(other, when)| other != candidate && self.world().since(when) < PROMISE_KEPT_FOR;
+        let worked = self.leader.lock().worked;
+        worked.is_none_or(|when| self.world().since(when) >= WILLING_AFTER)
+            && !self.witness.last_candidate.lock().is_some_and(is_bound)
+    }
+
+    fn sign(&self, generation: u32, statement: Statement<'_>) -> Signature {
+        let scope = self.context.layout.scope(self.council, generation);
+        scope.endorse(self.context.directory.net.identity(), statement).signature
+    }
+
+    /// Returns once the disk has the record as it is now, or a later one. The write has a task of its own, since a caller that
+    /// gives up must not leave half a frame before the next.
+    async fn sync_record(self: &Arc<Self>) -> Option<()> {
+        let (membership, (sender, is_synced)) = (self.clone(), oneshot::channel());
+        self.world().spawn(async move {
+            match membership.write_record().await {
+                Ok(()) => sender.send(()).unwrap_or_default(),
+                Err(_) => membership.context.store.note_failure(),
+            }
+        });
+        is_synced.await.ok()
+    }
+
+    async fn write_record(&self) -> io::Result<()> {
+        let (disk, name) = (self.world().disk(), file_name(self.council));
+        let (written, appends_left) = &mut *self.witness.file.lock().await;
+        let record = self.witness.record.lock().clone();
+        if record == *written {
+            return Ok(());
+        }
+        *appends_left = match std::mem::take(appends_left) {
+            0 => {
+                disk.replace(&name, [&RECORDS.header()[..], &frame(&record)].concat().into()).await?;
+                APPENDS_MAX
+            }
+            left => {
+                disk.append(&name, frame(&record)).await?;
+                disk.sync(&name).await?;
+                left - 1
+            }
+        };
+        *written = record;
+        Ok(())
+    }
+}
+
+#[test]
+fn golden() {
+    let file = |record| [&RECORDS.header()[..], &frame(&record)].concat();
+    let files = hivemesh_testbed::golden::samples::<WitnessRecord>().into_iter().map(file);
+    hivemesh_testbed::golden::files_of(&RECORDS, files, |file| read(file).is_some());
+}

@@ -1,0 +1,280 @@
+//! How a committed entry comes to count. The leader makes one [`Mark`] at a time, of all that it has applied:
+//!
+//! 1. Another replica replays its own log to that entry, and signs the mark if it comes to the same state.
+//! 2. The witnesses sync the mark and sign it (`membership/witness.rs`). A majority confirms it.
+//! 3. The leader answers those who waited, and shows the signatures to the other replicas, which check them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::channel::mpsc;
+use hivemesh_ids::PeerId;
+use hivemesh_net::Signature;
+use hivemesh_trust::{Chain, Endorsement};
+use hivemesh_world::Task;
+
+use super::{Replica, ReplicaState};
+use crate::consensus::{AppliedState, Base, RaftMessage, ReplicaId};
+use crate::limits::{CALL_TIME, HEDGE_AFTER, TICK};
+use crate::state_machine::{CouncilState, Effect};
+use crate::wire::{Confirm, Cosign, Witness};
+use crate::witness::{Basis, Confirmation, Electorate, Mark, Place, SignedMark};
+
+/// A leader whose mark has waited for this long is stalled. It tells its members so, and changes no owner and no voter.
+const STALLED_AFTER: Duration = Duration::from_secs(10);
+/// The pause before a witness or a replica that has not answered is asked again.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// The last replica to sign first is asked, and two more in case it has just died or another is nearer.
+const COSIGNERS_ASKED: usize = 3;
+
+/// The leader's share.
+pub struct Marking {
+    _task: Task,
+    /// When the mark that is under way was made.
+    began: Option<Instant>,
+    /// The index of the last confirmation that each replica has, or `None` while one is on its way.
+    told: BTreeMap<ReplicaId, Option<u64>>,
+}
+
+/// A mark that the leader has made, and who may sign it.
+struct Round {
+    mark: Mark,
+    chain: Chain,
+    cosigners: Vec<PeerId>,
+    electorate: Electorate,
+}
+
+impl Replica {
+    pub(super) fn begin_marking(self: &Arc<Self>) -> Marking {
+        Marking {
+            _task: self.world().spawn_owned(self.clone().keep_marking()),
+            began: None,
+            told: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn is_stalled(&self, marking: &Marking) -> bool {
+        marking
+            .began
+            .is_some_and(|began| self.world().since(began) >= STALLED_AFTER * self.directory.slowdown())
+    }
+
+    async fn keep_marking(self: Arc<Self>) {
+        let mut nearest = None;
+        loop {
+            let Some(round) = self.next_round() else {
+                self.has_unmarked.notified().await;
+                continue;
+            };
+            let Some(signed) = self.gather_replicas(&round, &mut nearest).await else {
+                self.world().sleep(TICK).await;
+                continue;
+            };
+            let signatures = self.gather_witnesses(&signed, &round).await;
+            self.with(|state| {
+                let began = state.leader_state.as_mut()?.marking.began.take()?;
+                self.world().meter().observe("mark_s", self.world().since(began).as_secs_f64());
+                let replayed = state.raft.replay(round.mark.place.log_id())?;
+                self.adopt(state, Confirmation::new(signed, &round.electorate, &signatures), replayed);
+                Some(())
+            });
+        }
+    }
+
+    /// `None` if all that is applied is confirmed.
+    fn next_round(&self) -> Option<Round> {
+        let ReplicaState { raft, leader_state, .. } = &mut *self.state.lock();
+        let ((base_at, _), (at, applied)) =
+            raft.base().zip(raft.applied()).filter(|(base, at)| base.0.index < at.0.index)?;
+        leader_state.as_mut()?.marking.began.get_or_insert(self.world().now());
+        let AppliedState { configuration, machine } = applied;
+        let (chain, me) = (machine.authority.chain.clone(), self.directory.net.id());
+        // A sole signer asks a learner too, since its own signature stops counting once the council has grown.
+        let is_needed = !chain.signers().sole.contains(&me);
+        let may_sign = |&peer: &PeerId| {
+            let is_ready =
+                |replica| is_needed || (raft.is_caught_up(replica) && !self.directory.net.is_silent(peer));
+            chain.signers().has(peer) && configuration.replica_of(peer).is_some_and(is_ready)
+        };
+        let confirmed = raft.confirmed().map(|_| Place::new(self.generation, base_at)).unwrap_or_default();
+        Some(Round {
+            mark: Mark { place: Place::new(self.generation, at), digest: applied.digest(), confirmed },
+            cosigners: self.directory.signers(self.council, &[me]).into_iter().filter(may_sign).collect(),
+            electorate: machine.witnesses.electorate(),
+            chain,
+        })
+    }
+
+    async fn gather_replicas(&self, round: &Round, nearest: &mut Option<PeerId>) -> Option<SignedMark> {
+        let (mark, mut cosigners) = (round.mark, round.cosigners.clone());
+        cosigners.sort_by_key(|&peer| Some(peer) != *nearest);
+        let accept = |signer, signature: Option<Signature>| {
+            let endorsement = Endorsement { signer, signature: signature? };
+            mark.as_replica(|statement| self.scope.verify(statement, &endorsement)).then_some(endorsement)
+        };
+        let request = Cosign { council: self.council, mark };
+        let ask = self.directory.ask_any(cosigners, COSIGNERS_ASKED, &request, accept);
+        let second = match round.chain.signers().sole.contains(&self.directory.net.id()) {
+            true => self.world().within(HEDGE_AFTER, ask).await.flatten(),
+            false => ask.await,
+        };
+        *nearest = second.map(|one| one.signer);
+        let given =
+            Vec::from_iter([mark.as_replica(|statement| self.endorse(statement))].into_iter().chain(second));
+        Some(SignedMark { mark, endorsements: round.chain.signers().choose(&given)? })
+    }
+
+    /// Waits for a majority, however long that takes.
+    async fn gather_witnesses(self: &Arc<Self>, signed: &SignedMark, round: &Round) -> Vec<Endorsement> {
+        let (sender, mut replies) = mpsc::unbounded();
+        let shared = Arc::new((signed.clone(), round.chain.clone()));
+        for witness in round.electorate.members() {
+            self.world().spawn(self.clone().ask_witness(witness, shared.clone(), sender.clone()));
+        }
+        let mut given = Vec::<Endorsement>::new();
+        while round.electorate.lack_to_confirm(|peer| given.iter().any(|one| one.signer == peer)) > 0 {
+            let is_genuine =
+                |one: &Endorsement| round.mark.as_witness(|statement| self.scope.verify(statement, one));
+            given.extend(replies.next().await.filter(is_genuine));
+        }
+        given
+    }
+
+    /// A call that is under way when the mark is confirmed still ends, so that slow witnesses keep up too.
+    async fn ask_witness(
+        self: Arc<Self>,
+        signer: PeerId,
+        shared: Arc<(SignedMark, Chain)>,
+        replies: mpsc::UnboundedSender<Endorsement>,
+    ) {
+        let mut request = Witness { council: self.council, signed: shared.0.clone(), chain: None };
+        while !replies.is_closed() {
+            match self.directory.call(signer, &request, CALL_TIME).await {
+                Ok(Some(signature)) => {
+                    return drop(replies.unbounded_send(Endorsement { signer, signature }));
+                }
+                // It may not know these signers.
+                Ok(None) if request.chain.is_none() => request.chain = Some(shared.1.clone()),
+                _ => self.world().sleep(ASK_AGAIN_AFTER).await,
+            }
+        }
+    }
+
+    /// From here on the entries up to the mark count.
+    fn adopt(
+        self: &Arc<Self>,
+        state: &mut ReplicaState,
+        confirmation: Confirmation,
+        (applied, effects): (AppliedState<CouncilState>, Vec<Effect>),
+    ) {
+        let (before, at) =
+            (state.raft.base().map(|(at, _)| at.term), confirmation.signed.mark.place.log_id());
+        state.raft.confirm(at, Base { state: applied, basis: Basis::Confirmed(confirmation) });
+        self.on_confirmed(state, effects, before != Some(at.term));
+        self.tell_replicas(state);
+    }
+
+    /// Shows the last confirmation to each replica that lacks it. It does nothing on a follower.
+    pub(super) fn tell_replicas(self: &Arc<Self>, state: &mut ReplicaState) -> Option<()> {
+        let ReplicaState { raft, leader_state, .. } = state;
+        let (leader_state, (configuration, _), (at, base)) =
+            (leader_state.as_mut()?, raft.state()?, raft.base()?);
+        let Basis::Confirmed(confirmation) = &base.basis else { return None };
+        let (term, told) = (leader_state.leader_certificate.term, &mut leader_state.marking.told);
+        told.retain(|&replica, _| configuration.peer(replica).is_some());
+        for (id, peer, _) in configuration.replicas().filter(|&(id, ..)| id != self.id) {
+            let Some(known) = told.entry(id).or_insert(Some(0)).take_if(|known| *known < at.index) else {
+                continue;
+            };
+            let (replica, request) =
+                (self.clone(), Confirm { council: self.council, confirmation: confirmation.clone() });
+            self.world().spawn(async move {
+                let has_it = replica.directory.call(peer, &request, CALL_TIME).await == Ok(true);
+                if !has_it {
+                    replica.world().sleep(ASK_AGAIN_AFTER).await;
+                }
+                let index = if has_it { at.index } else { known };
+                replica.with_leader_state(term, |leader_state| {
+                    leader_state.marking.told.insert(id, Some(index))
+                });
+            });
+        }
+        Some(())
+    }
+
+    /// A follower's signature on its leader's mark. That the entry is committed is the leader's word, as it always is in Raft.
+    pub async fn cosign(&self, from: PeerId, mark: Mark) -> Option<Signature> {
+        let (applied, _) = self.replay_for(from, mark).await?;
+        (applied.digest() == mark.digest)
+            .then(|| mark.as_replica(|statement| self.endorse(statement)).signature)
+    }
+
+    /// Returns whether this follower now has that state as confirmed, or a later one.
+    pub async fn confirm(self: &Arc<Self>, from: PeerId, confirmation: Confirmation) -> bool {
+        let mark = confirmation.signed.mark;
+        let base = |state: &ReplicaState| state.raft.base().map(|(at, _)| at.index);
+        let before = base(&self.state.lock());
+        if before >= Some(mark.place.index) {
+            return true;
+        }
+        let Some(replayed) = self.replay_for(from, mark).await else { return false };
+        let machine = &replayed.0.machine;
+        if !self.directory.is_marked(self.council, &confirmation.signed, Some(&machine.authority.chain)) {
+            return false;
+        }
+        // Of two signers one is honest, so some leader has sent this replica other entries than the rest.
+        if replayed.0.digest() != mark.digest {
+            tracing::warn!(
+                council = self.council,
+                "this replica's log differs from the others', so it begins again"
+            );
+            self.discard_log();
+            return false;
+        }
+        let adopt = |state: &mut ReplicaState| {
+            (base(state) == before).then(|| self.adopt(state, confirmation.clone(), replayed.clone()))
+        };
+        confirmation.is_witnessed(self.scope, &machine.witnesses.electorate())
+            && self.with(adopt).flatten().is_some()
+    }
+
+    /// Waits a moment for the mark's entry, if the caller leads.
+    async fn replay_for(
+        &self,
+        from: PeerId,
+        mark: Mark,
+    ) -> Option<(AppliedState<CouncilState>, Vec<Effect>)> {
+        let may_ask = |state: &ReplicaState| {
+            state.leader.is_some_and(|(_, leader)| leader == from)
+                && !state.liars.contains(&from)
+                && mark.place.generation == self.generation
+        };
+        may_ask(&self.state.lock()).then_some(())?;
+        self.wait_until(|raft| raft.replay(mark.place.log_id())).await
+    }
+
+    /// Whether Raft may be given `message`. An InstallSnapshot replaces all that a replica knows, so it must be of a confirmed
+    /// state. Any other message passes.
+    pub(super) fn verify_snapshot(&self, leader: PeerId, message: &RaftMessage) -> bool {
+        if !message.is_snapshot() {
+            return true;
+        }
+        let Some((at, Base { state, basis: Basis::Confirmed(confirmation) })) =
+            message.snapshot::<CouncilState>()
+        else {
+            return false;
+        };
+        let Mark { place, digest, .. } = confirmation.signed.mark;
+        if (place, digest) != (Place::new(self.generation, at), state.digest()) {
+            self.reject_liar(
+                leader,
+                format!("it sent a false Raft snapshot as of entry {}, which is not its mark's", at.index),
+            );
+            return false;
+        }
+        self.directory.is_marked(self.council, &confirmation.signed, Some(&state.machine.authority.chain))
+            && confirmation.is_witnessed(self.scope, &state.machine.witnesses.electorate())
+    }
+}

@@ -1,0 +1,87 @@
+//! Keeps a council's list of witnesses close to its running members, but not so close that it follows them to bed.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use hivemesh_ids::PeerId;
+
+use super::members::MemberTable;
+use super::placement::lottery_number;
+use crate::limits::COPIES_MIN;
+use crate::witness::WitnessList;
+use crate::witness::list::{WITNESSES_MAX, WITNESSES_MIN, majority};
+
+/// A list that has been this long stays so while its members are only away. Saving then stops below six of them, and any seven
+/// restart it. A list that shrank with the swarm each evening would need the very last to go (journal/witnesses.md).
+pub const WITNESSES_FLOOR: usize = 10;
+/// A witness that is away for this long, while the others go on saving, is dropped even below the floor. A guess at more than
+/// the last members stay up after the rest.
+const FLOOR_KEPT_FOR: Duration = Duration::from_secs(6 * 3600);
+/// A shorter list drops a witness after a reboot's time, as the council does a voter, down to four...
+const WITNESS_AWAITED: Duration = Duration::from_secs(45);
+/// ...and after this long down to the three that a save needs.
+const WITNESS_GIVEN_UP: Duration = Duration::from_secs(120);
+
+/// The list that the next step should lead to, if there should be one.
+pub fn plan(list: &WitnessList, members: &MemberTable, voters: &[PeerId], salt: u32) -> Option<Vec<PeerId>> {
+    if let Some(next) = list.next() {
+        return Some(next.to_vec());
+    }
+    let is_leaving = |peer| members.live(peer).is_some_and(|report| report.leaving);
+    let can_sign = |peer| !members.is_dead(peer) && members.live(peer).is_none_or(|report| report.writable);
+    let (mut leaving, staying): (Vec<_>, Vec<_>) = list.present().iter().partition(|&&peer| is_leaving(peer));
+    let (mut wanted, mut absent): (Vec<_>, Vec<_>) = staying.into_iter().partition(|&peer| can_sign(peer));
+
+    let newcomers = members.available().map(|(peer, _)| peer);
+    let mut newcomers: Vec<_> = newcomers.filter(|&peer| can_sign(peer) && !wanted.contains(&peer)).collect();
+    newcomers.sort_by_key(|&peer| lottery_number(peer, salt));
+    wanted.extend(newcomers.into_iter().take(WITNESSES_MAX - wanted.len()));
+    if list.is_empty() && wanted.len() < COPIES_MIN {
+        return None;
+    }
+
+    // The last to leave stay on the list. They are the voters that stay, whose folders are needed anyway.
+    leaving.sort_by_key(|peer| (!voters.contains(peer), Reverse(can_sign(*peer))));
+    if wanted.len() < WITNESSES_MIN {
+        let count =
+            leaving.iter().filter(|peer| voters.contains(peer)).count().max(WITNESSES_MIN - wanted.len());
+        wanted.extend(leaving.into_iter().take(count));
+    }
+
+    let running = wanted.len();
+    absent.sort_by_key(|&peer| members.silence(peer));
+    for peer in absent {
+        let floor = floor(list.most(), members.silence(peer));
+        // Eight need the same majority as nine, so to drop one would only give up its signature.
+        let is_free = [6, 8].contains(&wanted.len());
+        if (wanted.len() < floor || is_free) && majority(wanted.len() + 1) <= running {
+            wanted.push(peer);
+        }
+    }
+    wanted.sort();
+    (wanted.len() >= WITNESSES_MIN && wanted != list.present()).then_some(wanted)
+}
+
+/// A change that lacks a majority of its new list can never end, and deaths are noticed only after seconds. So before a witness
+/// that still signs is dropped, a majority of the rest must have reported since the `roll_call` began.
+pub fn is_safe_to_begin(
+    list: &WitnessList,
+    to: &[PeerId],
+    members: &MemberTable,
+    roll_call: Duration,
+) -> bool {
+    let has_reported =
+        |&&peer: &&PeerId| members.live(peer).is_some() && members.silence(peer) < members.now - roll_call;
+    list.present().iter().all(|peer| to.contains(peer) || members.is_dead(*peer))
+        || to.iter().filter(has_reported).count() >= majority(to.len())
+}
+
+/// A witness that has been `away` for so long stays on a list that would otherwise be shorter than this.
+fn floor(most: usize, away: Duration) -> usize {
+    let kept_for = if most >= WITNESSES_FLOOR { FLOOR_KEPT_FOR } else { WITNESS_AWAITED };
+    match away {
+        _ if away < kept_for => WITNESSES_FLOOR,
+        _ if away < WITNESS_GIVEN_UP => COPIES_MIN + 1,
+        _ => COPIES_MIN,
+    }
+}

@@ -1,0 +1,159 @@
+//! What a restart does to a council's state.
+//!
+//! It passes over nothing that was confirmed, so owners that still run keep their parts. But every disk may have gone back
+//! together, and nothing can show that. So each part's next epoch leaps past any that a forgotten history may have used, and
+//! its lineage branches there: no version is made twice, and no holder drops a save that the council has forgotten.
+
+use hivemesh_ids::{PeerId, Version};
+use hivemesh_trust::Chain;
+use serde::{Deserialize, Serialize};
+
+use super::{Authority, CouncilState, PartRecord};
+use crate::codec::{decode, encode};
+use crate::consensus::{AppliedState, Base, Configuration, LogId, PersistentState, era_start};
+use crate::witness::{Basis, Electorate, Offer, OfferedState, Place, SignedMark};
+
+/// More epochs than a part can have used in a forgotten while: one a minute for six weeks.
+const EPOCH_LEAP_MIN: u32 = 1 << 16;
+/// Up to this many are added at random, so that two eras that start from the same old disks differ too. A generation has room
+/// for about 3,500 leaps.
+const EPOCH_LEAP_SPREAD: u32 = 1 << 20;
+/// From here on an epoch rises by one at a time.
+pub(super) const LEAPS_END: u32 = 1 << 31;
+
+/// What the last restart has left to be done.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era {
+    /// No part begins an epoch below this.
+    pub epoch_floor: u32,
+    /// The signers' certificates are renewed up to this number. The era before may have made one that was never confirmed,
+    /// and members follow the highest.
+    pub signers_floor: u64,
+}
+
+/// An [`OfferedState`] that has been read.
+pub struct RestartPoint {
+    pub offered: OfferedState,
+    /// Whose promises a restart from here needs.
+    pub electorate: Electorate,
+    state: AppliedState<CouncilState>,
+}
+
+impl CouncilState {
+    /// `draw` is a random number.
+    pub(super) fn leap(&mut self, draw: u64) {
+        let leap = EPOCH_LEAP_MIN + (draw % u64::from(EPOCH_LEAP_SPREAD)) as u32;
+        let epoch_floor = self.highest_epoch().saturating_add(leap).min(LEAPS_END);
+        self.era =
+            Era { epoch_floor, signers_floor: self.authority.chain.signers().number.saturating_add(2) };
+    }
+}
+
+impl PartRecord {
+    pub(super) fn enter_next_epoch(&mut self, generation: u32, era: Era) {
+        self.epoch = self.epoch.saturating_add(1);
+        if self.epoch < era.epoch_floor {
+            self.epoch = era.epoch_floor;
+            // After a rollback, the later saves are the ones that the organiser has thrown away.
+            if !self.rewound {
+                let since = Version { generation, epoch: self.epoch, step: 0 };
+                self.lineage = self.lineage.branch(self.saved_version(), since);
+            }
+        }
+    }
+}
+
+/// The state that has this mark, if the log leads to it. Otherwise the log's own latest, unless that is earlier.
+///
+/// A log that has no witnesses has confirmed whatever its voters committed, so it offers its end.
+pub fn offered_from(
+    log: &PersistentState<CouncilState>,
+    wanted: Option<&SignedMark>,
+) -> Option<OfferedState> {
+    let offer = |at: LogId, mark: Option<&SignedMark>| {
+        let place = Place::new(log.generation, at);
+        let offered = OfferedState { place, state: encode(&log.replay(at)?).into(), mark: mark.cloned() };
+        mark.is_none_or(|one| (one.mark.place, one.mark.digest) == (place, offered.digest()))
+            .then_some(offered)
+    };
+    if let Some(offered) = wanted.and_then(|signed| offer(signed.mark.place.log_id(), Some(signed))) {
+        return Some(offered);
+    }
+    let Base { state, basis } = log.base.as_ref()?;
+    let own = match basis {
+        Basis::Confirmed(one) if !state.machine.witnesses.is_empty() => {
+            offer(log.base_at, Some(&one.signed))?
+        }
+        Basis::Restarted(origin) if !state.machine.witnesses.is_empty() => origin.clone(),
+        _ => offer(log.end(), None)?,
+    };
+    wanted.is_none_or(|signed| own.mark.is_some() && own.place >= signed.mark.place).then_some(own)
+}
+
+impl RestartPoint {
+    /// No signature is checked here. Where there is no mark, the voters are witnesses too.
+    pub fn read(offered: OfferedState) -> Option<Self> {
+        let state: AppliedState<CouncilState> = decode(&offered.state)?;
+        let mut electorate = state.machine.witnesses.electorate();
+        match &offered.mark {
+            Some(signed) => {
+                ((signed.mark.place, signed.mark.digest) == (offered.place, offered.digest())).then_some(())?
+            }
+            None => {
+                for voters in state.configuration.voter_sets() {
+                    electorate = electorate
+                        .and(voters.into_iter().filter_map(|id| state.configuration.peer(id)).collect());
+                }
+            }
+        }
+        Some(Self { offered, electorate, state })
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.state.machine.authority.chain
+    }
+
+    /// Whether a marked state at `place` is to be preferred.
+    pub fn is_before(&self, place: Place) -> bool {
+        let own = self.offered.place;
+        own < place || (self.offered.mark.is_none() && own.generation == place.generation)
+    }
+
+    pub fn has_no_voter_but(&self, peer: PeerId) -> bool {
+        self.state.configuration.voters().all(|(_, voter)| voter == peer)
+    }
+
+    /// The signers, with the voters first.
+    pub fn signers_by_seniority(&self) -> Vec<PeerId> {
+        let (mut signers, voters) =
+            (self.chain().signers().peers.clone(), self.state.configuration.next_voters());
+        signers.sort_by_key(|peer| !voters.contains(peer));
+        signers
+    }
+
+    /// The state with which the era of `offer` begins. Every one of its voters comes to the same.
+    pub fn first_state(
+        &self,
+        offer: &Offer,
+        configuration: Configuration,
+        chain: Chain,
+    ) -> Option<(LogId, Base<CouncilState>)> {
+        let mut machine = self.state.machine.clone();
+        if machine.witnesses.is_empty() {
+            machine.witnesses.change(machine.witnesses.revision(), self.state.configuration.next_voters());
+        }
+        if chain.scope.generation > machine.generation() {
+            // The generation is the leap, and it has ended every epoch.
+            machine.records.values_mut().for_each(|record| (record.owner, record.serial) = (None, 0));
+            (machine.authority, machine.era) = (Authority::new(chain), Era::default());
+        } else {
+            machine.leap(offer.draw);
+        }
+        let at = LogId { index: offer.from.index.checked_add(1)?, term: era_start(offer.ballot.era) };
+        let base = Base {
+            state: AppliedState { configuration, machine },
+            basis: Basis::Restarted(self.offered.clone()),
+        };
+        at.is_real().then_some((at, base))
+    }
+}

@@ -1,0 +1,49 @@
+//! What one witness has signed, and the two rules that it keeps. Its answer may leave only once this is on disk.
+
+use serde::{Deserialize, Serialize};
+
+use super::mark::{Ballot, Place, SignedMark};
+use super::restart::Offer;
+
+/// One offer raises a witness's era by this much at most, so that a liar can't use up the eras.
+pub const ERA_STEP_MAX: u32 = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessRecord {
+    /// It signs nothing for an earlier era.
+    pub promised: Ballot,
+    /// The hash of the one offer that it may accept for that era.
+    offer: Option<[u8; 32]>,
+    /// The latest that it has signed.
+    pub mark: Option<SignedMark>,
+}
+
+impl WitnessRecord {
+    pub fn place(&self) -> Place {
+        self.mark.as_ref().map(|signed| signed.mark.place).unwrap_or_default()
+    }
+
+    /// Whether it may sign the mark: not if it has signed a later one, or has promised a later era.
+    pub fn sign(&mut self, signed: &SignedMark) -> bool {
+        let place = signed.mark.place;
+        let is_repeat = self.mark.as_ref().is_some_and(|own| own.mark == signed.mark);
+        let may_sign = place.ballot() >= self.promised && (place > self.place() || is_repeat);
+        if may_sign {
+            *self = Self { promised: place.ballot(), offer: None, mark: Some(signed.clone()) };
+        }
+        may_sign
+    }
+
+    /// Whether it may promise to follow the offer: only if that has the highest era, and passes over no mark that it has signed.
+    ///
+    /// It stops signing for earlier eras even if it refuses. The marks then stand still, and the next offer can catch up.
+    pub fn promise(&mut self, offer: &Offer) -> bool {
+        let Ballot { generation, era } = offer.ballot;
+        let own_era = if generation == self.promised.generation { self.promised.era } else { 0 };
+        let reachable = Ballot { generation, era: era.min(own_era.saturating_add(ERA_STEP_MAX)) };
+        if reachable > self.promised {
+            (self.promised, self.offer) = (reachable, Some(offer.hash()));
+        }
+        (self.promised, self.offer) == (offer.ballot, Some(offer.hash())) && self.place() <= offer.from
+    }
+}

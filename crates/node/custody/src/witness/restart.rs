@@ -1,0 +1,137 @@
+//! Whether a council can restart, by what its witnesses say.
+//!
+//! A candidate first canvasses them, which binds nobody, as in Raft's PreVote. Only if enough are willing does it make an
+//! [`Offer`], and ask for their promises.
+
+use std::collections::BTreeMap;
+
+use hivemesh_ids::PeerId;
+use hivemesh_trust::{Endorsement, Scope, Statement};
+use serde::{Deserialize, Serialize};
+
+use super::list::{Electorate, UNRELIABLE_MAX};
+use super::mark::{Ballot, OfferedState, Place, SignedMark};
+use super::record::ERA_STEP_MAX;
+use crate::codec::encode;
+use crate::consensus::StateDigest;
+
+/// All that decides a new era's first state. A witness promises one offer an era, so an era begins only once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub ballot: Ballot,
+    pub from: Place,
+    pub digest: StateDigest,
+    /// False if the state is the end of a log that has no witnesses yet.
+    pub is_marked: bool,
+    /// The first voters, the candidate first. Each is named with its life, so none can begin the era again after a restart.
+    pub voters: Vec<(PeerId, u64)>,
+    /// A random number, for the leap of the epochs.
+    pub draw: u64,
+}
+
+/// What a member tells a candidate that canvasses it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stance {
+    pub promised: Ballot,
+    pub mark: Option<SignedMark>,
+    /// The end of its log, if that has no witnesses yet. It stands in for a mark.
+    pub log_end: Option<Place>,
+    /// It knows of no working leader, and has not just promised another candidate.
+    pub is_willing: bool,
+    /// It is a candidate too.
+    pub is_standing: bool,
+    /// `None` if it can't write to its disk, and so can neither promise nor vote.
+    pub life: Option<u64>,
+}
+
+/// The stances of all who have answered.
+#[derive(Default)]
+pub struct Canvass(pub BTreeMap<PeerId, Stance>);
+
+impl Offer {
+    pub fn hash(&self) -> [u8; 32] {
+        blake3::hash(&encode(self)).into()
+    }
+
+    /// Runs `act` on what a witness signs.
+    pub fn as_promise<T>(&self, act: impl FnOnce(Statement<'_>) -> T) -> T {
+        act(Statement::Promises(&self.hash()))
+    }
+
+    pub fn is_of(&self, state: &OfferedState) -> bool {
+        (self.from, self.digest, self.is_marked) == (state.place, state.digest(), state.mark.is_some())
+            && self.ballot > self.from.ballot()
+            && state
+                .mark
+                .iter()
+                .all(|signed| (signed.mark.place, signed.mark.digest) == (self.from, self.digest))
+    }
+
+    /// Whether enough of `electorate` have promised.
+    pub fn is_carried(&self, scope: Scope, electorate: &Electorate, promises: &[Endorsement]) -> bool {
+        promises.len() <= electorate.members().len()
+            && electorate.lack_to_restart(|peer| promises.iter().any(|one| one.signer == peer)) == 0
+            && self.as_promise(|statement| promises.iter().all(|one| scope.verify(statement, one)))
+    }
+}
+
+impl Stance {
+    /// Whether it knows of nothing that a restart from there would pass over. Anyone could make up a state that has no mark, so
+    /// such a one is refused by all who have seen a mark.
+    pub fn accepts(&self, from: Place, is_marked: bool) -> bool {
+        let own = self.mark.as_ref().map(|signed| signed.mark.place);
+        match is_marked {
+            true => own <= Some(from),
+            false => own.is_none_or(|own| own.generation < from.generation) && self.log_end <= Some(from),
+        }
+    }
+}
+
+impl Canvass {
+    /// The marks that were shown, the latest first.
+    pub fn marks(&self) -> Vec<&SignedMark> {
+        let marks = self.0.values().flat_map(|stance| &stance.mark);
+        marks
+            .map(|signed| (signed.mark.place, signed))
+            .collect::<BTreeMap<_, _>>()
+            .into_values()
+            .rev()
+            .collect()
+    }
+
+    /// Whether a mark proves that a later state was confirmed. That can happen beside a quorum only if more witnesses have
+    /// forgotten than we assume.
+    pub fn is_vetoed(&self, state: &OfferedState, is_genuine: impl Fn(&SignedMark) -> bool) -> bool {
+        let knows_better = |SignedMark { mark, .. }: &SignedMark| match state.mark {
+            Some(_) => mark.confirmed > state.place,
+            None => mark.place.generation >= state.place.generation,
+        };
+        self.marks().into_iter().any(|signed| knows_better(signed) && is_genuine(signed))
+    }
+
+    pub fn is_able(&self, peer: PeerId) -> bool {
+        self.0.get(&peer).is_some_and(|stance| stance.life.is_some())
+    }
+
+    pub fn accepts(&self, peer: PeerId, state: &OfferedState) -> bool {
+        self.is_able(peer) && self.0[&peer].accepts(state.place, state.mark.is_some())
+    }
+
+    /// An era of `generation` beyond all that were promised, and beyond `known`. A few may lie, so their word raises it only a
+    /// little.
+    pub fn next_ballot(&self, generation: u32, known: Ballot) -> Ballot {
+        let era = |ballot: Ballot| if ballot.generation == generation { ballot.era } else { 0 };
+        let mut eras: Vec<u32> = self.0.values().map(|stance| era(stance.promised)).collect();
+        eras.sort();
+        let believed = eras.get(eras.len().saturating_sub(UNRELIABLE_MAX + 1)).copied().unwrap_or(0);
+        let highest = eras.last().copied().unwrap_or(0).min(believed.saturating_add(ERA_STEP_MAX / 2));
+        Ballot { generation, era: highest.max(era(known)).saturating_add(1) }
+    }
+
+    /// Whether another of the `signers` stands, and comes before `candidate`. The order changes with the era.
+    pub fn has_earlier_candidate(&self, candidate: PeerId, signers: &[PeerId], from: Place) -> bool {
+        let turn = |peer: PeerId| *blake3::hash(&encode(&(peer, from.ballot()))).as_bytes();
+        let stands = |peer| self.is_able(peer) && self.0[&peer].is_standing;
+        signers.iter().any(|&peer| stands(peer) && turn(peer) < turn(candidate))
+    }
+}

@@ -1,0 +1,81 @@
+use hivemesh_ids::PeerId;
+
+use super::list::{majority, restart_quorum};
+use super::record::ERA_STEP_MAX;
+use super::*;
+
+fn peers(numbers: impl IntoIterator<Item = u8>) -> Vec<PeerId> {
+    numbers.into_iter().map(|number| PeerId([number; 32])).collect()
+}
+
+fn place(era: u32, index: u64) -> Place {
+    Place { generation: 0, term: u64::from(era) << 32 | 1, index }
+}
+
+fn mark(era: u32, index: u64) -> SignedMark {
+    let mark = Mark { place: place(era, index), digest: [0; 32], confirmed: place(era, index - 1) };
+    SignedMark { mark, endorsements: Vec::new() }
+}
+
+fn offer(era: u32, from: Place) -> Offer {
+    let ballot = Ballot { generation: 0, era };
+    Offer { ballot, from, digest: [0; 32], is_marked: true, voters: Vec::new(), draw: 0 }
+}
+
+#[test]
+fn a_restart_shares_three_witnesses_with_every_majority_or_is_unanimous() {
+    assert_eq!([2, 3, 5, 6, 9, 10, 63].map(restart_quorum), [2, 3, 5, 5, 7, 7, 34]);
+    for count in 2..=63 {
+        assert!(restart_quorum(count) == count || restart_quorum(count) + majority(count) == count + 3);
+    }
+}
+
+#[test]
+fn a_change_of_witnesses_needs_both_lists_until_it_has_ended() {
+    let mut list = WitnessList::default();
+    list.change(0, peers(1..=3));
+    for _ in 0..2 {
+        list.change(1, peers(3..=7));
+    }
+    list.change(2, peers(4..=8));
+    let lack = |list: &WitnessList, signers: Vec<PeerId>| {
+        list.electorate().lack_to_confirm(|one| signers.contains(&one))
+    };
+    assert_eq!([peers(1..=3), peers(3..=7), peers(2..=5)].map(|signers| lack(&list, signers)), [2, 1, 0]);
+    list.change(2, peers(3..=7));
+    assert_eq!(lack(&list, peers(5..=7)), 0);
+    list.change(3, peers([3]));
+    assert_eq!((list.present(), list.next()), (&peers(3..=7)[..], None));
+}
+
+#[test]
+fn a_witness_that_has_signed_refuses_an_older_state_and_one_that_has_promised_refuses_the_old_era() {
+    let mut record = WitnessRecord::default();
+    assert!(record.sign(&mark(0, 5)) && record.sign(&mark(0, 5)) && !record.sign(&mark(0, 4)));
+    assert!(!record.promise(&offer(1, place(0, 4))));
+    assert!(record.promise(&offer(2, place(0, 5))) && record.promise(&offer(2, place(0, 5))));
+    assert!(!record.promise(&offer(2, place(0, 6))), "an era has one offer");
+    assert!(!record.promise(&offer(1, place(0, 5))) && !record.sign(&mark(0, 6)));
+    assert!(record.sign(&mark(2, 7)) && !record.promise(&offer(2, place(0, 5))));
+}
+
+#[test]
+fn a_liar_cannot_use_up_the_eras() {
+    let mut record = WitnessRecord::default();
+    assert!(!record.promise(&offer(u32::MAX, place(0, 1))));
+    assert_eq!(record.promised.era, ERA_STEP_MAX);
+
+    let stance = |era| Stance { promised: Ballot { generation: 0, era }, ..Stance::default() };
+    let canvass = Canvass(peers(1..=4).into_iter().zip([3, 3, 4, u32::MAX].map(stance)).collect());
+    assert_eq!(canvass.next_ballot(0, Ballot::default()).era, 3 + ERA_STEP_MAX / 2 + 1);
+}
+
+#[test]
+fn one_genuine_mark_vetoes_a_state_from_before_the_last_that_was_confirmed() {
+    let stance = Stance { mark: Some(mark(0, 9)), ..Stance::default() };
+    let canvass = Canvass([(PeerId([1; 32]), stance)].into());
+    let state = |index| OfferedState { place: place(0, index), state: "".into(), mark: Some(mark(0, index)) };
+    assert!(canvass.is_vetoed(&state(7), |_| true));
+    assert!(!canvass.is_vetoed(&state(7), |_| false) && !canvass.is_vetoed(&state(8), |_| true));
+    assert!(canvass.is_vetoed(&OfferedState { mark: None, ..state(20) }, |_| true));
+}

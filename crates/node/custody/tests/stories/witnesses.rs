@@ -1,0 +1,206 @@
+//! Nothing counts until a majority of the witnesses has signed for it, and a council restarts only on their promises. The
+//! checker fails a story if a part begins from anything but its last save.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hivemesh_custody::{Lack, Outage, RecoverError};
+use hivemesh_ids::PartId;
+use hivemesh_testbed::run;
+use rand::seq::SliceRandom;
+
+use crate::stale::{copy_disks, go_back, last_saves};
+use crate::swarm::Swarm;
+
+fn witnesses(swarm: &Swarm) -> Vec<usize> {
+    swarm.leaders().remove(0).1.witnesses.into_iter().map(|peer| swarm.index(peer)).collect()
+}
+
+pub fn replicas(swarm: &Swarm) -> Vec<usize> {
+    swarm.up().into_iter().filter(|&node| !swarm.life(node).custody.status().replicas.is_empty()).collect()
+}
+
+/// What every running member says.
+fn outage(swarm: &Swarm) -> Outage {
+    let mut all: Vec<_> =
+        swarm.up().into_iter().map(|node| swarm.life(node).custody.status().outages.pop().unwrap()).collect();
+    all.dedup_by_key(|one| (one.lacks, one.witnesses, one.needed));
+    assert_eq!(all.len(), 1, "{all:?}");
+    all.remove(0)
+}
+
+/// Waits until every part that has a running holder has been saved again.
+async fn save_those_with_holders(swarm: &Swarm, limit_s: u64) {
+    let before: Vec<_> = swarm
+        .parts()
+        .filter(|&part| swarm.live_copies(part) > 0)
+        .map(|part| (part, swarm.saved(part)))
+        .collect();
+    assert!(!before.is_empty());
+    swarm
+        .until("they are saved again", limit_s, |swarm| {
+            before.iter().all(|&(part, old)| swarm.saved(part) > old)
+        })
+        .await;
+}
+
+#[test]
+fn a_council_that_loses_its_majority_restarts_by_itself_and_running_owners_lose_nothing() {
+    for (seed, dead) in [(600, 5), (601, 7), (602, 9)] {
+        run(seed, async |bed| {
+            let swarm = Swarm::training(bed, 24, 26).await;
+            swarm.wait(30).await;
+            let dead = swarm.voters()[..dead].to_vec();
+            let mut running = swarm.served();
+            running.retain(|_, (_, owner)| !dead.contains(owner));
+            swarm.kill(&dead);
+            save_those_with_holders(&swarm, 75).await;
+            assert_eq!(
+                (swarm.leaders()[0].1.generation, swarm.leaders()[0].1.era, swarm.losses()),
+                (0, 1, 0)
+            );
+            for (part, (version, _)) in running {
+                assert!(swarm.history(part).descends(swarm.saved(part), version), "{part:?} has lost steps");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_leader_without_a_majority_of_witnesses_confirms_nothing_and_says_for_whom_it_waits() {
+    run(603, async |bed| {
+        let mut swarm = Swarm::training(bed, 24, 26).await;
+        swarm.wait(30).await;
+        let voters = swarm.voters();
+        let away: Vec<_> = swarm.up().into_iter().filter(|node| !voters.contains(node)).take(13).collect();
+        swarm.kill(&away);
+        swarm.wait(3).await;
+        let saved = last_saves(&swarm);
+        swarm.wait(300).await;
+        assert_eq!((last_saves(&swarm), swarm.voters()[0]), (saved, voters[0]));
+        let Outage { lacks, witnesses, needed, absent, absent_count, .. } = outage(&swarm);
+        assert_eq!((lacks, witnesses, needed, absent_count), (Lack::Witnesses, 24, 2, 13));
+        assert!(absent.len() == 12 && absent.iter().all(|&peer| away.contains(&swarm.index(peer))));
+        assert!(swarm.up().into_iter().all(|node| swarm.life(node).net.world().take_suspicions().is_empty()));
+
+        for &node in &away[..2] {
+            swarm.restart(node).await;
+        }
+        save_those_with_holders(&swarm, 60).await;
+        assert_eq!((swarm.leaders()[0].1.era, swarm.losses()), (0, 0));
+    });
+}
+
+/// Returns the order in which they went, and the witnesses that were left.
+async fn go_to_bed(swarm: &Swarm) -> (Vec<usize>, Vec<usize>) {
+    let (mut order, mut listed) = (swarm.up(), Vec::new());
+    order.shuffle(&mut swarm.bed.rng());
+    for &node in &order {
+        if swarm.up().len() >= 6 && !swarm.leaders().is_empty() {
+            listed = witnesses(swarm);
+        }
+        swarm.kill(&[node]);
+        swarm.wait(25).await;
+    }
+    (order, listed)
+}
+
+#[test]
+fn a_swarm_that_goes_to_bed_one_by_one_keeps_ten_witnesses_and_wakes_without_the_last_two() {
+    for seed in 604..607 {
+        run(seed, async |bed| {
+            let mut swarm = Swarm::training(bed, 24, 26).await;
+            let (order, listed) = go_to_bed(&swarm).await;
+            assert_eq!(BTreeSet::from_iter(&listed), BTreeSet::from_iter(&order[14..]));
+            for &node in &order[..22] {
+                swarm.restart(node).await;
+            }
+            swarm.save_all(90).await;
+            assert_eq!(swarm.losses(), 0);
+        });
+    }
+}
+
+#[test]
+fn after_a_blackout_a_fifth_of_the_members_may_stay_away_though_most_voters_are_among_them() {
+    run(607, async |bed| {
+        let mut swarm = Swarm::training(bed, 30, 32).await;
+        swarm.wait(30).await;
+        let (everyone, away) = (swarm.up(), swarm.voters()[..6].to_vec());
+        swarm.kill(&everyone);
+        for node in everyone.into_iter().filter(|node| !away.contains(node)) {
+            swarm.restart(node).await;
+        }
+        save_those_with_holders(&swarm, 60).await;
+        assert_eq!(swarm.losses(), 0);
+    });
+}
+
+#[test]
+fn the_organiser_stands_in_for_a_second_signer_and_loses_no_save() {
+    run(608, async |bed| {
+        let swarm = Swarm::training(bed, 32, 34).await;
+        swarm.wait(60).await;
+        let (last, all) = (swarm.voters()[3], replicas(&swarm));
+        let organiser = swarm.up().into_iter().find(|node| !all.contains(node)).unwrap();
+        swarm.kill(&Vec::from_iter(all.into_iter().filter(|&node| node != last)));
+        swarm.wait(90).await;
+        assert_eq!(outage(&swarm).lacks, Lack::Signer);
+        assert!(swarm.leaders().is_empty() && swarm.has_trouble(organiser, "hivemesh order recover 0"));
+
+        let saved: BTreeMap<PartId, _> = swarm.parts().map(|part| (part, swarm.saved(part))).collect();
+        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+        save_those_with_holders(&swarm, 60).await;
+        assert!(swarm.served().keys().all(|part| swarm.history(*part).restored() == saved[part]));
+    });
+}
+
+#[test]
+fn a_council_whose_every_log_has_gone_back_waits_for_a_later_one_and_no_order_to_recover_ends_that() {
+    run(609, async |bed| {
+        let mut swarm = Swarm::training(bed, 32, 34).await;
+        swarm.wait(60).await;
+        let all = replicas(&swarm);
+        let (fresh, disks) = (swarm.voters()[1], copy_disks(&swarm, &all));
+        swarm.save_all(40).await;
+        assert_eq!(replicas(&swarm), all);
+        swarm.kill(&all);
+        go_back(&mut swarm, &disks.into_iter().filter(|&(node, _)| node != fresh).collect()).await;
+        swarm.wait(3).await;
+        let saved = last_saves(&swarm);
+        swarm.wait(120).await;
+        assert_eq!(outage(&swarm).lacks, Lack::Log);
+        assert!(matches!(
+            swarm.recover(swarm.up()[0], &swarm.organiser, 1).await,
+            Err(RecoverError::Waiting(_))
+        ));
+        assert!(swarm.leaders().is_empty() && last_saves(&swarm) == saved);
+
+        swarm.restart(fresh).await;
+        swarm.serve_all(120).await;
+        swarm.save_all(60).await;
+        assert_eq!(swarm.leaders()[0].1.generation, 0);
+    });
+}
+
+/// Seven of nine have gone back, which is a quorum, and far more than we assume.
+#[test]
+fn one_witness_that_knows_better_vetoes_a_restart_from_old_disks() {
+    run(610, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        let disks = copy_disks(&swarm, &Vec::from_iter(2..9));
+        swarm.save_all(40).await;
+        swarm.save_all(40).await;
+        swarm.kill(&swarm.up());
+        let disk = swarm.machine(1).disk();
+        hivemesh_world::Disk::remove(disk, "council-0").await.unwrap();
+        go_back(&mut swarm, &disks).await;
+        swarm.restart(1).await;
+        swarm.wait(120).await;
+        assert!(swarm.served().is_empty());
+        assert_eq!(outage(&swarm).lacks, Lack::Log);
+
+        swarm.restart(0).await;
+        swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
+        swarm.serve_all(120).await;
+    });
+}
