@@ -8,6 +8,8 @@
 
 pub mod list;
 pub mod mark;
+#[cfg(test)]
+mod model_check;
 pub mod record;
 pub mod restart;
 #[cfg(test)]
