@@ -307,6 +307,16 @@ impl Archive {
         while futures::future::select_ok((0..self.councils).map(ask)).await.is_err() {}
     }
 
+    /// The councils that confirm nothing in this time, or in 40 s if that is less.
+    pub async fn stopped_councils(&self, patience: Duration) -> Vec<u16> {
+        let if_stopped = async |council| {
+            let question = ListWaiting { council };
+            let answer = self.directory.world().within(patience, self.ask_leader(council, &question)).await;
+            answer.is_none_or(|answer| answer.is_err()).then_some(council)
+        };
+        futures::future::join_all((0..self.councils).map(if_stopped)).await.into_iter().flatten().collect()
+    }
+
     /// The date in Unix seconds, as most of this node's peers have it. `None` if too few of them answer.
     pub async fn date_s(&self) -> Option<u64> {
         crate::snapshots::calendar::recent_date_s(&self.directory).await

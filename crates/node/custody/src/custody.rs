@@ -7,6 +7,7 @@ use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
 use hivemesh_net::Net;
 use hivemesh_trust::FoundingKey;
+use hivemesh_world::history::Event;
 
 use crate::checkpoint_store::CheckpointStore;
 use crate::context::Context;
@@ -219,6 +220,9 @@ impl Custody {
     /// disks, which may be older than its last save. The others learn of it by themselves, and abandon the old council.
     pub async fn give_up_council(&self, founding_key: FoundingKey) -> Result<(), RecoverError> {
         let membership = self.membership_for(&founding_key).await?;
+        for part in self.0.context.layout.parts_of(membership.council) {
+            self.0.world().record(Event::Order { kind: "give_up", part: Some(part) });
+        }
         membership.found(&founding_key, &self.0.context.imports()).await;
         self.await_lead(membership).await
     }

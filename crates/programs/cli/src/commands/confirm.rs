@@ -21,7 +21,7 @@ pub async fn ask_at_a_terminal(volunteer: &Volunteer) -> ! {
         if is_answered_yes().await {
             volunteer.node().inspect(|node| node.custody().confirm_alone()).ok();
         } else {
-            eprintln!("Waiting for the run's other members. `hivemesh order recover` goes on without them.");
+            eprintln!("Waiting for the run's other members.");
         }
     }
     std::future::pending().await

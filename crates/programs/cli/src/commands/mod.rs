@@ -17,6 +17,7 @@ mod mix;
 pub mod monitor;
 pub mod open;
 pub mod order;
+mod recover;
 mod run_template;
 pub mod sample;
 pub mod snapshots;

@@ -10,9 +10,8 @@ use hivemesh_net::{DialError, Identity};
 use hivemesh_node::{Guest, JoinError, OrderError};
 use hivemesh_run::RATE_SCALE_MAX;
 use hivemesh_run::{Invite, Order, Organiser};
-use hivemesh_trust::FoundingKey;
 
-use super::{add_data, give_up, key, mix, snapshots};
+use super::{add_data, give_up, key, mix, recover, snapshots};
 use crate::control::Control;
 use crate::guest::{self, Target};
 use crate::organiser_folder::OrganiserFolder;
@@ -75,7 +74,7 @@ enum OrderCommand {
         /// As `hivemesh status` names them: 3.0.15 or trunk.7
         #[arg(value_name = "PART")]
         parts: Vec<String>,
-        /// Every part that waits
+        /// Every part that waits, and every council that has stopped. Give that where your own node runs
         #[arg(long, conflicts_with = "parts")]
         all: bool,
     },
@@ -92,10 +91,10 @@ enum OrderCommand {
     AddData(add_data::Args),
     /// Change how often each source is trained on, down to never
     Mix(mix::Args),
-    /// Let the local node go on after it has restarted as the run's only voter, or re-found on it a council that has
-    /// lost its majority for good
+    /// Let the local node go on after it has restarted as the run's only voter, or stand in for a council's missing
+    /// signer. It passes over no save
     Recover {
-        /// The council to re-found, as `status` names it
+        /// The council to restart on the local node, as `status` names it
         council: Option<u16>,
     },
 }
@@ -147,6 +146,9 @@ pub fn main(args: Args) -> Result<()> {
         }
         OrderCommand::GiveUp { ref parts, all } => {
             return visit(&folder, &args.target, async |guest| {
+                if all && recover::give_up_stopped_councils(guest, &folder, &args.target).await? {
+                    return Ok(());
+                }
                 give_up::give_up(guest, folder.organiser()?, parts, all).await
             });
         }
@@ -162,7 +164,7 @@ pub fn main(args: Args) -> Result<()> {
         OrderCommand::Recover { council } => {
             let council =
                 council.context("this node needs no confirmation; to recover a council, give its number")?;
-            return recover(&folder, &args.target, council);
+            return recover::recover(&folder, &args.target, council);
         }
     };
     visit(&folder, &args.target, async |guest| {
@@ -246,17 +248,4 @@ fn invite(folder: &OrganiserFolder, target: &Target) -> Result<Invite> {
     let invite = target.invite()?.or(folder.invite()).context("give the run's invite with --invite")?;
     folder.check(&invite)?;
     Ok(invite)
-}
-
-fn recover(folder: &OrganiserFolder, target: &Target, council: u16) -> Result<()> {
-    let control = Control::find(&target.home)?;
-    folder.check(&control.local_invite()?)?;
-    let generation = folder.next_generation(control.get(&format!("generation/{council}"))?)?;
-    let () = control
-        .post("recover", &FoundingKey::recovery(folder.organiser()?.identity(), council, generation))?;
-    println!(
-        "Council {council} is re-founded in generation {generation}, from the newest copies that exist. With under \
-         three members it may wait for more; `hivemesh status` says."
-    );
-    Ok(())
 }

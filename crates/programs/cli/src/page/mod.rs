@@ -15,6 +15,7 @@ use axum::http::{StatusCode, Uri, header};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
+use hivemesh_custody::{Outage, RecoverError};
 use hivemesh_ids::PartId;
 use hivemesh_trust::FoundingKey;
 use serde::{Deserialize, Serialize};
@@ -127,6 +128,7 @@ pub async fn serve(listener: &TcpListener, control: Control, volunteer: Arc<Volu
         .route("/api/at-login/{on}", post(set_at_login))
         .route("/api/remove", post(remove))
         .route("/api/confirm-alone", post(confirm_alone))
+        .route("/api/give-up-council", post(give_up_council))
         .route("/api/recover", post(recover));
     serve_with(listener, control, include_str!("assets/index.html"), router.with_state(volunteer)).await
 }
@@ -209,7 +211,7 @@ async fn generation(State(volunteer): Shared, Path(council): Path<u16>) -> Resul
     let check = async move { timeout(COUNCIL_CHECK_TIMEOUT, archive.saved(part)).await };
     let is_split = node.custody().is_split(council);
     if !is_split && let Some(Ok(Ok(_))) = volunteer::within(node.net().world(), check).await {
-        return Err(anyhow!("council {council} is working, and recovering it could only lose work").into());
+        return Err(anyhow!("council {council} is working, and needs no order").into());
     }
     Ok(Json(node.custody().generation(council)))
 }
@@ -222,12 +224,27 @@ async fn confirm_alone(State(volunteer): Shared) -> Result<Json<bool>, ApiError>
     Ok(Json(was_waiting))
 }
 
+/// Says what the council lacks, if the order has lapsed.
 async fn recover(
+    State(volunteer): Shared,
+    Json(founding_key): Json<FoundingKey>,
+) -> Result<Json<Option<Outage>>, ApiError> {
+    let node = volunteer.node()?;
+    let custody = node.custody().clone();
+    let recovered = volunteer::within(node.net().world(), async move { custody.recover(founding_key).await });
+    match recovered.await.context("the node stopped meanwhile")? {
+        Err(RecoverError::Waiting(outage)) => Ok(Json(Some(outage))),
+        other => Ok(Json(other.map(|()| None).map_err(anyhow::Error::from)?)),
+    }
+}
+
+async fn give_up_council(
     State(volunteer): Shared,
     Json(founding_key): Json<FoundingKey>,
 ) -> Result<Json<()>, ApiError> {
     let node = volunteer.node()?;
     let custody = node.custody().clone();
-    let recovered = volunteer::within(node.net().world(), async move { custody.recover(founding_key).await });
-    Ok(Json(recovered.await.context("the node stopped meanwhile")?.map_err(anyhow::Error::from)?))
+    let founded =
+        volunteer::within(node.net().world(), async move { custody.give_up_council(founding_key).await });
+    Ok(Json(founded.await.context("the node stopped meanwhile")?.map_err(anyhow::Error::from)?))
 }

@@ -124,7 +124,7 @@ fn the_key_pauses_the_run_scales_its_rate_and_bans() {
 }
 
 #[test]
-fn the_key_recovers_a_council_whose_majority_is_gone() {
+fn a_council_whose_majority_is_gone_waits_until_the_key_gives_it_up() {
     let workspace = Workspace::new();
     let mut nodes = workspace.swarm(4);
     until("the saved model has learned", || saved_bits_per_byte(&workspace, &nodes[4]) < 3.0);
@@ -135,6 +135,7 @@ fn the_key_recovers_a_council_whose_majority_is_gone() {
     workspace.run("order --key run replace-key");
     workspace.refuses("order --key run --dir v2 recover 0", "council 0 is working");
     assert_eq!(workspace.run("order --key run --dir v2 give-up"), "No part waits.\n");
+    assert_eq!(workspace.run("order --key run --dir v2 give-up --all"), "No part waits.\n");
     workspace.refuses("order --key run --dir v2 give-up 0.1 trunk.0", "these don't: 0.1, trunk.0");
     workspace.refuses("order --key run --dir v2 give-up 9.9", "no part 9.9");
     assert!(workspace.run("order --key run --dir v2 discard --all").starts_with("Holders will drop"));
@@ -143,21 +144,23 @@ fn the_key_recovers_a_council_whose_majority_is_gone() {
     nodes.drain(..3);
     nodes[0].until("it says who is awaited", |status| {
         let troubles = status["troubles"].to_string();
-        troubles.contains("2 of its 5 voters are here, and 3 more must return")
+        troubles.contains("2 of its 5 witnesses are here, and 3 more must return")
             && gone.iter().all(|id| troubles.contains(id))
     });
 
     workspace.refuses("order --key run --dir v2 recover 99", "numbered from 0");
     workspace.refuses("order --key old --dir v2 recover 0", "use the organiser's");
-    workspace.run("order --key run --dir v2 recover 0");
+    workspace.refuses("order --key run --dir v2 recover 0", "the order has lapsed");
+    assert!(workspace.run("order --key run --dir v2 give-up --all").starts_with("Council 0 is given up"));
+    // Each of the three attempts has used a generation.
     nodes.push(workspace.join("newcomer", &format!("{} --port 0", nodes[0].invite())));
     nodes[1].until("it sits in the new generation", |status| {
-        status["node"]["custody"]["replicas"][0]["generation"] == 1
+        status["node"]["custody"]["replicas"][0]["generation"] == 3
     });
     workspace.run("order --key run --dir v2 resume");
     until("new steps are saved", || {
         saved_bits_per_byte(&workspace, &nodes[1]) < 3.0
-            && fs::read_to_string(workspace.path("model/versions.json")).unwrap().contains("\"trunk.0\":[1,")
+            && fs::read_to_string(workspace.path("model/versions.json")).unwrap().contains("\"trunk.0\":[3,")
     });
 }
 

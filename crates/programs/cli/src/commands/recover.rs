@@ -1,0 +1,73 @@
+//! `hivemesh order recover` and `order give-up --all`: the two ways to end a council's wait. Both start it on the local node.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use hivemesh_custody::Outage;
+use hivemesh_node::Guest;
+use hivemesh_trust::FoundingKey;
+
+use crate::control::Control;
+use crate::guest::Target;
+use crate::organiser_folder::OrganiserFolder;
+
+/// A council that can restart by itself has usually done so by then.
+const COUNCILS_AWAITED: Duration = Duration::from_secs(40);
+
+pub fn recover(folder: &OrganiserFolder, target: &Target, council: u16) -> Result<()> {
+    match try_to_recover(&local_node(folder, target)?, folder, council)? {
+        Some(outage) => bail!("the order has lapsed, since going on could lose saves; {outage}"),
+        None => Ok(()),
+    }
+}
+
+/// Gives up only the councils that no recovery can restart. Returns whether any had stopped.
+pub async fn give_up_stopped_councils(
+    guest: &Guest,
+    folder: &OrganiserFolder,
+    target: &Target,
+) -> Result<bool> {
+    let stopped = guest.archive.stopped_councils(COUNCILS_AWAITED).await;
+    for &council in &stopped {
+        let control = local_node(folder, target).with_context(|| {
+            format!("council {council} has stopped, and is started again on your own node")
+        })?;
+        if try_to_recover(&control, folder, council)?.is_some() {
+            let key = next_key(&control, folder, council)?;
+            let () = control.post("give-up-council", &key)?;
+            println!(
+                "Council {council} is given up, and founded anew in generation {}. Its parts go on from the newest \
+                 copies that running members have. With under three members it may wait for more.",
+                key.generation()
+            );
+        }
+    }
+    if !stopped.is_empty() {
+        println!(
+            "No part has been given up yet. If `hivemesh status` names any that wait, give this order again."
+        );
+    }
+    Ok(!stopped.is_empty())
+}
+
+fn local_node(folder: &OrganiserFolder, target: &Target) -> Result<Control> {
+    let control = Control::find(&target.home)?;
+    folder.check(&control.local_invite()?)?;
+    Ok(control)
+}
+
+/// Returns what the council lacks, if the order has lapsed.
+fn try_to_recover(control: &Control, folder: &OrganiserFolder, council: u16) -> Result<Option<Outage>> {
+    let key = next_key(control, folder, council)?;
+    let outage: Option<Outage> = control.post("recover", &key)?;
+    if outage.is_none() {
+        println!("Council {council} goes on in generation {}, with every save.", key.generation());
+    }
+    Ok(outage)
+}
+
+/// The node refuses if the council answers.
+fn next_key(control: &Control, folder: &OrganiserFolder, council: u16) -> Result<FoundingKey> {
+    let generation = folder.next_generation(control.get(&format!("generation/{council}"))?)?;
+    Ok(FoundingKey::recovery(folder.organiser()?.identity(), council, generation))
+}
