@@ -15,3 +15,11 @@ pub const DEAD_RECORD_S: f64 = 30.0;
 
 /// A stale disk is a copy from this long before the crash.
 pub const STALE_DISK_AGE_S: f64 = 60.0;
+
+/// A restart's witnesses outnumber what it takes to meet every majority by this, since so many may lie or forget.
+pub const UNRELIABLE_WITNESSES_MAX: usize = 2;
+
+/// How many of a council's witnesses it takes to restart.
+pub fn restart_quorum(witnesses: usize) -> usize {
+    witnesses.min(witnesses.div_ceil(2) + UNRELIABLE_WITNESSES_MAX)
+}

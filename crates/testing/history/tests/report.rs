@@ -267,21 +267,37 @@ fn a_change_of_voters_excuses_a_stall_only_while_the_new_ones_lack_a_quorum() {
 }
 
 #[test]
-fn a_review_excuses_a_minute_more_only_while_it_has_somebody_to_wait_for() {
-    let stalls = |saved_s: f64, restarted: usize, absent: usize| {
+fn a_stall_is_excused_only_while_too_few_witnesses_are_well_to_confirm_or_to_restart() {
+    // Nodes 0 to 2 vote, and 0 to 6 are the witnesses.
+    let stalls = |restarted: usize, absent: usize| {
         let run = Run::lasting(160.0, 1.0);
-        run.at(0.0).log.voters(0, &[0, 1, 2, 3, 4, 5, 6].map(peer));
+        run.at(0.0).log.voters(0, &[0, 1, 2].map(peer));
+        run.at(0.0).log.witnesses(0, &[0, 1, 2, 3, 4, 5, 6].map(peer));
         run.at(0.5).save([0, 1, 2], at(1, 0));
         (1..=restarted)
             .chain(7 - absent..7)
             .for_each(|node| run.at(1.0).log.fault(peer(node), FaultEvent::Down));
         (1..=restarted).for_each(|node| run.at(2.0).log.fault(peer(node), FaultEvent::Up));
         run.at(5.0).step(0, at(1, 1), 8);
-        run.at(saved_s).save([0, 1, 2], at(1, 1));
-        let report = run.conclude_at(160.0).0;
-        let excused = report["excused_stalls"].as_array().map_or(0, Vec::len);
-        (report["stalls"].as_array().unwrap().len(), excused)
+        run.at(91.0).save([0, 1, 2], at(1, 1));
+        run.conclude_at(160.0).0["stalls"].as_array().unwrap().len()
     };
-    assert_eq!([89.0, 149.0, 151.0].map(|saved_s| stalls(saved_s, 3, 1)), [(0, 0), (0, 1), (1, 0)]);
-    assert_eq!([stalls(91.0, 4, 0), stalls(91.0, 2, 1)], [(1, 0); 2]);
+    assert_eq!([stalls(0, 3), stalls(0, 4), stalls(2, 1), stalls(2, 2)], [1, 0, 1, 0]);
+}
+
+#[test]
+fn stopped_councils_and_parts_without_a_running_holder_are_counted_at_the_end() {
+    let counts = |faults: &[(usize, FaultEvent)]| {
+        let run = Run::new(1.0);
+        run.at(0.5).save([0, 1, 2], at(1, 0));
+        (1..).zip(faults).for_each(|(t, &(node, fault))| run.at(f64::from(t)).log.fault(peer(node), fault));
+        run.at(50.0).log.councils_stopped(2);
+        let report = run.conclude().0;
+        ["councils_stopped", "parts_without_holders"].map(|key| report[key].as_u64().unwrap())
+    };
+    let (down, up, lost) = (FaultEvent::Down, FaultEvent::Up, FaultEvent::DiskLost);
+    assert_eq!(counts(&[(0, down), (1, down)]), [2, 0]);
+    assert_eq!(counts(&[(0, down), (1, down), (2, down)]), [2, 1]);
+    assert_eq!(counts(&[(0, down), (1, down), (2, down), (2, up)]), [2, 0]);
+    assert_eq!(counts(&[(0, down), (1, down), (2, down), (2, lost), (2, up)]), [2, 1]);
 }

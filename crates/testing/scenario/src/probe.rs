@@ -208,3 +208,6 @@ async fn answer(client: &Client, part: PartId, deadline: Instant) -> Option<Repl
 fn rows(client: &Client, count: usize, rng: &mut Rng) -> Vec<f32> {
     (0..count * client.spec().expert_width).map(|_| rng.random_range(-1.0..1.0)).collect()
 }
+
+/// At the end, a council that confirms nothing in this time counts as stopped. An election takes a third of it.
+pub const COUNCILS_AWAITED: Duration = Duration::from_secs(15);

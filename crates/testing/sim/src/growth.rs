@@ -1,6 +1,6 @@
-//! Watches whether each small council takes the voters that it could have.
+//! Watches whether each small council takes the witnesses that it could have.
 //!
-//! One voter's death can strand a council of under seven, which leaves no room for two forgetful voters. The
+//! One witness's death can strand a council of under seven, which leaves no room for two forgetful ones. The
 //! organiser's key excuses it only if the council was small for want of members, and not because it had failed to grow.
 
 use std::collections::BTreeMap;
@@ -12,19 +12,19 @@ use crate::Swarm;
 use crate::history::events;
 use crate::limits::POLL_EVERY;
 
-/// Seven voters start after a blackout without one of them. Up to six need all.
-pub const VOTERS_ENOUGH: usize = 7;
-/// A member takes about 10 s to find a leader, and as long again to catch up and be promoted.
+/// Seven witnesses start after a blackout without one of them. Up to six need all.
+pub const WITNESSES_ENOUGH: usize = 7;
+/// A member takes about 10 s to find a leader, and as long again to be listed.
 const GROWING_MAX: Duration = Duration::from_secs(30);
 
-/// Each council as it was when it could last change its configuration.
+/// Each council as it was when it could last change its list.
 #[derive(Default)]
 pub struct CouncilGrowth(BTreeMap<u16, LastSeen>);
 
 #[derive(Default)]
 struct LastSeen {
-    voters: Vec<Host>,
-    /// For how long its leader had been in touch with a node that had no vote.
+    witnesses: Vec<Host>,
+    /// For how long its leader had been in touch with a node that was no witness.
     had_spare_for: Duration,
 }
 
@@ -39,24 +39,26 @@ impl CouncilGrowth {
                 let id = swarm.id(*host);
                 *host == leader || (is_awake(host) && net.is_connected(id) && !net.is_silent(id))
             };
-            let voters: Vec<_> = replica.voters.into_iter().map(|id| swarm.host(id)).collect();
-            if 2 * voters.iter().filter(|voter| is_in_touch(voter)).count() > voters.len() {
+            let witnesses: Vec<_> = replica.witnesses.into_iter().map(|id| swarm.host(id)).collect();
+            // A founder has none until its third member.
+            let witnesses = if witnesses.is_empty() { vec![leader] } else { witnesses };
+            if 2 * witnesses.iter().filter(|witness| is_in_touch(witness)).count() > witnesses.len() {
                 let mut hosts = swarm.plan().members.iter().map(|member| member.host);
-                let is_idle = voters.len() < VOTERS_ENOUGH
+                let is_idle = witnesses.len() < WITNESSES_ENOUGH
                     && hosts.any(|host| {
-                        !voters.contains(&host) && is_in_touch(&host) && !is_shut_out(swarm, leader, host)
+                        !witnesses.contains(&host) && is_in_touch(&host) && !is_shut_out(swarm, leader, host)
                     });
                 let seen = self.0.entry(council).or_default();
                 seen.had_spare_for = if is_idle { seen.had_spare_for + POLL_EVERY } else { Duration::ZERO };
-                seen.voters = voters;
+                seen.witnesses = witnesses;
             }
         }
     }
 
-    /// The voters of a council that was small, and had had no chance to grow.
+    /// The witnesses of a council that was small, and had had no chance to grow.
     pub fn rightly_small(&self, council: u16) -> Option<&[Host]> {
-        let LastSeen { voters, had_spare_for } = self.0.get(&council)?;
-        (voters.len() < VOTERS_ENOUGH && *had_spare_for <= GROWING_MAX).then_some(voters)
+        let LastSeen { witnesses, had_spare_for } = self.0.get(&council)?;
+        (witnesses.len() < WITNESSES_ENOUGH && *had_spare_for <= GROWING_MAX).then_some(witnesses)
     }
 }
 

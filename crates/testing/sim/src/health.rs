@@ -72,13 +72,14 @@ impl Swarm {
         })
     }
 
-    /// Tells the record of each change to a council's voters. It never returns.
+    /// Tells the record of each change to a council's voters and witnesses. It never returns.
     pub async fn keep_noting_voters(&self) -> ! {
         loop {
             for (council, (_, leader)) in
                 (0..self.councils()).filter_map(|one| Some((one, self.leader(one)?)))
             {
                 self.log().changing_voters(council, &leader.voters, &self.note_change(council, &leader));
+                self.log().witnesses(council, &leader.witnesses);
             }
             self.bed().sleep(POLL_EVERY).await;
         }
@@ -176,6 +177,16 @@ impl Swarm {
             Some(client) => probe::reachability_sweep(&client).await,
             None => 0.0,
         }
+    }
+
+    /// Tells the record how many councils confirm nothing when a probe asks them.
+    pub async fn count_stopped_councils(&self) -> Option<()> {
+        let probes = self.lives().filter(|life| matches!(life.member.role, Role::Probe | Role::Sweeper));
+        let (host, guest) =
+            probes.filter_map(|life| Some((life.member.host, self.guest(life.member.host)?))).last()?;
+        let stopped = self.machine(host).run(guest.archive.stopped_councils(probe::COUNCILS_AWAITED)).await?;
+        self.log().councils_stopped(stopped.len());
+        Some(())
     }
 
     /// The client of the sweeper, or else of any other probe. No fault ever strikes it.

@@ -4,10 +4,6 @@
 pub const PATIENT_OWNER: &str = "A patient owner spoils its parts";
 pub const TWO_TRAINERS: &str = "One of only two trainers reverses its gradients";
 pub const FALSE_WEIGHTS: &str = "A lying owner serves other weights than its version names";
-pub const SOLE_VOTER: &str = "A council's only voter is lost for good";
-pub const SMALL_COUNCIL: &str = "A voter of a council of under seven doesn't return from a blackout";
-pub const RESTARTED_VOTER: &str =
-    "With four of nine voters gone for good, a restart of a fifth stops the council";
 
 pub fn met(issue: &str) -> String {
     format!("it met the known issue \"{issue}\"")

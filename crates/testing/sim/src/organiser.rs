@@ -1,50 +1,72 @@
 //! What a run's organiser does when the design calls for its key.
 
-use hivemesh_custody::ReplicaStatus;
+use hivemesh_custody::{Lack, Outage, ReplicaStatus};
+use hivemesh_history::contract::restart_quorum;
 use hivemesh_ids::PeerId;
 use hivemesh_links::Host;
-use hivemesh_scenario::PlannedMember;
 use hivemesh_trust::FoundingKey;
 
-use crate::growth::VOTERS_ENOUGH;
 use crate::history::events;
-use crate::known_issues::{RESTARTED_VOTER, SMALL_COUNCIL, SOLE_VOTER};
 use crate::limits::FORGETFUL_MAX;
 use crate::{CouncilGrowth, Swarm};
 
 impl Swarm {
-    /// After a blackout a council waits for a majority and two more. If voters have gone for good, and left
-    /// fewer than that, the design calls for the organiser's key. Returns whether it was used.
+    /// Gives each council that waits for members who are gone for good the order that `status` names. Returns those orders.
     ///
-    /// One voter's death may do that only to a council that [`CouncilGrowth`] has seen to be rightly small.
-    pub async fn refound_hopeless_councils(&self, growth: &CouncilGrowth) -> bool {
-        let mut refounded = false;
+    /// An order would hide a stall, so the council's word is not enough. One death may strand only a council that
+    /// [`CouncilGrowth`] has seen to be rightly small.
+    pub async fn restart_hopeless_councils(&self, growth: &CouncilGrowth) -> Vec<&'static str> {
+        let mut orders = Vec::new();
         for council in 0..self.councils() {
-            let small = growth.rightly_small(council);
-            let gone_min = if small.is_some() { 1 } else { 2 };
-            // Nobody else has a replica in a council that its founder had to itself.
-            let has_no_voter =
-                small.is_some_and(|voters| voters.iter().all(|&host| !self.machine(host).is_up()));
-            let is_hopeless = |member: &&PlannedMember| {
-                has_no_voter && self.node(member.host).is_some()
-                    || self.replica(member.host, council).is_some_and(|replica| {
-                        self.voter_sets(replica)
-                            .iter()
-                            .any(|voters| self.lack_a_quorum(council, voters, gone_min))
-                    })
-            };
-            let stranded =
-                self.plan().members.iter().find(is_hopeless).filter(|_| self.leader(council).is_none());
-            if let Some(node) = stranded.and_then(|member| self.node(member.host)) {
-                let generation = node.custody().generation(council) + 1;
-                let founding_key = FoundingKey::recovery(self.organiser().identity(), council, generation);
-                refounded |= node.custody().recover(founding_key).await.is_ok();
-            }
+            orders.extend(self.restart_if_hopeless(council, growth.rightly_small(council)).await);
         }
-        refounded
+        orders
     }
 
-    fn lack_a_quorum(&self, council: u16, voters: &[PeerId], gone_min: usize) -> bool {
+    async fn restart_if_hopeless(&self, council: u16, small: Option<&[Host]>) -> Option<&'static str> {
+        let is_gone = |host| !self.machine(host).is_up();
+        let running =
+            || self.plan().members.iter().filter_map(|member| Some((member.host, self.node(member.host)?)));
+        let told = running().find_map(|(host, node)| {
+            Some((host, node.custody().status().outages.into_iter().find(|one| one.council == council)?))
+        });
+        let (host, lacks) = match (small, told) {
+            (Some(&[founder]), _) => {
+                match self.node(founder).filter(|node| node.custody().awaits_confirmation()) {
+                    Some(node) => {
+                        node.custody().confirm_alone();
+                        return Some("`order recover`, since the founder had restarted alone");
+                    }
+                    None if self.leader(council).is_none() => (running().next()?.0, Lack::Log),
+                    None => return None,
+                }
+            }
+            (Some(few), None) if few.iter().copied().all(is_gone) => (running().next()?.0, Lack::Log),
+            (_, told) => {
+                let (host, Outage { witnesses, lacks, needed, absent, absent_count, .. }) = told?;
+                // While the list changes there are two, and either may lack its quorum.
+                let is_changing =
+                    self.replica(host, council).is_some_and(|own| own.witnesses.len() != witnesses);
+                let is_short = witnesses.saturating_sub(absent_count) < restart_quorum(witnesses);
+                let is_true = needed > 0
+                    && absent.iter().all(|&peer| is_gone(self.host(peer)))
+                    && absent_count >= if small.is_some() { 1 } else { 2 }
+                    && (lacks != Lack::Witnesses || is_short || is_changing);
+                is_true.then_some((host, lacks))?
+            }
+        };
+        let custody = self.node(host)?.custody().clone();
+        let key =
+            FoundingKey::recovery(self.organiser().identity(), council, custody.generation(council) + 1);
+        if lacks == Lack::Signer {
+            self.machine(host).run(custody.recover(key)).await?.ok()?;
+            return Some("`order recover`, since all of a council's signers but one had gone for good");
+        }
+        self.machine(host).run(custody.give_up_council(key)).await?.ok()?;
+        Some("`order give-up --all`, since too much of a council had gone for good")
+    }
+
+    fn lack_a_quorum(&self, council: u16, voters: &[PeerId]) -> bool {
         let hosts = || voters.iter().map(|&id| self.host(id));
         let running = hosts().filter(|&host| self.machine(host).is_up()).count();
         // A voter that has had no reason to forget is no excuse, whatever it says of itself.
@@ -52,24 +74,18 @@ impl Swarm {
             self.replica(host, council).is_some_and(|replica| replica.votes || !self.may_have_forgotten(host))
         };
         let (gone, majority) = (voters.len() - running, voters.len() / 2 + 1);
-        gone >= gone_min && hosts().filter(is_sure).count() < majority && running < majority + FORGETFUL_MAX
+        gone > 0 && hosts().filter(is_sure).count() < majority && running < majority + FORGETFUL_MAX
     }
 
     /// The voters to which the leader is changing its council, if faults may excuse their lack of a quorum. They may not
     /// if it has proposed voters that already lacked one.
     pub(crate) fn note_change(&self, council: u16, leader: &ReplicaStatus) -> Vec<PeerId> {
         let (next, known) = (&leader.next_voters, self.sound_changes().remove(&council));
-        if next.is_empty() || (known.as_ref() != Some(next) && self.lack_a_quorum(council, next, 1)) {
+        if next.is_empty() || (known.as_ref() != Some(next) && self.lack_a_quorum(council, next)) {
             return Vec::new();
         }
         self.sound_changes().insert(council, next.clone());
         next.clone()
-    }
-
-    /// Its voters, and those of a sound change that it has begun.
-    fn voter_sets(&self, replica: ReplicaStatus) -> Vec<Vec<PeerId>> {
-        let is_sound = self.sound_changes().get(&replica.council) == Some(&replica.next_voters);
-        [replica.voters].into_iter().chain(is_sound.then_some(replica.next_voters)).collect()
     }
 
     fn may_have_forgotten(&self, host: Host) -> bool {
@@ -77,26 +93,6 @@ impl Swarm {
         faults
             .iter()
             .any(|it| it["node"] == id.as_str() && (it["kind"] == "down" || it["kind"] == "disk_corrupt"))
-    }
-
-    /// The known issue for which a council has no leader. There is none if most of several voters have gone.
-    pub fn why_stranded(&self, growth: &CouncilGrowth) -> Option<&'static str> {
-        (0..self.councils()).filter(|&council| self.leader(council).is_none()).find_map(|council| {
-            if growth.rightly_small(council).is_some_and(|voters| voters.len() == 1) {
-                return Some(SOLE_VOTER);
-            }
-            let mut replicas =
-                self.plan().members.iter().filter_map(|member| self.replica(member.host, council));
-            replicas.find_map(|replica| {
-                let most_run = |voters: &Vec<PeerId>| {
-                    2 * voters.iter().filter(|&&id| self.machine(self.host(id)).is_up()).count()
-                        > voters.len()
-                };
-                let issue =
-                    if replica.voters.len() < VOTERS_ENOUGH { SMALL_COUNCIL } else { RESTARTED_VOTER };
-                self.voter_sets(replica).iter().all(most_run).then_some(issue)
-            })
-        })
     }
 
     /// Gives up, as an organiser would, the parts that wait for holders who are gone for good. Returns whether there were any.

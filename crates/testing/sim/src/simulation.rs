@@ -75,6 +75,7 @@ impl Simulation {
                 never = watch => never,
                 never = swarm.keep_noting_voters() => never,
             };
+            swarm.count_stopped_councils().await;
             let mut outcome = Outcome::of(&swarm);
             outcome.allowances.splice(..0, allowances);
             outcome.failures.extend(result.err());
@@ -269,12 +270,10 @@ async fn demand_progress(
     let before = swarm.saved_versions();
     let stalled = async || swarm.stalled(&before).await;
     let mut result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
-    let issue = swarm.why_stranded(growth);
-    if result.is_err() && swarm.refound_hopeless_councils(growth).await {
-        allowances.push(match issue {
-            Some(issue) => known_issues::met(issue),
-            None => "it needed `order recover`, since most of a council had gone for good".into(),
-        });
+    if result.is_err()
+        && let orders @ [_, ..] = &swarm.restart_hopeless_councils(growth).await[..]
+    {
+        allowances.extend(orders.iter().map(|order| format!("it needed {order}")));
         result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     }
     if result.is_err() && swarm.give_up_waiting_parts().await {
@@ -305,8 +304,8 @@ impl Outcome {
             .chain(framed.map(ToString::to_string))
             .chain(stall.map(ToString::to_string))
             .collect();
-        let excused = report.figures.iter().filter_map(|figures| figures.excused_stalls.first());
-        let allowances = excused.map(|stall| format!("it needed the minute of a review ({stall})")).collect();
+        let standstill = report.figures.iter().filter_map(|figures| figures.standstill());
+        let allowances = standstill.map(|counts| format!("it ended with {counts}")).collect();
         let hosts = swarm.plan().members.iter().map(|member| swarm.id(member.host).to_string()).collect();
         Self { report, failures, allowances, known_violations: 0, hosts, record: swarm.record().clone() }
     }

@@ -54,11 +54,18 @@ pub struct LabLog {
     writer: Arc<Mutex<RecordWriter>>,
     running: Mutex<BTreeSet<PeerId>>,
     voters: Mutex<BTreeMap<u16, [Vec<PeerId>; 2]>>,
+    witnesses: Mutex<BTreeMap<u16, Vec<PeerId>>>,
 }
 
 impl LabLog {
     pub(super) fn new(record: RunRecord, writer: Arc<Mutex<RecordWriter>>) -> Self {
-        Self { record, writer, running: Mutex::default(), voters: Mutex::default() }
+        Self {
+            record,
+            writer,
+            running: Mutex::default(),
+            voters: Mutex::default(),
+            witnesses: Mutex::default(),
+        }
     }
 
     /// Once for each node and probe, as it first starts.
@@ -109,6 +116,21 @@ impl LabLog {
             let [voters, next] = sets.map(|set| set.iter().map(PeerId::to_string).collect());
             self.note(Note::Voters { council, voters, next });
         }
+    }
+
+    /// As often as a council's leader says who its witnesses are. Saving needs enough of them too.
+    pub fn witnesses(&self, council: u16, witnesses: &[PeerId]) {
+        if self.witnesses.lock().insert(council, witnesses.to_vec()).is_none_or(|before| before != witnesses)
+        {
+            self.note(Note::Witnesses {
+                council,
+                witnesses: witnesses.iter().map(PeerId::to_string).collect(),
+            });
+        }
+    }
+
+    pub fn councils_stopped(&self, count: usize) {
+        self.note(Note::CouncilsStopped(count));
     }
 
     /// The loss of the checkpoints that were gathered by the run's time `t`.

@@ -94,7 +94,13 @@ pub enum Note {
     SavedBpb(f64),
     LiveBpb(LivePoint),
     ExpertsResetBpb(f64),
+    Witnesses {
+        council: u16,
+        witnesses: Vec<String>,
+    },
     CallableShare(f64),
+    /// How many councils confirmed nothing when they were asked, at the end.
+    CouncilsStopped(usize),
     Exported(Exported),
     UnplannedExit(String, String),
     Void(String),

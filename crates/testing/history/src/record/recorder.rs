@@ -78,6 +78,10 @@ impl NodeRecorder {
         self.writer.lock().note(self.record.clock(), Note::LiveBpb(point));
     }
 
+    pub fn councils_stopped(&self, count: usize) {
+        self.writer.lock().note(self.record.clock(), Note::CouncilsStopped(count));
+    }
+
     pub fn exported(&self, export: Exported) {
         self.writer.lock().note(self.record.clock(), Note::Exported(export));
     }

@@ -86,6 +86,10 @@ pub struct RunData {
     pub faults: FaultIntervals,
     /// By council, in order of time: its voters, and those of a change that is under way.
     pub voters: BTreeMap<u16, Vec<(f64, VoterSets)>>,
+    /// By council, in order of time.
+    pub witnesses: BTreeMap<u16, Vec<(f64, Vec<String>)>>,
+    /// When they were counted, and how many they were.
+    pub councils_stopped: Option<(f64, usize)>,
     pub joins_s: Vec<f64>,
     pub accusations: Vec<AccusationLine>,
     /// By suspect and offence: the nodes that have named it, and when.
@@ -135,6 +139,7 @@ impl RunData {
             part.first_answers.sort_by_key(|(version, _)| *version);
         }
         data.voters.values_mut().for_each(|all| all.sort_by(|a, b| a.0.total_cmp(&b.0)));
+        data.witnesses.values_mut().for_each(|all| all.sort_by(|a, b| a.0.total_cmp(&b.0)));
         data.saved_bpb.sort_by(|a, b| a.0.total_cmp(&b.0));
         Ok(data)
     }
@@ -204,6 +209,10 @@ impl RunData {
             Note::Voters { council, voters, next } => {
                 self.voters.entry(council).or_default().push((t, [voters, next]))
             }
+            Note::Witnesses { council, witnesses } => {
+                self.witnesses.entry(council).or_default().push((t, witnesses))
+            }
+            Note::CouncilsStopped(count) => self.councils_stopped = Some((t, count)),
             Note::SoloTokens(tokens) => self.solo_tokens.push((t, tokens)),
             Note::SavedBpb(bpb) => self.saved_bpb.push((t, bpb)),
             Note::LiveBpb(point) => {

@@ -12,7 +12,7 @@ use super::learning::{self, UsefulTokens};
 use super::messages::{self, MessageFigures};
 use super::recovery;
 use super::spread::{Spread, ratio, rounded};
-use super::stalls::{Stall, excused_stalls, stalls};
+use super::stalls::{Stall, stalls};
 use super::suspects::{SuspectFigures, suspects};
 use crate::Exported;
 use crate::{RecordedRole, Setup};
@@ -80,8 +80,9 @@ pub struct Figures {
     pub storms: Vec<StormFigures>,
     pub suspects: Vec<SuspectFigures>,
     pub stalls: Vec<Stall>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub excused_stalls: Vec<Stall>,
+    /// `None` if the run ended before they were asked.
+    pub councils_stopped: Option<usize>,
+    pub parts_without_holders: usize,
     /// Every histogram and counter that any node kept, for whoever is looking for a bottleneck.
     pub meter_histograms: BTreeMap<String, Spread>,
     pub meter_counters: BTreeMap<String, Counts>,
@@ -91,6 +92,13 @@ pub struct Figures {
 }
 
 impl Figures {
+    /// What can't be saved or served at the end. That breaks no promise, but no verdict may leave it out.
+    pub fn standstill(&self) -> Option<String> {
+        let (councils, parts) = (self.councils_stopped.unwrap_or(0), self.parts_without_holders);
+        (councils + parts > 0)
+            .then(|| format!("stopped councils: {councils}; parts without a running holder: {parts}"))
+    }
+
     pub(super) fn new(setup: &Setup, data: &RunData) -> Self {
         let mut meter = Readings::default();
         data.meters.values().for_each(|readings| meter.merge(readings));
@@ -169,7 +177,8 @@ impl Figures {
                 .filter_map(|node| ratio(node.cpu_s, node.sampled_s()))
                 .collect(),
             stalls: stalls(setup, data),
-            excused_stalls: excused_stalls(setup, data),
+            councils_stopped: data.councils_stopped.map(|(_, count)| count),
+            parts_without_holders: recovery::parts_without_holders(data),
             crashes: incidents::crashes(data, &tokens),
             power_cuts: incidents::power_cuts(data),
             storms: incidents::storms(data),

@@ -56,3 +56,15 @@ fn live_copies(data: &RunData, save: &SaveData, t: f64) -> usize {
         |holder: &&String| !data.faults.is_down(holder, t) && !data.faults.lost_file(holder, save.t, t);
     save.holders.iter().filter(holds).count()
 }
+
+/// The parts whose last save is on no running node at the end, which is when the councils were counted.
+pub fn parts_without_holders(data: &RunData) -> usize {
+    // The lab stops every node just afterwards.
+    let t = data.councils_stopped.map_or(data.train_s, |(t, _)| t).next_down();
+    let last_saves = data.parts.iter().filter_map(|part| part.saves.iter().rfind(|save| save.t <= t));
+    let is_held = |save: &&SaveData| {
+        let has_it = |node: &String| !data.faults.is_down(node, t) && !data.faults.lost_file(node, save.t, t);
+        save.holders.iter().any(has_it)
+    };
+    last_saves.filter(|save| !is_held(save)).count()
+}

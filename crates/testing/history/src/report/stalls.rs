@@ -9,17 +9,13 @@ use serde::Serialize;
 
 use super::data::{OwnData, PartData, RunData, VoterSets};
 use super::spread::rounded;
-use crate::contract::COPIES_MIN;
+use crate::contract::{COPIES_MIN, restart_quorum};
 use crate::{FaultEvent, Setup};
 
 /// The longest that an owner means to leave work unsaved (`docs/custody.md`).
 const UNSAVED_S_MAX: f64 = 85.0;
-/// After a blackout, a council waits for this many more than a majority.
-const FORGETFUL_MAX: usize = 2;
 /// A voter that has restarted counts again if its council was still saving this long afterwards.
 const CATCHING_UP_S: f64 = 30.0;
-/// A council that was elected by voters who may have forgotten waits this long for absent members (`docs/promises.md`).
-const REVIEW_S: f64 = 60.0;
 /// A long wait for a save is searched in steps of this.
 const SEARCH_STEP_S: f64 = 5.0;
 
@@ -35,17 +31,6 @@ pub struct Stall {
 
 /// The first stall of each part, in order of time.
 pub fn stalls(setup: &Setup, data: &RunData) -> Vec<Stall> {
-    stalls_granting(REVIEW_S, setup, data)
-}
-
-/// Of the parts that have no stall, those that would have one without a review's minute.
-pub fn excused_stalls(setup: &Setup, data: &RunData) -> Vec<Stall> {
-    let (stalls, mut excused) = (stalls(setup, data), stalls_granting(0.0, setup, data));
-    excused.retain(|one| stalls.iter().all(|stall| stall.part != one.part));
-    excused
-}
-
-fn stalls_granting(review_s: f64, setup: &Setup, data: &RunData) -> Vec<Stall> {
     let Some(councils) = data.voters.keys().last().map(|&last| usize::from(last) + 1) else {
         return Vec::new();
     };
@@ -54,7 +39,8 @@ fn stalls_granting(review_s: f64, setup: &Setup, data: &RunData) -> Vec<Stall> {
         let parts = || (0..).zip(&data.parts).skip(number.into()).step_by(councils);
         let mut saves_t: Vec<_> = parts().flat_map(|(_, part)| &part.saves).map(|save| save.t).collect();
         saves_t.sort_by(f64::total_cmp);
-        let council = Council { data, voters, saves_t, review_s };
+        let witnesses = data.witnesses.get(&number).map_or(&[][..], Vec::as_slice);
+        let council = Council { data, voters, witnesses, saves_t };
         let stall = |(id, part)| council.first_stall(&setup.spec.part_name(PartId(id)), part);
         stalls.extend(parts().filter_map(stall));
     }
@@ -65,8 +51,8 @@ fn stalls_granting(review_s: f64, setup: &Setup, data: &RunData) -> Vec<Stall> {
 struct Council<'a> {
     data: &'a RunData,
     voters: &'a [(f64, VoterSets)],
+    witnesses: &'a [(f64, Vec<String>)],
     saves_t: Vec<f64>,
-    review_s: f64,
 }
 
 impl Council<'_> {
@@ -81,12 +67,8 @@ impl Council<'_> {
             }
             let until = part.saves.get(save).map_or(f64::INFINITY, |save| save.t).min(self.end_of(part, own));
             let starts = (0..).map(|turn| step.t + SEARCH_STEP_S * f64::from(turn));
-            let holders = save.checked_sub(1).map_or(&[][..], |last| &part.saves[last].holders);
-            let is_stalled =
-                |t: f64| t + UNSAVED_S_MAX < until && self.is_well(&own.node, t) && self.could_save(t);
-            let t = starts.take_while(|t| t + UNSAVED_S_MAX < until).find(|&t| {
-                is_stalled(t) && (!self.may_await_absent(holders, t) || is_stalled(t + self.review_s))
-            })?;
+            let mut starts = starts.take_while(|t| t + UNSAVED_S_MAX < until);
+            let t = starts.find(|&t| self.is_well(&own.node, t) && self.could_save(t))?;
             let (owner, version) = (own.node.clone(), step.version.to_string());
             Some(Stall { part: name.into(), owner, version, t: rounded(t) })
         })
@@ -116,16 +98,18 @@ impl Council<'_> {
         })
     }
 
-    /// Whether so many voters had restarted that the council must review its record, without a voter or a holder.
-    fn may_await_absent(&self, holders: &[String], t: f64) -> bool {
-        let Some((_, [voters, _])) = self.voters.iter().rfind(|&&(since, _)| since <= t) else {
-            return false;
+    /// Whether each list of the 85 s from `t` had its quorum. If the record has none, the `voters` are the witnesses.
+    fn has_witnesses(&self, voters: &[String], t: f64, quorum: fn(usize) -> usize) -> bool {
+        let is_met =
+            |list: &[String]| list.iter().filter(|one| self.is_well(one, t)).count() >= quorum(list.len());
+        let Some(first) = self.witnesses.iter().rposition(|&(since, _)| since <= t) else {
+            return is_met(voters);
         };
-        let sure = voters.iter().filter(|voter| self.is_well(voter, t) && self.has_caught_up(voter, t));
-        2 * sure.count() < voters.len() && voters.iter().chain(holders).any(|node| !self.is_well(node, t))
+        let mut lists = self.witnesses[first..].iter().take_while(|&&(since, _)| since < t + UNSAVED_S_MAX);
+        lists.all(|(_, list)| is_met(list))
     }
 
-    /// Whether, in the 85 s from `t`, each of its sets of voters had what promise 1 assumes.
+    /// Whether, in the 85 s from `t`, its voters and its witnesses had what promise 1 assumes.
     fn could_save(&self, t: f64) -> bool {
         let (faults, until) = (&self.data.faults, t + UNSAVED_S_MAX);
         let Some(first) = self.voters.iter().rposition(|&(since, _)| since <= t) else { return false };
@@ -135,10 +119,14 @@ impl Council<'_> {
         sets.into_iter().all(|voters| {
             let well: Vec<_> = voters.iter().filter(|voter| self.is_well(voter, t)).collect();
             let majority = voters.len() / 2 + 1;
-            let can_elect = well.len() >= voters.len().min(majority + FORGETFUL_MAX)
-                || well.iter().filter(|voter| self.has_caught_up(voter, t)).count() >= majority;
+            let has_caught_up = well.iter().filter(|voter| self.has_caught_up(voter, t)).count() >= majority;
+            // A majority of the voters has every committed entry, so one of them can offer the last confirmed state.
+            let can_go_on = match has_caught_up {
+                true => self.has_witnesses(voters, t, |listed| listed / 2 + 1),
+                false => well.len() >= majority && self.has_witnesses(voters, t, restart_quorum),
+            };
             // Any voter can take the lead, and a lying leader is given two minutes before it is accused.
-            can_elect
+            can_go_on
                 && well.len() >= COPIES_MIN
                 && !voters.iter().any(|voter| faults.is_hostile(voter, until))
         })

@@ -104,6 +104,7 @@ impl Figures {
             .chain(storms)
             .chain(self.suspects.iter().map(ToString::to_string))
             .chain(stalled)
+            .chain(self.standstill().map(|counts| format!("AT THE END, {counts}")))
             .chain(exits)
             .chain(void)
             .collect()

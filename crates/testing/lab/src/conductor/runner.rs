@@ -188,7 +188,8 @@ impl<'a> Runner<'a> {
     /// up.
     async fn close(&mut self, zero_s: f64, scoring: Option<&Scoring>) {
         let lab = self.lab.clone();
-        let sweep = probe::sweep_limit(lab.record.setup().spec.experts()) + LAST_CALLS;
+        let sweep =
+            probe::sweep_limit(lab.record.setup().spec.experts()).max(probe::COUNCILS_AWAITED) + LAST_CALLS;
         let end_s = zero_s + lab.plan.scenario.train_s + sweep.as_secs_f64();
         let alone = lab.addresses.machines.len() == 1;
         let is_swept = || alone && lab.observed.lock().callable_share.is_some();

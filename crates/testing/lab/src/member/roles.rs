@@ -137,8 +137,11 @@ async fn sweeper(machine: &LabMachine, joined: &OnceLock<Joined>, export: Export
     let client = connect(machine, joined).await;
     client.watch_all();
     machine.until(machine.launch.setup.train_s).await;
-    report(&FromMember::Callable(probe::reachability_sweep(&client).await));
     let Some(Joined::Guest(guest)) = joined.get() else { return Ok(()) };
+    let councils = guest.archive.stopped_councils(probe::COUNCILS_AWAITED);
+    let (callable, stopped) = tokio::join!(probe::reachability_sweep(&client), councils);
+    machine.recorder.councils_stopped(stopped.len());
+    report(&FromMember::Callable(callable));
     export::run(machine, guest, &invite(&machine.launch), export).await
 }
 

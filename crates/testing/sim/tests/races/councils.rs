@@ -83,7 +83,7 @@ fn the_organiser_revives_a_council_that_voters_left_during_a_blackout() {
         swarm.restart(&voters[3..]);
         swarm.stays_leaderless(60).await;
 
-        assert!(swarm.refound_hopeless_councils(&CouncilGrowth::default()).await);
+        assert_eq!(swarm.restart_hopeless_councils(&CouncilGrowth::default()).await.len(), 1);
         swarm.recovers().await;
         assert!(swarm.saved().generation > saved.generation);
     });
@@ -102,7 +102,7 @@ fn one_death_strands_a_council_that_has_shrunk_to_five_and_the_organiser_revives
         swarm.restart(&voters[1..]);
         swarm.stays_leaderless(60).await;
 
-        assert!(swarm.refound_hopeless_councils(&growth).await);
+        assert_eq!(swarm.restart_hopeless_councils(&growth).await.len(), 1);
         swarm.recovers().await;
         assert!(swarm.saved().generation > saved.generation);
     });
@@ -198,7 +198,7 @@ fn a_recovery_waits_for_a_save_whose_commit_only_the_dead_knew_of() {
         swarm.kill(&dead, DiskLeft::Own);
         swarm.stays_leaderless(20).await;
 
-        assert!(swarm.refound_hopeless_councils(&CouncilGrowth::default()).await);
+        assert_eq!(swarm.restart_hopeless_councils(&CouncilGrowth::default()).await.len(), 1);
         swarm.wait(90).await;
         let asker = swarm.bystander(&[]);
         let waiting = swarm.machine(asker).run(swarm.node(asker).unwrap().archive().waiting()).await;
@@ -218,7 +218,7 @@ fn a_leader_that_can_never_commit_steps_down_so_that_members_say_who_is_awaited(
         assert_eq!(swarm.leader(0).unwrap().0, voters[0]);
 
         let outages = || swarm.node(voters[1]).unwrap().custody().status().outages;
-        swarm.until("a member says so", 60, || outages().iter().any(|outage| outage.needed == Some(2))).await;
+        swarm.until("a member says so", 60, || outages().iter().any(|outage| outage.needed == 2)).await;
         swarm.restart(&voters[5..7]);
         swarm.until("there is a leader", 30, || swarm.leader(0).is_some()).await;
     });

@@ -153,10 +153,7 @@ fn a_change_that_faults_have_stranded_gets_the_organisers_order_only_if_it_was_s
                 assert!(swarm.leader(0).is_none(), "{}", swarm.describe());
 
                 let growth = CouncilGrowth::default();
-                assert!(
-                    swarm.why_stranded(&growth).is_some_and(|issue| issue.starts_with("With four of nine"))
-                );
-                assert_eq!(swarm.refound_hopeless_councils(&growth).await, is_seen);
+                assert_eq!(swarm.restart_hopeless_councils(&growth).await.len(), 1);
                 if is_seen {
                     swarm.restart(&gone);
                     swarm.recovers().await;
@@ -187,7 +184,7 @@ fn a_named_liar_is_no_spare_that_a_small_council_should_have_taken() {
         swarm.restart(&voters[1..3]);
         swarm.stays_leaderless(60).await;
 
-        assert!(swarm.refound_hopeless_councils(&growth).await);
+        assert_eq!(swarm.restart_hopeless_councils(&growth).await.len(), 1);
         swarm.recovers().await;
     });
 }
