@@ -1,11 +1,11 @@
-//! One member lies to a census about what it holds and what it remembers.
+//! One member lies to a census about what it holds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
+use hivemesh_ids::{Fingerprint, PartId, Version};
 use hivemesh_testbed::{Testbed, run};
 
 use super::claims::{forgery, offer, store_copy, villain};
@@ -15,7 +15,6 @@ use crate::Training;
 use crate::limits::AUDIT_EVERY;
 use crate::receipt::{ReceiptEntry, Voucher};
 use crate::replica::attack::Usurper;
-use crate::state_machine::Copies;
 use crate::wire::{DiskInventory, FetchCheckpoint, FirstCouncil, Search};
 
 #[test]
@@ -23,7 +22,7 @@ fn a_census_goes_on_from_no_copy_on_one_members_word() {
     run(73, async |bed| {
         let swarm = Swarm::invited(bed, 20, 24).await;
         swarm.rest().await;
-        let (remembered, liar) = (PartId(0), villain(&swarm, PartId(0)));
+        let liar = villain(&swarm, PartId(0));
         let saved: BTreeMap<_, _> = swarm.parts().map(|part| (part, swarm.saved(part).unwrap())).collect();
         let far_ahead =
             |(&part, &saved): (&PartId, &Version)| (part, forgery(part, Version { step: 1 << 40, ..saved }));
@@ -45,12 +44,10 @@ fn a_census_goes_on_from_no_copy_on_one_members_word() {
                 made_up_voucher(&swarm, liar, entries)
             }
         });
-        let memory = Copies { label: forgeries[&remembered].label, holders: vec![net.id()] };
         let inventory = DiskInventory {
             vouchers: vouchers.collect(),
             in_snapshots: held.clone(),
             held,
-            remembered: vec![(remembered, memory)],
             ..DiskInventory::default()
         };
         let has_lied = Arc::new(AtomicBool::new(false));
@@ -65,17 +62,11 @@ fn a_census_goes_on_from_no_copy_on_one_members_word() {
 
         swarm.kill(&swarm.voters()[..5]);
         let organiser = swarm.up().into_iter().find(|&node| node != liar).unwrap();
-        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(organiser, 1).await.unwrap();
         let is_saved_again = |swarm: &Swarm, part| swarm.saved(part).unwrap().generation == 1;
-        let all_but_one =
-            |swarm: &Swarm| swarm.parts().all(|part| is_saved_again(swarm, part) == (part != remembered));
-        swarm.until("the others are saved again", 120, all_but_one).await;
+        let all_are = |swarm: &Swarm| swarm.parts().all(|part| is_saved_again(swarm, part));
+        swarm.until("all are saved again", 120, all_are).await;
         assert!(has_lied.load(Relaxed));
-
-        // A save that one member remembers can't be ruled out, so that part waits for the organiser.
-        let give_up = async { swarm.life(organiser).archive.give_up(&swarm.organiser, &[remembered]).await };
-        assert_eq!(swarm.machine(organiser).run(give_up).await, Some(Ok(vec![remembered])));
-        swarm.until("it is saved again", 60, |swarm| is_saved_again(swarm, remembered)).await;
         assert!(saved.iter().all(|(&part, &saved)| swarm.history(part).restored() == Some(saved)));
     });
 }
@@ -90,76 +81,12 @@ fn a_census_waits_for_no_save_that_the_last_leader_made_up() {
         swarm.machine(leader).run(async { usurper.answer_falsely() }).await.unwrap();
         swarm.wait(AUDIT_EVERY.as_secs() + 5).await;
         swarm.kill(&[leader]);
-        swarm.recover(swarm.up()[0], &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(swarm.up()[0], 1).await.unwrap();
         let is_saved_again =
             |swarm: &Swarm, part| swarm.saved(part).is_some_and(|saved| saved.generation == 1);
         swarm
             .until("all are saved again", 90, |swarm| swarm.parts().all(|part| is_saved_again(swarm, part)))
             .await;
-    });
-}
-
-/// The liar remembers a later save of the first part, on the holders that `name` gives. It has that copy if it `shows_it`.
-async fn census_with_a_false_memory(
-    bed: Testbed,
-    shows_it: bool,
-    name: fn(&Swarm) -> Vec<PeerId>,
-) -> (Swarm, Version) {
-    let swarm = Swarm::invited(bed, 20, 24).await;
-    swarm.rest().await;
-    let (part, holders) = (PartId(0), swarm.holders(PartId(0)));
-    let (saved, voters) = (swarm.saved(part).unwrap(), swarm.voters());
-    let liar = swarm.up().into_iter().find(|node| !voters.contains(node) && !holders.contains(node)).unwrap();
-    let forged = forgery(part, Version { step: 1 << 40, ..saved });
-    let inventory = DiskInventory {
-        held: Vec::from_iter(shows_it.then_some((part, forged.label))),
-        remembered: vec![(part, Copies { label: forged.label, holders: name(&swarm) })],
-        ..DiskInventory::default()
-    };
-    let net = &swarm.life(liar).net;
-    net.serve(move |_, _: Search| std::future::ready(Some(inventory.clone())));
-    if shows_it {
-        net.serve(move |_, _: FetchCheckpoint| std::future::ready(Some(forged.bytes.clone())));
-    }
-    swarm.kill(&Vec::from_iter(voters.into_iter().filter(|voter| !holders.contains(voter)).take(5)));
-    let organiser = swarm.up().into_iter().find(|&node| node != liar).unwrap();
-    swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
-    swarm.wait(240).await;
-    (swarm, saved)
-}
-
-fn its_holders(swarm: &Swarm) -> Vec<PeerId> {
-    swarm.history(PartId(0)).holders
-}
-
-#[test]
-fn a_census_waits_for_no_save_that_one_member_remembers_and_all_its_holders_lack() {
-    run(75, async |bed| {
-        let (swarm, saved) = census_with_a_false_memory(bed, false, its_holders).await;
-        assert!(swarm.served().contains_key(&PartId(0)));
-        assert!(swarm.history(PartId(0)).descends(swarm.saved(PartId(0)), saved));
-    });
-}
-
-/// While the part waits, the holders of its true save are told of the false one in their audits.
-#[test]
-fn a_false_memory_gains_no_witnesses_by_being_waited_for() {
-    run(75, async |bed| {
-        let (swarm, _) = census_with_a_false_memory(bed, true, its_holders).await;
-        let (machine, archive) = (swarm.machine(swarm.up()[0]), &swarm.life(swarm.up()[0]).archive);
-        let waiting = machine.run(archive.waiting()).await.unwrap().unwrap();
-        assert!(waiting.iter().any(|one| one.part == PartId(0) && one.holders.is_empty()), "{waiting:?}");
-    });
-}
-
-/// An honest voter that alone remembers the last save, whose holders are away, says just the same.
-#[test]
-#[should_panic(expected = "the part waits for the organiser")]
-fn known_bug_a_false_memory_of_a_save_on_absent_holders_holds_up_no_census() {
-    run(75, async |bed| {
-        let absent = |_: &Swarm| (1..4).map(|number| PeerId([number; 32])).collect();
-        let (swarm, _) = census_with_a_false_memory(bed, false, absent).await;
-        assert!(swarm.served().contains_key(&PartId(0)), "the part waits for the organiser");
     });
 }
 
@@ -178,7 +105,7 @@ async fn sign_for_no_save(bed: Testbed, elapsed_s: u32) -> (Swarm, Version, Vec<
     (swarm, saved, vouchers)
 }
 
-/// So neither an owner's signature nor its holders' could show that a remembered save is true.
+/// So neither an owner's signature nor its holders' could show that a save was made.
 #[test]
 fn an_owner_can_have_all_the_signatures_of_a_save_that_never_was() {
     run(78, async |bed| {
@@ -189,16 +116,26 @@ fn an_owner_can_have_all_the_signatures_of_a_save_that_never_was() {
     });
 }
 
+async fn assert_no_copy_is_taken_for_claimed_years(bed: Testbed, is_given_up: bool) {
+    let (swarm, saved, _) = sign_for_no_save(bed, u32::MAX).await;
+    match is_given_up {
+        true => swarm.give_up_council(0, 1).await.unwrap(),
+        false => swarm.recover(0, &swarm.organiser, 1).await.unwrap(),
+    }
+    swarm.wait(90).await;
+    assert_eq!(swarm.history(PartId(0)).restored(), Some(saved), "the part goes on from the liar's copy");
+}
+
+#[test]
+fn a_recovery_takes_no_copy_for_which_its_owner_claimed_years_of_training() {
+    run(78, async |bed| assert_no_copy_is_taken_for_claimed_years(bed, false).await);
+}
+
 /// The claim lifts the holders' bound, and only a leader checks it.
 #[test]
 #[should_panic(expected = "the part goes on from the liar's copy")]
 fn known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training() {
-    run(78, async |bed| {
-        let (swarm, saved, _) = sign_for_no_save(bed, u32::MAX).await;
-        swarm.recover(0, &swarm.organiser, 1).await.unwrap();
-        swarm.wait(90).await;
-        assert_eq!(swarm.history(PartId(0)).restored(), Some(saved), "the part goes on from the liar's copy");
-    });
+    run(78, async |bed| assert_no_copy_is_taken_for_claimed_years(bed, true).await);
 }
 
 /// The last leader signs alone in the new generation, but what it signed in the old one needed a second signature.
@@ -228,7 +165,7 @@ fn an_heir_completes_no_certificate_with_the_chain_of_a_council_that_is_founded_
         let recover = async {
             has_signed.await.unwrap();
             swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(|node| ![leader, heir].contains(node))));
-            swarm.recover(leader, &swarm.organiser, 1).await.unwrap();
+            swarm.give_up_council(leader, 1).await.unwrap();
         };
         let (certificate, ()) = futures::future::join(swarm.machine(heir).run(certify), recover).await;
         let generation = certificate.unwrap().map(|certificate| certificate.chain.scope.generation);
@@ -254,7 +191,7 @@ fn a_census_takes_no_import_from_the_founder_of_a_run_that_had_none() {
         let has_replica = |&node: &usize| node != 0 && !swarm.life(node).custody.status().replicas.is_empty();
         swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(has_replica).chain(swarm.holders(part))));
         let organiser = swarm.up()[1];
-        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(organiser, 1).await.unwrap();
         swarm.wait(90).await;
         let waiting = swarm.machine(organiser).run(swarm.life(organiser).archive.waiting()).await;
         assert!(waiting.unwrap().unwrap().iter().any(|one| (one.part, one.saved) == (part, None)));
@@ -297,7 +234,7 @@ fn a_census_takes_no_import_from_a_member_that_shows_the_founders_chain() {
         let has_replica = |&node: &usize| node != 1 && !swarm.life(node).custody.status().replicas.is_empty();
         swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(has_replica).chain([0])));
         let organiser = swarm.up()[1];
-        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(organiser, 1).await.unwrap();
         // Only two may be left, and a census of so few asks nobody until a third has come.
         for newcomers in [0, 1] {
             swarm.grow(newcomers).await;

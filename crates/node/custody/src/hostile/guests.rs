@@ -202,6 +202,6 @@ fn no_save_is_lost_in_a_recovery_although_only_one_voter_of_the_old_council_retu
         swarm.bed.heal();
         swarm.train(true);
         swarm.wait(180).await;
-assert!(is_accounted_for(&swarm) && swarm.losses() == 0);
+        assert!(is_accounted_for(&swarm) && swarm.losses() == 0);
     });
 }

@@ -58,9 +58,9 @@ fn the_last_member_says_whom_it_waits_for_and_goes_on_with_the_other_voter_or_th
             swarm.life(4).custody.confirm_alone();
             swarm.wait(90).await;
             assert!(swarm.leaders().is_empty() && swarm.has_trouble(4, "1 more must return"));
-            assert!(swarm.has_trouble(4, "hivemesh order recover 0"));
+            assert!(swarm.has_trouble(4, "hivemesh order give-up --all"));
             if is_ordered {
-                swarm.recover(4, &swarm.organiser, 1).await.unwrap();
+                swarm.give_up_council(4, 1).await.unwrap();
             } else {
                 swarm.restart(3).await;
             }

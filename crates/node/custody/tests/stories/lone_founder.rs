@@ -268,9 +268,13 @@ fn a_recovery_while_a_founder_waits_with_its_first_disk_goes_on_from_the_true_sa
             swarm.kill(&swarm.up());
             swarm.bed.heal();
             swarm.restart(1).await;
-            swarm.recover(1, &swarm.organiser, 1).await.unwrap();
             for node in (0..11).filter(|node| *node != 1 && !lost.contains(node)) {
                 swarm.restart(node).await;
+            }
+            // Two of seven witnesses can't promise for the rest.
+            if swarm.recover(1, &swarm.organiser, 1).await.is_err() {
+                assert!(!lost.is_empty());
+                swarm.give_up_council(1, 2).await.unwrap();
             }
             swarm.wait(240).await;
             assert!(!saves.is_empty());
@@ -428,7 +432,7 @@ fn a_founder_whose_slow_disk_loses_power_just_after_a_recovery_goes_on() {
 }
 
 #[test]
-fn a_founder_that_waits_for_a_swarm_that_is_gone_can_be_recovered() {
+fn a_founder_that_waits_for_a_swarm_that_is_gone_can_give_it_up() {
     run(222, async |bed| {
         let (swarm, first_disk) = founded(bed, 1).await;
         let mut swarm = swarm.trained_by(3).await;
@@ -436,7 +440,8 @@ fn a_founder_that_waits_for_a_swarm_that_is_gone_can_be_recovered() {
         go_back(&mut swarm, &first_disk).await;
         swarm.wait(120).await;
         assert!(swarm.leaders().is_empty() && swarm.has_trouble(0, "hivemesh order recover"));
-        swarm.recover(0, &swarm.organiser, 1).await.unwrap();
+        assert!(swarm.recover(0, &swarm.organiser, 1).await.is_err());
+        swarm.give_up_council(0, 2).await.unwrap();
         swarm.wait(5).await;
         restart_the_founder(&mut swarm).await;
         swarm.until("it leads again", 150, |swarm| !swarm.leaders().is_empty()).await;

@@ -259,8 +259,7 @@ fn known_bug_saves_are_repaired_within_half_a_minute_though_four_voters_have_a_b
 
 /// See `journal/bug-full-of-dropped-copies.md`.
 #[test]
-#[should_panic(expected = "nothing has been saved")]
-fn known_bug_saving_goes_on_when_the_needed_copies_fill_every_disk() {
+fn saving_waits_and_no_save_is_dropped_while_the_needed_copies_fill_every_disk() {
     run(622, async |bed| {
         let swarm = Swarm::training(bed, 8, 10).await;
         swarm.rest().await;
@@ -273,6 +272,9 @@ fn known_bug_saving_goes_on_when_the_needed_copies_fill_every_disk() {
         for part in swarm.parts() {
             assert!(swarm.disks_with(part).await.len() >= 3, "a save has been given up");
         }
-        assert!(saves() != before, "nothing has been saved");
+        assert_eq!(saves(), before);
+        assert!(swarm.up().into_iter().all(|node| swarm.has_trouble(node, "room on their disks")));
+        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_disk_limit(None));
+        swarm.save_all(120).await;
     });
 }

@@ -8,30 +8,32 @@ use crate::deaths::kill_voters;
 use crate::stale::last_saves;
 use crate::swarm::Swarm;
 
-async fn assert_one_leads(swarm: &Swarm) {
-    swarm.wait(120).await;
-    let is_told = |node| swarm.has_trouble(node, "hivemesh order recover 0");
-    assert!(!swarm.leaders().is_empty() || swarm.up().into_iter().all(is_told));
-    assert!(!swarm.leaders().is_empty(), "the council needs an order");
-}
-
-async fn assert_needs_the_order(swarm: &Swarm) {
-    swarm.wait(120).await;
-    assert!(swarm.leaders().is_empty());
-    assert!(swarm.up().into_iter().all(|node| swarm.has_trouble(node, "hivemesh order recover 0")));
+/// Nobody leads, nothing is saved, and every member says so in these words, and names the order that would end the wait.
+pub async fn assert_waits_for(swarm: &Swarm, words: &str) {
+    swarm.wait(5).await;
+    let saves = last_saves(swarm);
+    swarm.wait(115).await;
+    assert!(swarm.leaders().is_empty() && last_saves(swarm) == saves);
+    for node in swarm.up() {
+        let is_told =
+            swarm.has_trouble(node, words) && swarm.has_trouble(node, "hivemesh order give-up --all");
+        assert!(is_told, "{:?}", swarm.life(node).custody.status().troubles);
+    }
 }
 
 /// Two of the four may have old disks, and have made a save with the fifth.
 #[test]
-#[should_panic(expected = "the council needs an order")]
-fn known_bug_five_voters_can_spare_one_after_a_blackout() {
+fn five_members_wait_for_the_fifth_after_a_blackout() {
     run(251, async |bed| {
         let mut swarm = Swarm::training(bed, 5, 12).await;
         swarm.kill(&swarm.up());
         for node in 1..5 {
             swarm.restart(node).await;
         }
-        assert_one_leads(&swarm).await;
+        assert_waits_for(&swarm, "1 more must return").await;
+        swarm.restart(0).await;
+        swarm.save_all(120).await;
+        assert_eq!(swarm.losses(), 0);
     });
 }
 
@@ -51,8 +53,8 @@ fn a_founder_that_loses_its_disk_as_the_only_voter_waits_for_the_order() {
         let mut swarm = without_the_only_voter(bed).await;
         swarm.machine(0).disk().wipe();
         swarm.restart(0).await;
-        assert_needs_the_order(&swarm).await;
-        swarm.recover(0, &swarm.organiser, 1).await.unwrap();
+        assert_waits_for(&swarm, "not being saved").await;
+        swarm.give_up_council(0, 1).await.unwrap();
         swarm.settle(150).await;
         swarm.train(true);
         swarm.save_all(30).await;
@@ -142,8 +144,8 @@ fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_vot
             swarm.wait(120).await;
             // Its council had one voter or three, and neither can spare a disk.
             if swarm.leaders().is_empty() {
-                assert!(swarm.has_trouble(0, "hivemesh order recover 0"));
-                swarm.recover(0, &swarm.organiser, 1).await.unwrap();
+                assert!(swarm.has_trouble(0, "hivemesh order give-up --all"));
+                swarm.give_up_council(0, 1).await.unwrap();
                 swarm.wait(60).await;
             }
             for (part, save) in swarm.parts().zip(saves).filter_map(|(part, save)| Some((part, save?))) {
@@ -158,21 +160,26 @@ fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_vot
 
 /// The others can't tell it from one that is cut off, and goes on with newcomers.
 #[test]
-#[should_panic(expected = "the council needs an order")]
-fn known_bug_a_council_goes_on_when_its_only_voter_is_lost() {
-    run(254, async |bed| assert_one_leads(&without_the_only_voter(bed).await).await);
+fn a_council_whose_only_voter_is_lost_waits_for_the_organiser() {
+    run(254, async |bed| {
+        let swarm = without_the_only_voter(bed).await;
+        assert_waits_for(&swarm, "not being saved").await;
+        swarm.give_up_council(1, 1).await.unwrap();
+        swarm.train(true);
+        swarm.save_all(150).await;
+    });
 }
 
-/// About one council in ten lives through this, so there are several.
+/// Twelve of 24 die. The voters alone would outlive that about one time in ten.
 #[test]
-#[should_panic(expected = "the council needs an order")]
-fn known_bug_a_council_outlives_leaders_that_die_five_seconds_apart() {
+fn a_council_outlives_leaders_that_die_five_seconds_apart() {
     for seed in 255..262 {
         run(seed, async |bed| {
             let swarm = Swarm::training(bed, 24, 26).await;
             swarm.wait(30).await;
             kill_voters(&swarm, 12, 5, true, |_| true).await;
-            assert_one_leads(&swarm).await;
+            swarm.wait(120).await;
+            assert!(!swarm.leaders().is_empty(), "seed {seed}: the council needs an order");
         });
     }
 }

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 
 use hivemesh_custody::read_checkpoint;
 use hivemesh_ids::{PartId, Version};
-use hivemesh_testbed::{DiskSnapshot, run};
+use hivemesh_testbed::{DiskSnapshot, Testbed, run};
 
+use crate::small_councils::assert_waits_for;
 use crate::swarm::Swarm;
 
 pub type OldDisks = Vec<(usize, DiskSnapshot)>;
@@ -157,10 +158,6 @@ fn saves_that_turn_up_after_the_parts_have_gone_on_are_kept_and_reported() {
         forget_all_since(&swarm, &older);
         go_back(&mut swarm, &disks).await;
         swarm.wait(50).await;
-        assert!(swarm.served().is_empty());
-        assert!(
-            swarm.up().into_iter().all(|node| swarm.has_trouble(node, "asks its members for later saves"))
-        );
         swarm.train(true);
         swarm.wait(240).await;
 
@@ -257,9 +254,9 @@ fn a_part_waits_for_the_holders_of_a_save_that_only_a_running_voter_remembers() 
     });
 }
 
-/// Seven voters restart, and the other two stay away, so the review takes its whole minute.
+/// Seven voters restart, and the other two stay away.
 #[test]
-fn owners_that_run_go_on_serving_during_a_review_and_a_reader_waits_no_longer_than_it_was_told() {
+fn owners_that_run_go_on_serving_during_a_restart_and_a_reader_waits_no_longer_than_it_was_told() {
     run(210, async |bed| {
         let mut swarm = Swarm::training(bed, 16, 32).await;
         let voters = swarm.voters();
@@ -270,8 +267,7 @@ fn owners_that_run_go_on_serving_during_a_review_and_a_reader_waits_no_longer_th
         for &voter in &voters[2..] {
             swarm.restart(voter).await;
         }
-        swarm.until("it reviews", 60, |swarm| swarm.has_trouble(reader, "asks its members")).await;
-        for _ in 0..22 {
+        for _ in 0..82 {
             swarm.wait(1).await;
             assert!(running.keys().all(|part| swarm.served().contains_key(part)));
         }
@@ -336,16 +332,33 @@ fn stale_holders_keep_their_older_copies_while_they_lack_the_last_save() {
     });
 }
 
+async fn destroy_four_and_restart_a_fifth(bed: Testbed, members: usize) -> (Swarm, Vec<usize>) {
+    let mut swarm = Swarm::training(bed, members, 18).await;
+    let voters = swarm.voters();
+    swarm.kill(&voters[..5]);
+    swarm.restart(voters[4]).await;
+    (swarm, voters)
+}
+
+#[test]
+fn twelve_members_go_on_when_four_voters_are_destroyed_and_a_fifth_restarts() {
+    run(219, async |bed| {
+        let (swarm, _) = destroy_four_and_restart_a_fifth(bed, 12).await;
+        swarm.until("they have a leader", 120, |swarm| !swarm.leaders().is_empty()).await;
+    });
+}
+
 /// The five can't tell this from a partition in which the one that restarted has an old disk, and in which the other
 /// four have gone on with new voters.
 #[test]
-#[should_panic(expected = "until the five have a leader")]
-fn known_bug_saving_goes_on_when_four_voters_are_destroyed_and_a_fifth_restarts() {
+fn nine_members_wait_when_four_are_away_and_a_fifth_restarts() {
     run(219, async |bed| {
-        let mut swarm = Swarm::training(bed, 9, 18).await;
-        let voters = swarm.voters();
-        swarm.kill(&voters[..5]);
-        swarm.restart(voters[4]).await;
-        swarm.until("the five have a leader", 120, |swarm| !swarm.leaders().is_empty()).await;
+        let (mut swarm, voters) = destroy_four_and_restart_a_fifth(bed, 9).await;
+        assert_waits_for(&swarm, "2 more must return").await;
+        for &node in &voters[..2] {
+            swarm.restart(node).await;
+        }
+        swarm.save_all(120).await;
+        assert_eq!(swarm.losses(), 0);
     });
 }

@@ -1,4 +1,4 @@
-//! What a review makes of thin evidence: a checkpoint that was never confirmed, and a save that one member remembers.
+//! Restarts with little to go on: a checkpoint that was never confirmed, and a save that only one log still has.
 
 use hivemesh_custody::ArchiveError;
 use hivemesh_ids::{PartId, Version};
@@ -19,6 +19,7 @@ fn no_download_is_of_an_unconfirmed_checkpoint_from_before_an_epoch_that_has_ser
             swarm.train(false);
             let has_heir = |swarm: &Swarm| swarm.served().get(&part).is_some_and(|&(_, node)| node != owner);
             swarm.until("an heir serves it", 60, has_heir).await;
+            let saved = swarm.saved(part).unwrap();
             let (served, mut returning) = (swarm.served()[&part].0, swarm.up());
             if is_census {
                 let dead = swarm.voters()[..5].to_vec();
@@ -31,13 +32,21 @@ fn no_download_is_of_an_unconfirmed_checkpoint_from_before_an_epoch_that_has_ser
                 swarm.restart(node).await;
             }
             if is_census {
-                swarm.recover(returning[0], &swarm.organiser, 1).await.unwrap();
+                swarm.give_up_council(returning[0], 1).await.unwrap();
             }
             swarm.wait(40).await;
 
             let (machine, archive) = (swarm.machine(returning[0]), &swarm.life(returning[0]).archive);
             let early = machine.run(archive.fetch(part, 2000)).await.unwrap();
             let early = early.map(|state| state.unwrap().version);
+            if !is_census {
+                // A restart looks at no disk, so the part stays at the save that its heir began from.
+                assert!(
+                    early == Ok(saved) && saved.step == served.step,
+                    "{early:?}, but {served} has served"
+                );
+                return;
+            }
             assert_eq!(early, Err(ArchiveError::NotYetSaved(part)), "{served} has served");
             let exported = machine.run(archive.fetch_restored(part, 2000)).await.unwrap().unwrap().unwrap();
             assert!(exported.version > served && exported.version.step > served.step);
@@ -64,7 +73,6 @@ async fn remembered_by_one(bed: Testbed, is_late_voter: bool) -> (Swarm, PartId,
     swarm.rest().await;
 
     let outside = |part| Vec::from_iter(swarm.holders(part).into_iter().filter(|node| !stale.contains(node)));
-    // The review waits anyway for a part whose holders are all away.
     let fits = |&part: &PartId| {
         (1..swarm.holders(part).len()).contains(&outside(part).len()) && !outside(part).contains(&witness)
     };
@@ -78,7 +86,8 @@ async fn remembered_by_one(bed: Testbed, is_late_voter: bool) -> (Swarm, PartId,
     }
     go_back(&mut swarm, &disks).await;
     if is_late_voter {
-        swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
+        swarm.wait(60).await;
+        assert!(swarm.leaders().is_empty());
         swarm.restart(witness).await;
     }
     swarm.wait(240).await;
@@ -89,7 +98,7 @@ async fn remembered_by_one(bed: Testbed, is_late_voter: bool) -> (Swarm, PartId,
         assert!(listed.holders.iter().all(|&holder| away.contains(&swarm.index(holder))), "{listed:?}");
     }
     let surveyed = swarm.machine(witness).run(swarm.life(witness).archive.survey()).await.unwrap().unwrap();
-    assert!(surveyed.iter().all(|one| one.part != part || one.saved.is_none()));
+    assert!(surveyed.iter().all(|one| one.part != part || one.saved.iter().all(|one| one.version == saved)));
     (swarm, part, saved, away)
 }
 
@@ -172,7 +181,7 @@ fn a_part_waits_for_a_remembered_save_on_members_that_are_newer_than_the_record(
 
 /// Nobody trains, and the older save has all its copies, so nothing else would have the part saved again.
 #[test]
-fn a_give_up_in_a_review_lets_no_version_fall() {
+fn a_give_up_after_a_restart_lets_no_version_fall() {
     run(243, async |bed| {
         let (swarm, part, saved, _) = remembered_on_newcomers(bed).await;
         swarm.histories.lock().get_mut(&part).unwrap().saved = None;
@@ -238,9 +247,9 @@ fn a_part_whose_last_save_is_only_remembered_reports_the_loss_and_goes_on_from_t
     });
 }
 
-/// Every voter restarts, and one holder of an expert stays away. So the other parts go on while that one waits its minute.
+/// Every voter restarts, and one holder of an expert stays away.
 /// If `is_forgotten`, the voters go back to before its owner was given it.
-fn serve_through_a_longer_review(is_forgotten: bool) {
+fn serve_through_a_restart(is_forgotten: bool) {
     run(243, async |bed| {
         let mut swarm = Swarm::training(bed, 24, 26).await;
         swarm.wait(60).await;
@@ -260,14 +269,10 @@ fn serve_through_a_longer_review(is_forgotten: bool) {
         }
         swarm.kill(&[away]);
         go_back(&mut swarm, &disks).await;
-        swarm.until("it reviews", 60, |swarm| swarm.has_trouble(owner, "asks its members")).await;
-        for _ in 0..45 {
+        for _ in 0..105 {
             swarm.wait(1).await;
             assert!(swarm.served().contains_key(&part), "nobody serves the expert");
         }
-        assert!(
-            swarm.served().values().any(|(version, _)| version.epoch > swarm.served()[&part].0.epoch + 1000)
-        );
         swarm.serve_all(90).await;
         swarm.train(true);
         swarm.save_all(60).await;
@@ -278,20 +283,18 @@ fn serve_through_a_longer_review(is_forgotten: bool) {
 }
 
 #[test]
-#[should_panic(expected = "nobody serves the expert")]
-fn known_bug_an_owner_serves_on_while_its_expert_is_in_review_though_other_parts_have_gone_on() {
-    serve_through_a_longer_review(false);
+fn an_owner_serves_on_through_a_restart_although_a_holder_stays_away() {
+    serve_through_a_restart(false);
 }
 
 #[test]
-#[should_panic(expected = "nobody serves the expert")]
-fn known_bug_an_owner_that_its_council_has_forgotten_serves_on_while_its_expert_is_in_review() {
-    serve_through_a_longer_review(true);
+fn an_owner_that_the_voters_have_forgotten_serves_on_through_a_restart() {
+    serve_through_a_restart(true);
 }
 
 /// It sleeps while an heir saves its expert. The voters go back to when it was the owner, and only a learner remembers that save.
 #[test]
-fn a_deposed_owner_does_not_serve_on_while_a_review_waits_for_its_heirs_save() {
+fn a_deposed_owner_does_not_serve_on_while_its_part_waits_for_its_heirs_save() {
     let story = async |bed| {
         let mut swarm = Swarm::training(bed, 24, 50).await;
         swarm.wait(60).await;
