@@ -48,10 +48,10 @@ class Founders(Plan):
 
 
 class Recovery(Plan):
-    """Twice the council loses its majority and is founded anew. The second time, the dead return afterwards."""
+    """Twice the council loses its majority and restarts by itself. The second time, the dead return afterwards."""
 
     LENGTH_S = 350
-    #: Time for the members to see that they have no council, and say so.
+    #: Time for the council to restart, after which it must refuse an order to recover it.
     HEADLESS_S = 45
     REBUILDING_S = 35
 
@@ -76,7 +76,7 @@ class Recovery(Plan):
 
     def recover(self):
         time.sleep(self.HEADLESS_S)
-        self.order("recover")
+        self.order("needless_recover")
         time.sleep(self.REBUILDING_S)
 
     def majority_is_destroyed(self):

@@ -102,7 +102,7 @@ def _while_off(rig, nodes, *order, **fields):
     rig.say("off", nodes=[node.host for node in nodes])
     each(lambda node: node.kill(), nodes)
     time.sleep(30)
-    rig.order(*order, on=stays, kill_after_s=100, **fields)
+    rig.order(*order, on=stays, kill_after_s=220, **fields)
     time.sleep(rig.random.choice((2, 15, 45)))
     each(lambda node: node.start(), nodes)
 
@@ -111,7 +111,7 @@ def _recover(rig):
     voters = rig.voters()
     groups = [rig.random.sample(voters, len(voters) // 2 + 1) for _ in range(200)]
     if gone := next((group for group in groups if _leaves_copies(rig, group, 1)), None):
-        _while_off(rig, gone, "recover", "0", ev="recover")
+        _while_off(rig, gone, "give-up", "--all", ev="recover")
 
 
 def _give_up(rig):
@@ -215,7 +215,7 @@ def mix(rig, rounds="4", at_once="3", most="3", spare="1", kinds=KINDS):
 
 
 def recovery(rig, how="off", count="5", away="50"):
-    """Most voters are `off`, `cut` off or `destroyed`, and the organiser recovers. Those that can then return."""
+    """Most voters are `off`, `cut` off or `destroyed`, and the organiser ends any wait. Those that can then return."""
     rig.found()
     voters = rig.voters()
     groups = [rig.random.sample(voters, int(count)) for _ in range(200)]
@@ -229,7 +229,7 @@ def recovery(rig, how="off", count="5", away="50"):
     else:
         each(lambda node: node.kill() if how == "off" else node.destroy(), gone)
     time.sleep(25)
-    rig.order("recover", "0", ev="recover", on=stays)
+    rig.order("give-up", "--all", ev="recover", on=stays)
     time.sleep(float(away))
     if how == "cut":
         _heal(rig, [*gone, witness])
