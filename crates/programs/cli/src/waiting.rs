@@ -1,7 +1,7 @@
 //! The parts that wait for a holder or went on without one, and the copies that turned up too late, by the names
 //! that people use.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hivemesh_custody::{AbandonedCopy, CustodyStatus, WaitingPart};
 use hivemesh_model::ModelSpec;

@@ -193,7 +193,7 @@ fn a_rollback_ends_although_a_leader_has_named_holders_that_do_not_exist() {
             let to = Target::Checkpoint(Copies { label, holders: vec![Identity::from_seed([1; 32]).id()] });
             Command::Snapshots(Change::RollBack { number: 1, snapshot: id, part, to })
         });
-let commands = [super::last_resort::first_order(id)].into_iter().chain(strand).collect();
+        let commands = [super::last_resort::first_order(id)].into_iter().chain(strand).collect();
         swarm.machine(liar).run(usurper.propose(commands)).await;
         remove(&swarm, liar).await;
         swarm.wait(30).await;

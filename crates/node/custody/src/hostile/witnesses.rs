@@ -140,6 +140,28 @@ fn a_candidate_cannot_pass_a_state_off_as_from_before_there_were_witnesses() {
 }
 
 #[test]
+fn a_candidate_that_collects_promises_again_and_again_does_not_keep_a_council_from_restarting() {
+    run(623, async |bed| {
+        let mut swarm = Swarm::invited(bed, 12, 12).await;
+        swarm.rest().await;
+        let liar = swarm.voters()[0];
+        let (chain, last) = (council_state(&swarm).authority.chain, own_state(&swarm, liar).await);
+        black_out(&mut swarm).await;
+        swarm.wait(3).await;
+        for era in 1..=40 {
+            let (ballot, voters) = (Ballot { generation: 0, era: 2 * era }, Vec::new());
+            let offer =
+                Offer { ballot, from: last.place, digest: last.digest(), is_marked: true, voters, draw: 0 };
+            let request = Promise { council: 0, offer, chain: chain.clone() };
+            futures::future::join_all(swarm.up().into_iter().map(|node| call(&swarm, liar, node, &request)))
+                .await;
+            swarm.wait(1).await;
+        }
+        assert_eq!(swarm.served().len(), 12);
+    });
+}
+
+#[test]
 fn a_signer_cannot_restart_a_council_that_works() {
     run(622, async |bed| {
         let swarm = Swarm::invited(bed, 12, 12).await;

@@ -26,10 +26,13 @@ const APPENDS_MAX: usize = 100;
 const WILLING_AFTER: Duration = Duration::from_secs(8);
 /// Having promised one candidate, it refuses the others for long enough that the new era can elect a leader.
 const PROMISE_KEPT_FOR: Duration = Duration::from_secs(15);
+/// It then refuses that one until this long has passed, or a liar could keep the others out with one offer after another.
+const TURN_ENDS_AFTER: Duration = Duration::from_secs(45);
 
 #[derive(Default)]
 pub struct WitnessState {
     record: Mutex<WitnessRecord>,
+    /// Whom it last promised, and when that one's turn began.
     last_candidate: Mutex<Option<(PeerId, Instant)>>,
     /// What the file has, and how often it may still be appended to.
     file: tokio::sync::Mutex<(WitnessRecord, usize)>,
@@ -108,8 +111,11 @@ impl CouncilMembership {
             let before = record.promised;
             let has_promised =
                 (offer.is_marked || stance.accepts(offer.from, false)) && record.promise(&offer);
-            if record.promised > before {
-                *self.witness.last_candidate.lock() = Some((candidate, self.world().now()));
+            let last = &mut *self.witness.last_candidate.lock();
+            let has_turn = last
+                .is_some_and(|(one, when)| one == candidate && self.world().since(when) < TURN_ENDS_AFTER);
+            if record.promised > before && !has_turn {
+                *last = Some((candidate, self.world().now()));
             }
             has_promised
         };
@@ -118,7 +124,14 @@ impl CouncilMembership {
     }
 
     fn is_willing(&self, candidate: PeerId) -> bool {
-        let is_bound = |(other, when)| other != candidate && self.world().since(when) < PROMISE_KEPT_FOR;
+        let is_bound = |(last, when)| {
+            let refused = if last == candidate {
+                PROMISE_KEPT_FOR..TURN_ENDS_AFTER
+            } else {
+                Duration::ZERO..PROMISE_KEPT_FOR
+            };
+            refused.contains(&self.world().since(when))
+        };
         let worked = self.leader.lock().worked;
         worked.is_none_or(|when| self.world().since(when) >= WILLING_AFTER)
             && !self.witness.last_candidate.lock().is_some_and(is_bound)

@@ -51,8 +51,7 @@ pub struct PartOwner {
 #[derive(Default)]
 struct CouncilParts {
     parts: BTreeMap<PartId, OwnedPart>,
-    /// The last epoch of each part that this life has begun.
-    begun: BTreeMap<PartId, Version>,
+    begun: BTreeMap<PartId, start::BegunEpochs>,
     /// How often a part was taken away with steps that no save has.
     dropped_unsaved: usize,
     /// When the council first gave this node a part.

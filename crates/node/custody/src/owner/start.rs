@@ -1,6 +1,6 @@
 //! Taking up the parts that a leader assigns, and letting go of the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -13,6 +13,25 @@ use super::{CouncilParts, PartOwner};
 use crate::limits::RESTORE_RETRY;
 use crate::scheduler::{PartTask, TaskKind};
 use crate::wire::CheckSaves;
+
+/// The highest epochs of a part that this life has begun. A lower one may follow, if those were of a history that it has left.
+#[derive(Default)]
+pub struct BegunEpochs(BTreeSet<Version>);
+
+impl BegunEpochs {
+    const KEPT: usize = 16;
+
+    fn may_have(&self, epoch: Version) -> bool {
+        self.0.contains(&epoch) || (self.0.len() == Self::KEPT && self.0.first() > Some(&epoch))
+    }
+
+    fn insert(&mut self, epoch: Version) {
+        self.0.insert(epoch);
+        if self.0.len() > Self::KEPT {
+            self.0.pop_first();
+        }
+    }
+}
 
 impl PartOwner {
     /// The `tasks` list every part that this node should own, so any other is evicted.
@@ -31,7 +50,8 @@ impl PartOwner {
                 parts.insert(part, OwnedPart { rollback, task, unsaved_s, ..owned });
             } else if is_start && self.context.layout.council_of(part) == council {
                 // To begin an epoch twice would give its versions other weights, so the part is given back.
-                let was_begun = self.council(council).begun.get(&part) >= Some(&epoch);
+                let was_begun =
+                    self.council(council).begun.get(&part).is_some_and(|begun| begun.may_have(epoch));
                 let phase = match was_begun {
                     true => PartPhase::Released(self.world().now()),
                     false => PartPhase::Loading {
@@ -76,7 +96,7 @@ impl PartOwner {
             owned.proof.note_certificate(&certificate);
         })?;
         let council = self.context.layout.council_of(part);
-        self.council(council).begun.insert(part, epoch);
+        self.council(council).begun.entry(part).or_default().insert(epoch);
         self.council(council).ignored_starts = Default::default();
         self.context.host.entitle(part, certificate);
         self.refresh(council);

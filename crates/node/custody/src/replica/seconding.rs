@@ -169,8 +169,8 @@ impl Replica {
         });
         let (_, now_s) = join(look, recent_date_s(&self.directory)).await;
         let state = self.state.lock();
-let (_, council_state) = state.raft.confirmed()?;
-let rules = now_s.map(|now_s| Rules { council_state, retention, orders, now_s });
+        let (_, council_state) = state.raft.confirmed()?;
+        let rules = now_s.map(|now_s| Rules { council_state, retention, orders, now_s });
         let in_time = |(standing, item): (Option<Standing>, &Item)| {
             let taken = rules.zip(council_state.catalog.snapshots.get(&item.id));
             let is_late = !council_state.catalog.lists(item)
@@ -182,8 +182,8 @@ let rules = now_s.map(|now_s| Rules { council_state, retention, orders, now_s })
 
     pub fn contents(&self) -> Option<Contents> {
         let state = self.state.lock();
-let CouncilState { catalog, records, .. } = state.raft.confirmed()?.1;
-let is_full = |id| catalog.entries_of(id).any(|entry| entry.parts() >= records.len());
+        let CouncilState { catalog, records, .. } = state.raft.confirmed()?.1;
+        let is_full = |id| catalog.entries_of(id).any(|entry| entry.parts() >= records.len());
         Some(Contents {
             is_full: catalog.snapshots.keys().map(|&id| (id, is_full(id))).collect(),
             ended: catalog.ended().collect(),

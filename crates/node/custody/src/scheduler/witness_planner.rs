@@ -40,6 +40,7 @@ pub fn plan(list: &WitnessList, members: &MemberTable, voters: &[PeerId], salt: 
         return None;
     }
 
+    let running = wanted.len();
     // The last to leave stay on the list. They are the voters that stay, whose folders are needed anyway.
     leaving.sort_by_key(|peer| (!voters.contains(peer), Reverse(can_sign(*peer))));
     if wanted.len() < WITNESSES_MIN {
@@ -48,7 +49,6 @@ pub fn plan(list: &WitnessList, members: &MemberTable, voters: &[PeerId], salt: 
         wanted.extend(leaving.into_iter().take(count));
     }
 
-    let running = wanted.len();
     absent.sort_by_key(|&peer| members.silence(peer));
     for peer in absent {
         let floor = floor(list.most(), members.silence(peer));

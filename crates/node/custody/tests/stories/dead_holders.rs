@@ -22,7 +22,9 @@ async fn with_newcomers(bed: Testbed, newcomers: usize) -> Swarm {
 /// The leader dies as the first newcomer stores a copy. Those that don't vote die once their receipts are out.
 async fn kill_leader_and_newcomers(swarm: &Swarm) {
     let (voters, newcomers) = (swarm.voters(), OLD_MEMBERS..swarm.nodes.len());
-    let mortal = Vec::from_iter(newcomers.clone().filter(|node| !voters.contains(node)));
+    // With the leader, they must be under half of the witnesses.
+    let mortal = newcomers.clone().filter(|node| !voters.contains(node));
+    let mortal = Vec::from_iter(mortal.take((swarm.nodes.len() - 1) / 2 - 1));
     assert!(!mortal.is_empty());
     while newcomers.clone().all(|node| swarm.life(node).custody.status().copies_held == 0) {
         swarm.bed.sleep(Duration::from_millis(10)).await;
