@@ -176,14 +176,15 @@ fn saves_that_turn_up_after_the_parts_have_gone_on_are_kept_and_reported() {
     });
 }
 
-/// Their logs have committed entries that the council has forgotten, so they must begin again.
+/// Seven of nine go back, which is more than we assume. If the other two return while vetoes are awaited, every save that they
+/// hold is kept. If they return later, their logs have entries that the council has forgotten, so they must begin again.
 #[test]
 fn voters_that_return_with_the_forgotten_entries_catch_up_and_vote() {
-    for is_only_paused in [false, true] {
+    for (is_only_paused, are_in_time) in [(false, true), (true, true), (false, false), (true, false)] {
         run(206, async |bed| {
             let mut swarm = Swarm::training(bed, 9, 18).await;
             let voters = swarm.voters();
-            let disks = copy_disks(&swarm, &voters[2..]);
+            let (disks, on_old_disks) = (copy_disks(&swarm, &voters[2..]), last_saves(&swarm));
             swarm.save_all(40).await;
             swarm.wait(30).await;
             // The first is the leader, which never notices that it was deposed.
@@ -198,10 +199,14 @@ fn voters_that_return_with_the_forgotten_entries_catch_up_and_vote() {
             }))
             .collect();
             swarm.kill(&voters[2..]);
-            forget_all_since(&swarm, &older);
+            forget_all_since(&swarm, if are_in_time { &older } else { &on_old_disks });
             go_back(&mut swarm, &disks).await;
-            swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
-            swarm.wait(20).await;
+            if are_in_time {
+                swarm.wait(5).await;
+            } else {
+                swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
+                swarm.wait(20).await;
+            }
             for &node in &voters[..2] {
                 if is_only_paused { swarm.machine(node).resume() } else { swarm.restart(node).await }
             }

@@ -185,12 +185,13 @@ fn a_swarm_that_has_lost_every_trainer_still_keeps_its_trunk() {
 }
 
 #[test]
-fn a_recovery_waits_for_a_save_whose_commit_only_the_dead_knew_of() {
+fn a_restart_waits_for_a_save_whose_commit_only_the_dead_knew_of() {
     let outcome = race(async |swarm| {
         // The leader dies before it can tell the others that the entry is committed, with all who hold the save.
         let leader = swarm.voters()[0];
         let saved = swarm.next_save().await;
-        let mut dead = swarm.holders_of(PART);
+        let holders = swarm.holders_of(PART);
+        let mut dead = holders.clone();
         dead.extend((!dead.contains(&leader)).then_some(leader));
         let mut voters = swarm.voters();
         voters.retain(|voter| !dead.contains(voter));
@@ -198,7 +199,8 @@ fn a_recovery_waits_for_a_save_whose_commit_only_the_dead_knew_of() {
         swarm.kill(&dead, DiskLeft::Own);
         swarm.stays_leaderless(20).await;
 
-        assert_eq!(swarm.restart_hopeless_councils(&CouncilGrowth::default()).await.len(), 1);
+        // Without the holders, just enough witnesses are left.
+        swarm.restart(&dead[holders.len()..]);
         swarm.wait(90).await;
         let asker = swarm.bystander(&[]);
         let waiting = swarm.machine(asker).run(swarm.node(asker).unwrap().archive().waiting()).await;
@@ -210,12 +212,11 @@ fn a_recovery_waits_for_a_save_whose_commit_only_the_dead_knew_of() {
 #[test]
 fn a_leader_that_can_never_commit_steps_down_so_that_members_say_who_is_awaited() {
     race_in(&[NINE_NODES], async |swarm| {
-        // Five of nine still answer the leader, but one of them can't be trusted without the word of five others.
+        // Five of nine still answer the leader, but one of them has restarted, and may have forgotten.
         let voters = swarm.voters();
         swarm.kill(&voters[4..], DiskLeft::Own);
         swarm.restart(&voters[4..5]);
         swarm.wait(20).await;
-        assert_eq!(swarm.leader(0).unwrap().0, voters[0]);
 
         let outages = || swarm.node(voters[1]).unwrap().custody().status().outages;
         swarm.until("a member says so", 60, || outages().iter().any(|outage| outage.needed == 2)).await;

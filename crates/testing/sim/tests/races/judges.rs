@@ -7,7 +7,7 @@ use hivemesh_scenario::{DiskLeft, Roles};
 use hivemesh_sim::{CouncilGrowth, Routine, Simulation, small_text};
 use hivemesh_world::Attack;
 
-use crate::harness::{PART, play, race, race_in, scenario};
+use crate::harness::{NINE_NODES, PART, play, race, race_in, scenario};
 
 #[test]
 fn a_stall_that_no_fault_explains_fails_the_run_though_saving_resumes() {
@@ -127,45 +127,56 @@ fn biases_stay_far_from_their_limit_when_there_are_many_more_experts_than_rows()
     });
 }
 
-/// The old voters keep a sure majority. The new ones lose four of nine, and a fifth restarts. Unless the judge has seen
-/// that they had a quorum when they were proposed, it must blame the council.
+/// The old voters keep a sure majority. The new ones lose four of nine, and a fifth restarts.
 #[test]
-fn a_change_that_faults_have_stranded_gets_the_organisers_order_only_if_it_was_sound() {
-    for is_seen in [false, true] {
-        play(&["swarm.nodes=10"], async |swarm| {
-            let story = async {
-                let voters = swarm.voters();
-                let (newcomer, full) =
-                    (swarm.nodes().into_iter().find(|host| !voters.contains(host)).unwrap(), &voters[4..]);
-                let fill =
-                    |is_full| full.iter().for_each(|&host| swarm.machine(host).disk().set_full(is_full));
-                fill(true);
-                let next = || swarm.leader(0).map(|(_, leader)| leader.next_voters).unwrap_or_default();
-                swarm.until("a change is proposed", 30, || next().contains(&swarm.id(newcomer))).await;
-                let staying = full.iter().copied().filter(|&host| next().contains(&swarm.id(host)));
-                let gone = Vec::from_iter(staying.take(3));
-                swarm.wait(2).await;
-                swarm.kill(&[&gone[..], &[newcomer, voters[1]]].concat(), DiskLeft::Own);
-                fill(false);
-                swarm.wait(60).await;
-                swarm.restart(&voters[1..2]);
-                swarm.wait(60).await;
-                assert!(swarm.leader(0).is_none(), "{}", swarm.describe());
+fn a_change_that_faults_have_stranded_gets_the_organisers_order() {
+    play(&["swarm.nodes=10"], async |swarm| {
+        let voters = swarm.voters();
+        let (newcomer, full) =
+            (swarm.nodes().into_iter().find(|host| !voters.contains(host)).unwrap(), &voters[4..]);
+        let fill = |is_full| full.iter().for_each(|&host| swarm.machine(host).disk().set_full(is_full));
+        fill(true);
+        let next = || swarm.leader(0).map(|(_, leader)| leader.next_voters).unwrap_or_default();
+        swarm.until("a change is proposed", 30, || next().contains(&swarm.id(newcomer))).await;
+        let staying = full.iter().copied().filter(|&host| next().contains(&swarm.id(host)));
+        let gone = Vec::from_iter(staying.take(3));
+        swarm.wait(2).await;
+        swarm.kill(&[&gone[..], &[newcomer, voters[1]]].concat(), DiskLeft::Own);
+        fill(false);
+        swarm.wait(60).await;
+        swarm.restart(&voters[1..2]);
+        swarm.wait(60).await;
+        assert!(swarm.leader(0).is_none(), "{}", swarm.describe());
 
-                let growth = CouncilGrowth::default();
-                assert_eq!(swarm.restart_hopeless_councils(&growth).await.len(), 1);
-                if is_seen {
-                    swarm.restart(&gone);
-                    swarm.recovers().await;
-                }
-            };
-            tokio::select! {
-                biased;
-                () = story => {}
-                never = swarm.keep_noting_voters(), if is_seen => never,
-            }
-        });
-    }
+        let growth = CouncilGrowth::default();
+        assert_eq!(swarm.restart_hopeless_councils(&growth).await.len(), 1);
+        swarm.restart(&gone);
+        swarm.recovers().await;
+    });
+}
+
+/// Every member says that witnesses are missing, but they run.
+#[test]
+fn a_council_that_is_only_cut_in_three_gets_no_order() {
+    play(&[NINE_NODES], async |swarm| {
+        let voters = swarm.voters();
+        voters.chunks(3).for_each(|side| swarm.cut_off(side));
+        swarm.wait(90).await;
+        let outages = swarm.node(voters[0]).unwrap().custody().status().outages;
+        assert!(outages.iter().any(|outage| outage.needed > 0));
+        assert_eq!(swarm.restart_hopeless_councils(&CouncilGrowth::default()).await, [""; 0]);
+    });
+}
+
+#[test]
+fn a_run_that_ends_with_a_stopped_council_and_parts_without_holders_says_so() {
+    let outcome = play(&[NINE_NODES], async |swarm| {
+        swarm.kill(&swarm.nodes()[1..], DiskLeft::Own);
+        swarm.count_stopped_councils().await.unwrap();
+    });
+    let figures = outcome.report.figures.unwrap();
+    assert!(figures.councils_stopped == Some(1) && figures.parts_without_holders > 0);
+    assert!(outcome.allowances[0].starts_with("it ended with stopped councils: 1;"));
 }
 
 #[test]

@@ -180,7 +180,7 @@ fn a_reader_that_has_met_a_lying_leader_finds_its_successor() {
 
 /// The reader's leader goes on answering, with saves of a generation that the reader has not heard of.
 #[test]
-fn a_reader_follows_a_council_that_is_recovered_on_its_old_leader() {
+fn a_reader_follows_a_council_that_is_founded_anew_on_its_old_leader() {
     race_in(&[], async |swarm| {
         let (voters, (probe, guest)) = (swarm.voters(), swarm.organiser_probe());
         let fetch = async || swarm.machine(probe).run(guest.fetch(PART)).await.unwrap().map(drop);
@@ -188,7 +188,7 @@ fn a_reader_follows_a_council_that_is_recovered_on_its_old_leader() {
         swarm.kill(&swarm.dispensable(&voters[1..], 5), DiskLeft::Own);
         swarm.stays_leaderless(10).await;
         let key = hivemesh_trust::FoundingKey::recovery(swarm.organiser().identity(), 0, 1);
-        swarm.node(voters[0]).unwrap().custody().recover(key).await.unwrap();
+        swarm.node(voters[0]).unwrap().custody().give_up_council(key).await.unwrap();
         swarm.recovers().await;
         assert_eq!(swarm.voters()[0], voters[0]);
         assert_eq!(fetch().await, Ok(()));
