@@ -37,6 +37,8 @@ pub enum Lack {
     Log,
     /// It has all but a second signer, for whom the organiser can stand in.
     Signer,
+    /// Its only voter has restarted, and waits for the organiser to confirm its disk.
+    Confirmation,
 }
 
 impl Outage {
@@ -92,6 +94,10 @@ impl fmt::Display for Outage {
             Lack::Log => write!(
                 f,
                 "no running member has its latest log, and one that has must return{out_of}; {give_up}"
+            ),
+            Lack::Confirmation => write!(
+                f,
+                "its only voter has restarted, and goes on after `hivemesh order recover` on that node"
             ),
             Lack::Signer => write!(
                 f,

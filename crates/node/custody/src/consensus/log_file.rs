@@ -196,6 +196,16 @@ fn golden() {
     };
     hivemesh_testbed::golden::files_of(&PersistentState::<CouncilState>::FORMAT, [file], reads);
     // These are in the log too, and Raft's messages carry them as opaque bytes.
-    hivemesh_testbed::golden::value::<AppliedState<CouncilState>>("council-state");
+    let states = hivemesh_testbed::golden::samples::<AppliedState<CouncilState>>();
+    let reads = |bytes: &[u8], version| match version {
+        ..6 => decode::<crate::state_machine::StoredState>(bytes).is_some(),
+        _ => decode::<AppliedState<CouncilState>>(bytes).is_some(),
+    };
+    hivemesh_testbed::golden::check(
+        "wire/council-state",
+        hivemesh_net::WIRE_VERSION.into(),
+        states.iter().map(encode),
+        reads,
+    );
     hivemesh_testbed::golden::value::<SignedCommand>("council-command");
 }

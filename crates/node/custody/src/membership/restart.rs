@@ -29,7 +29,7 @@ use crate::witness::{Canvass, Offer, OfferedState, SignedMark};
 /// After a start, a witness that knows better has this long to be found. Each member looks for its council at least every 6 s.
 const VETOES_AWAITED: Duration = Duration::from_secs(12);
 /// A canvass waits for the absent, so it begins this much sooner.
-const CANVASS_AHEAD: Duration = Duration::from_secs(6);
+const CANVASS_AHEAD: Duration = CALL_TIME;
 const CANVASS_PAUSE: Duration = Duration::from_secs(1);
 /// A candidate gives way to an earlier one for this long. It must end, or one liar could keep a council from restarting.
 const DEFERENCE: Duration = Duration::from_secs(15);
@@ -44,14 +44,20 @@ impl CouncilMembership {
     /// Whether this node is a signer, and has been without a working leader for long enough to canvass.
     pub(super) fn is_standing(&self) -> bool {
         self.context.directory.is_signer(self.council, self.context.id())
-            && self.time_to_restart() <= CANVASS_AHEAD
+            && self.waited() + CANVASS_AHEAD >= VETOES_AWAITED
     }
 
-    /// A replica that has not restarted first gives Raft its chance.
-    fn time_to_restart(&self) -> Duration {
-        let is_sure = self.replica().is_some_and(|replica| replica.is_sure());
+    /// How long it is since a leader worked, this node started or it began an era.
+    fn waited(&self) -> Duration {
         let joined = self.slot.lock().joined.map_or(Duration::MAX, |(_, when)| self.world().since(when));
-        if is_sure { ELECTION_ROUND } else { VETOES_AWAITED }.saturating_sub(self.idle_for().min(joined))
+        self.idle_for().min(joined)
+    }
+
+    /// Raft is given its chance first, unless this replica has restarted or most voters are away.
+    fn has_waited_enough(&self, from: &RestartPoint, canvass: &Canvass) -> bool {
+        let may_elect = self.replica().is_some_and(|replica| replica.is_sure())
+            && from.has_most_voters(|peer| canvass.is_able(peer));
+        self.waited() >= if may_elect { ELECTION_ROUND } else { VETOES_AWAITED }
     }
 
     /// Runs for as long as the node does.
@@ -71,7 +77,7 @@ impl CouncilMembership {
                 from.electorate
                     .lack_to_restart(|peer| is_willing(peer) && canvass.accepts(peer, &from.offered))
                     == 0
-                    && self.time_to_restart().is_zero()
+                    && self.has_waited_enough(from, &canvass)
             }) else {
                 deferred_since = None;
                 continue;
@@ -249,9 +255,12 @@ impl CouncilMembership {
             && voters.first().is_some_and(|&(first, _)| first == me)
             && (ordered.is_some() || point.chain().signers().has(me));
         // One disk is a quorum only on the organiser's word, and in its own generation, or it would outrank a true council.
-        let is_allowed =
-            !electorate.rests_on_one() || (ordered.is_none() && is_alone && self.is_confirmed_alone());
-        if can_sign && is_allowed && electorate.lack_to_restart(is_free) == 0 {
+        if electorate.rests_on_one() && !(ordered.is_none() && is_alone && self.is_confirmed_alone()) {
+            let has_its_log = |peer| canvass.0.get(peer).is_some_and(|stance| stance.log_end.is_some());
+            let lack =
+                if electorate.members().iter().all(has_its_log) { Lack::Confirmation } else { Lack::Log };
+            (outage.lacking(lack, 1, signers_away()), None)
+        } else if can_sign && electorate.lack_to_restart(is_free) == 0 {
             (outage, Some(voters))
         } else {
             (outage.lacking(Lack::Signer, 1, signers_away()), None)

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use super::CouncilMembership;
 use crate::codec::decode;
 use crate::consensus::{frame, take_frame};
+use crate::limits::LEADER_MISSED;
 use crate::wire::{AskStance, Promise, Witness};
 use crate::witness::{Stance, WitnessRecord};
 
@@ -22,8 +23,7 @@ use crate::witness::{Stance, WitnessRecord};
 const RECORDS: Format<WitnessRecord> = Format::new("witness", 3);
 /// An append takes one sync and a rewrite takes two. The file stays under 40 KB.
 const APPENDS_MAX: usize = 100;
-/// A witness is willing to restart its council once it has missed four polls.
-const WILLING_AFTER: Duration = Duration::from_secs(8);
+
 /// Having promised one candidate, it refuses the others for long enough that the new era can elect a leader.
 const PROMISE_KEPT_FOR: Duration = Duration::from_secs(15);
 /// It then refuses that one until this long has passed, or a liar could keep the others out with one offer after another.
@@ -133,7 +133,7 @@ impl CouncilMembership {
             refused.contains(&self.world().since(when))
         };
         let worked = self.leader.lock().worked;
-        worked.is_none_or(|when| self.world().since(when) >= WILLING_AFTER)
+        worked.is_none_or(|when| self.world().since(when) >= LEADER_MISSED)
             && !self.witness.last_candidate.lock().is_some_and(is_bound)
     }
 

@@ -11,9 +11,11 @@ use crate::limits::COPIES_MIN;
 use crate::witness::WitnessList;
 use crate::witness::list::{WITNESSES_MAX, WITNESSES_MIN, majority};
 
-/// A list that has been this long stays so while its members are only away. Saving then stops below six of them, and any seven
-/// restart it. A list that shrank with the swarm each evening would need the very last to go (journal/witnesses.md).
-pub const WITNESSES_FLOOR: usize = 10;
+/// While its members are only away, a list keeps three quarters of the most that it has had, within these bounds. One that
+/// shrank with the swarm each evening would need the very last to go. From ten, a restart can spare three. With eighteen a club of
+/// 24 wakes by its 17th member, and a swarm of 40 still saves with a quarter of them (journal/witnesses.md).
+const FLOOR_MIN: usize = 10;
+const FLOOR_MAX: usize = 18;
 /// A witness that is away for this long, while the others go on saving, is dropped even below the floor. A guess at more than
 /// the last members stay up after the rest.
 const FLOOR_KEPT_FOR: Duration = Duration::from_secs(6 * 3600);
@@ -76,11 +78,12 @@ pub fn is_safe_to_begin(
         || to.iter().filter(has_reported).count() >= majority(to.len())
 }
 
-/// A witness that has been `away` for so long stays on a list that would otherwise be shorter than this.
+/// A witness that has been `away` for so long stays on a list that would otherwise be shorter than this. An even length needs
+/// no more promises than the odd one below it.
 fn floor(most: usize, away: Duration) -> usize {
-    let kept_for = if most >= WITNESSES_FLOOR { FLOOR_KEPT_FOR } else { WITNESS_AWAITED };
+    let kept_for = if most >= FLOOR_MIN { FLOOR_KEPT_FOR } else { WITNESS_AWAITED };
     match away {
-        _ if away < kept_for => WITNESSES_FLOOR,
+        _ if away < kept_for => (most * 3 / 4).next_multiple_of(2).clamp(FLOOR_MIN, FLOOR_MAX),
         _ if away < WITNESS_GIVEN_UP => COPIES_MIN + 1,
         _ => COPIES_MIN,
     }

@@ -123,6 +123,11 @@ impl RestartPoint {
         self.state.configuration.voters().all(|(_, voter)| voter == peer)
     }
 
+    pub fn has_most_voters(&self, is_there: impl Fn(PeerId) -> bool) -> bool {
+        let voters = self.state.configuration.next_voters();
+        2 * voters.iter().filter(|&&voter| is_there(voter)).count() > voters.len()
+    }
+
     /// The signers, with the voters first.
     pub fn signers_by_seniority(&self) -> Vec<PeerId> {
         let (mut signers, voters) =

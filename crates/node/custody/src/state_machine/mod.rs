@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 pub use authority::Authority;
 pub use era::{Era, RestartPoint, offered_from};
 pub use lineage::Lineage;
+#[cfg(test)]
+pub use retired::StoredState;
 pub use signed::SignedCommand;
 
 use crate::checkpoint::{Digest, Label};

@@ -23,7 +23,7 @@ const EPOCH_LEAP_SPREAD: u32 = 1 << 20;
 const EPOCH_LEAP_MAX: u32 = 2 * (EPOCH_LEAP_MIN + EPOCH_LEAP_SPREAD);
 
 /// The configuration, and the fields that a [`CouncilState`] had.
-type StoredState = (Configuration, Authority, u32, BTreeMap<PartId, PartRecord>, Catalog);
+pub type StoredState = (Configuration, Authority, u32, BTreeMap<PartId, PartRecord>, Catalog);
 
 pub fn read_log(frame: &[u8]) -> Option<PersistentState<CouncilState>> {
     let (generation, replica, base_at, state, tail): (u32, ReplicaId, LogId, Option<StoredState>, LogTail) =

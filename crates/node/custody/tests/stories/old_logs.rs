@@ -124,7 +124,9 @@ fn no_snapshot_takes_the_recorded_save_of_a_part_that_waits_for_a_later_one() {
             *if is_last { &mut swarm.orders.last } else { &mut swarm.orders.snapshot } = Some(id);
             swarm.spread_orders();
             swarm.wait(if is_last { 630 } else { 60 }).await;
-            swarm.restart(away[0]).await;
+            for &holder in &away {
+                swarm.restart(holder).await;
+            }
             swarm.fill_snapshot(id, 120).await;
             assert!(swarm.read_snapshot(id).await[&part].version >= saved, "it has an older save");
         });
