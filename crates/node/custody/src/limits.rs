@@ -38,8 +38,6 @@ pub const MEMBERS_MAX: usize = 1024;
 
 /// Raft and the scheduler count time in these.
 pub const TICK: Duration = millis(250);
-/// Without a leader, each of 13 voters campaigns at least once in this time.
-pub const ELECTION_ROUND: Duration = seconds(20);
 
 // The leader's failure detector. Each time is a member's silence since its last report.
 

@@ -55,6 +55,8 @@ struct LeaderView {
     polled: Option<Instant>,
     /// The last poll from a leader that was not stalled.
     worked: Option<Instant>,
+    /// When this node last offered to restart the council.
+    offered: Option<Instant>,
     is_searching: bool,
     is_explaining: bool,
     /// When a leader last said that its list of members is full.

@@ -20,7 +20,7 @@ use rand::Rng as _;
 use super::CouncilMembership;
 use crate::Outage;
 use crate::consensus::{Configuration, PersistentState};
-use crate::limits::{CALL_TIME, ELECTION_ROUND, SLOW_CALL_TIME};
+use crate::limits::{CALL_TIME, SLOW_CALL_TIME};
 use crate::outage::Lack;
 use crate::state_machine::{RestartPoint, offered_from};
 use crate::wire::{AskStance, BeginEra, FetchState, Promise};
@@ -31,8 +31,16 @@ const VETOES_AWAITED: Duration = Duration::from_secs(12);
 /// A canvass waits for the absent, so it begins this much sooner.
 const CANVASS_AHEAD: Duration = CALL_TIME;
 const CANVASS_PAUSE: Duration = Duration::from_secs(1);
-/// A candidate gives way to an earlier one for this long. It must end, or one liar could keep a council from restarting.
-const DEFERENCE: Duration = Duration::from_secs(15);
+/// They are awaited for this long if so few as [`FORGETFUL_FEARED`] old disks could hide a mark that the absent have signed. A guess
+/// at how much longer than the others a computer may take to start, and to be found.
+const LATECOMERS_AWAITED: Duration = Duration::from_secs(75);
+/// Three times as many as we assume.
+const FORGETFUL_FEARED: usize = 6;
+/// If most voters are there and may be sure, Raft is given this long to elect a leader.
+const ELECTION_AWAITED: Duration = Duration::from_secs(8);
+/// A candidate gives way for this long to each that comes before it, and as long again. It must end, or one liar could keep a
+/// council from restarting.
+const DEFERENCE: Duration = Duration::from_secs(5);
 /// Besides witnesses and signers, so many other peers are canvassed. An old state doesn't name those who know better.
 const PEERS_ASKED: usize = 32;
 /// Honest witnesses differ by a few marks, and a liar's costs one search.
@@ -53,44 +61,56 @@ impl CouncilMembership {
         self.idle_for().min(joined)
     }
 
-    /// Raft is given its chance first, unless this replica has restarted or most voters are away.
-    fn has_waited_enough(&self, from: &RestartPoint, canvass: &Canvass) -> bool {
-        let may_elect = self.replica().is_some_and(|replica| replica.is_sure())
-            && from.has_most_voters(|peer| canvass.is_able(peer));
-        self.waited() >= if may_elect { ELECTION_ROUND } else { VETOES_AWAITED }
+    /// How long this candidate holds back once it could restart the council. `None` while vetoes are awaited.
+    fn delay(&self, from: &RestartPoint, canvass: &Canvass) -> Option<Duration> {
+        let is_able = |peer| canvass.is_able(peer);
+        let is_close = from.electorate.members().into_iter().any(|peer| !is_able(peer))
+            && from.electorate.lack_to_confirm(|peer| !is_able(peer)) <= FORGETFUL_FEARED;
+        if self.waited() < VETOES_AWAITED || (is_close && self.context.uptime() < LATECOMERS_AWAITED) {
+            return None;
+        }
+        let may_elect =
+            self.replica().is_some_and(|replica| replica.is_sure()) && from.has_most_voters(is_able);
+        let earlier =
+            canvass.candidates_before(self.context.id(), &from.chain().signers().peers, from.offered.place);
+        let deference = if earlier == 0 || from.electorate.rests_on_one() {
+            Duration::ZERO
+        } else {
+            DEFERENCE * (earlier as u32 + 1)
+        };
+        Some(deference + if may_elect { ELECTION_AWAITED } else { Duration::ZERO })
     }
 
     /// Runs for as long as the node does.
     pub async fn keep_restarting(self: Arc<Self>) {
-        let (mut point, mut deferred_since) = (None, None);
+        let (mut point, mut ready_since) = (None, None);
         loop {
             self.world().sleep(CANVASS_PAUSE).await;
             if !self.is_standing() {
-                (point, deferred_since, self.leader.lock().own_outage) = (None, None, None);
+                (point, ready_since, self.leader.lock().own_outage) = (None, None, None);
                 continue;
             }
             let canvass = self.canvass(&mut point).await;
             let (outage, voters) = self.assess(point.as_ref(), &canvass, None);
             self.leader.lock().own_outage = Some(outage);
             let is_willing = |peer| canvass.0.get(&peer).is_some_and(|stance| stance.is_willing);
-            let Some((from, voters)) = point.as_ref().zip(voters).filter(|(from, _)| {
+            let ready = point.as_ref().zip(voters).filter(|(from, _)| {
                 from.electorate
                     .lack_to_restart(|peer| is_willing(peer) && canvass.accepts(peer, &from.offered))
                     == 0
-                    && self.has_waited_enough(from, &canvass)
-            }) else {
-                deferred_since = None;
+            });
+            let Some(((from, voters), delay)) =
+                ready.and_then(|ready| self.delay(ready.0, &canvass).map(|delay| (ready, delay)))
+            else {
+                ready_since = None;
                 continue;
             };
-            let signers = &from.chain().signers().peers;
-            if canvass.has_earlier_candidate(self.context.id(), signers, from.offered.place)
-                && voters.len() > 1
-                && self.world().since(*deferred_since.get_or_insert(self.world().now())) < DEFERENCE
-            {
+            if self.world().since(*ready_since.get_or_insert(self.world().now())) < delay {
                 continue;
             }
+            self.leader.lock().offered = Some(self.world().now());
             self.restart(from, &canvass, voters, from.chain().clone()).await;
-            point = None;
+            (point, ready_since) = (None, None);
         }
     }
 

@@ -75,12 +75,15 @@ impl CouncilMembership {
         let WitnessRecord { promised, mark, .. } = self.witness.record.lock().clone();
         let needs_log_end = mark.as_ref().is_none_or(|own| own.mark.place.generation < asked.generation);
         let own = if needs_log_end { self.own_state().await } else { None };
+        let offered = self.leader.lock().offered;
         Stance {
             promised,
             mark,
             log_end: own.filter(|own| own.mark.is_none()).map(|own| own.place),
             is_willing: self.is_willing(candidate),
-            is_standing: self.is_standing(),
+            // Nobody gives way to a candidate that has had its turn.
+            is_standing: self.is_standing()
+                && offered.is_none_or(|when| self.world().since(when) >= TURN_ENDS_AFTER),
             life: self.context.store.is_writable().then_some(self.context.life),
         }
     }

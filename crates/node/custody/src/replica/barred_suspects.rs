@@ -10,10 +10,8 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
 
-use crate::limits::ELECTION_ROUND;
-
 /// The bar is lifted after this long without a leader, by when every other voter has campaigned.
-const LIFTED_AFTER: Duration = ELECTION_ROUND;
+const LIFTED_AFTER: Duration = Duration::from_secs(20);
 /// It falls again once a suspect has led for this long.
 const LEAD_MAX: Duration = Duration::from_secs(20);
 const UNSEATED_FOR: Duration = Duration::from_secs(3600);

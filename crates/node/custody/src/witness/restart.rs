@@ -128,10 +128,10 @@ impl Canvass {
         Ballot { generation, era: highest.max(era(known)).saturating_add(1) }
     }
 
-    /// Whether another of the `signers` stands, and comes before `candidate`. The order changes with the era.
-    pub fn has_earlier_candidate(&self, candidate: PeerId, signers: &[PeerId], from: Place) -> bool {
+    /// How many of the `signers` stand, and come before `candidate`. The order changes with the era.
+    pub fn candidates_before(&self, candidate: PeerId, signers: &[PeerId], from: Place) -> usize {
         let turn = |peer: PeerId| *blake3::hash(&encode(&(peer, from.ballot()))).as_bytes();
         let stands = |peer| self.is_able(peer) && self.0[&peer].is_standing;
-        signers.iter().any(|&peer| stands(peer) && turn(peer) < turn(candidate))
+        signers.iter().filter(|&&peer| stands(peer) && turn(peer) < turn(candidate)).count()
     }
 }
