@@ -158,6 +158,7 @@ fn saves_that_turn_up_after_the_parts_have_gone_on_are_kept_and_reported() {
         forget_all_since(&swarm, &older);
         go_back(&mut swarm, &disks).await;
         swarm.wait(50).await;
+        assert!(swarm.served().is_empty());
         swarm.train(true);
         swarm.wait(240).await;
 
@@ -202,8 +203,9 @@ fn voters_that_return_with_the_forgotten_entries_catch_up_and_vote() {
             forget_all_since(&swarm, if are_in_time { &older } else { &on_old_disks });
             go_back(&mut swarm, &disks).await;
             if are_in_time {
-                swarm.wait(5).await;
+                swarm.wait(55).await;
             } else {
+                swarm.wait(60).await;
                 swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
                 swarm.wait(20).await;
             }
