@@ -54,7 +54,8 @@ The judge of stalls has lost the minute that it allowed a review.
 It used to give up only the parts that wait. Scripts may repeat it, so it must not pass over saves where waiting a little would do. It touches a council only if that has been silent for 40 s and again
 when the node checks, and then tries a recovery first. It gives up no part in the same call, since a census has yet to say which of them wait.
 
-## What is worse than before
+## What the old stories caught
 
-Seven of nine voters go back to old disks, and the other two return within a minute. The review waited for them. Now the seven are a quorum after 12 s, and the later saves are kept and reported but not used.
-That is beyond the assumed two, and a longer wait would delay every blackout. `voters_that_return_with_the_forgotten_entries_catch_up_and_vote` has both sides of those 12 s.
+Three of nine members go back to old disks, and the two who know better return a minute after a blackout. That is beyond the assumed two, so the model has nothing to say of it. The review
+had waited that minute, and the first restart waited 12 s, so `three_stale_voters_undo_no_save` lost 16 saves. We first wrote a like story down as a known bug. That was wrong, since
+the release before had kept those saves, and a wait loses nothing. A restart after a blackout now [waits for latecomers](witnesses.md).
