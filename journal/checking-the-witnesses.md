@@ -57,5 +57,5 @@ when the node checks, and then tries a recovery first. It gives up no part in th
 ## What the old stories caught
 
 Three of nine members go back to old disks, and the two who know better return a minute after a blackout. That is beyond the assumed two, so the model has nothing to say of it. The review
-had waited that minute, and the first restart waited 12 s, so `three_stale_voters_undo_no_save` lost 16 saves. We first wrote a like story down as a known bug. That was wrong, since
+had waited that minute, and the first restart waited 12 s, so `three_stale_voters_undo_no_save` broke the first promise 16 times. We first wrote a like story down as a known bug. That was wrong, since
 the release before had kept those saves, and a wait loses nothing. A restart after a blackout now [waits for latecomers](witnesses.md).
