@@ -9,7 +9,7 @@ Holders dropped a later copy as outdated, or as forged if its epoch was beyond t
 copies on the very reply which showed that the disk lacked the new one.
 
 **Fix.** No log can show that it has gone back, so every election without enough sure voters is treated as if it had.
-[The guide](../docs/custody.md#a-record-that-has-gone-back) has the five steps. No copy is dropped as forged any more.
+[Witnesses](witnesses.md) have since replaced it. No copy is dropped as forged any more.
 
 | tried or weighed | why not |
 | --- | --- |

@@ -166,7 +166,7 @@ impl Archive {
 
     /// The saved checkpoint, verified. `None` if the part is still at its initial weights.
     ///
-    /// After a rollback, a loss or a recovery, or if a review has found a later checkpoint, it waits for the part's next
+    /// After a rollback, a loss or a recovery, it waits for the part's next
     /// save, so that its version never falls. [`Self::fetch_restored`] serves a swarm that can't save.
     /// Any number may be asked for at once: they take turns by their `bytes_max`.
     pub async fn fetch(&self, part: PartId, bytes_max: usize) -> Result<Option<PartState>, ArchiveError> {

@@ -141,7 +141,7 @@ impl PartOwner {
     }
 
     /// A part's rollback number is the leader's word. This node vouches for its own checkpoints, so it puts none in them
-    /// that the organiser has not ordered: a review would believe it, and no order could outrank it.
+    /// that the organiser has not ordered: a census would believe it, and no order could outrank it.
     fn ordered(&self, rollback: u64) -> u64 {
         rollback.min(self.context.orders.lock().rollback_number())
     }

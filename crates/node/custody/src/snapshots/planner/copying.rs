@@ -126,7 +126,7 @@ impl Planner {
         for (&id, manifest) in taken.filter(|(_, manifest)| view.is_ordered(manifest) || !only_ordered) {
             for (&part, record) in records.iter().filter(|&(&part, _)| manifest.lacks(part)) {
                 // Only the founder has an import, and its uplink is needed for the owners' fetches. The part is taken
-                // once its first owner has saved it. One that is in review may have a later save than the record's.
+                // once its first owner has saved it. One that is in a census may have a later save than the record's.
                 let is_wanted = !self.asked.contains_key(&(id, part))
                     && !record.is_imported()
                     && !record.in_census
