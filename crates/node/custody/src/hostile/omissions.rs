@@ -144,6 +144,13 @@ fn forget_all_but_the_first_leaders_copies(has_liar: bool) {
         swarm.histories.lock().values_mut().zip(saves).for_each(|(history, saved)| history.saved = saved);
         for (&node, disk) in everyone.iter().zip(&disks) {
             swarm.machine(node).disk().restore(disk);
+            if !voters.contains(&node) {
+                // Otherwise the council would restart from what these know, and forget nothing.
+                swarm
+                    .machine(node)
+                    .disk()
+                    .remove_where(|name| name.starts_with("council-") || name.starts_with("witness-"));
+            }
             swarm.restart(node).await;
         }
         if has_liar {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId};
-use hivemesh_trust::{Bookmark, Chain, FoundingKey, LeaderCertificate, Signers};
+use hivemesh_trust::{Chain, FoundingKey, LeaderCertificate, Signers};
 use hivemesh_world::format::Format;
 use hivemesh_world::{Disk, Task};
 use tokio::sync::OwnedMutexGuard;
@@ -30,8 +30,9 @@ const REPLICA_RETRY: Duration = Duration::from_secs(5);
 /// A generation, and a replica's id in it. Each of a node's replicas of one council has a higher one than the last.
 type GenerationAndId = (u32, ReplicaId);
 
-/// What the fence must be written again for: the generation, the start of the chain, and that nobody signs alone any more.
-type FenceSummary = (u32, Option<Bookmark>, bool);
+/// What the fence must be written again for: the generation and the signers. A witness's mark vetoes a restart only
+/// if its signers can be shown.
+type FenceSummary = (u32, u64);
 
 /// What a leader says of this node's replica.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -387,7 +388,7 @@ pub async fn peek_fence(disk: &dyn Disk, council: u16) -> io::Result<Option<Chai
 }
 
 fn summary_of(chain: &Chain) -> FenceSummary {
-    (chain.scope.generation, chain.bookmark(), chain.signers().sole.is_empty())
+    (chain.scope.generation, chain.signers().number)
 }
 
 #[test]

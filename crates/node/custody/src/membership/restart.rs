@@ -24,7 +24,7 @@ use crate::limits::{CALL_TIME, SLOW_CALL_TIME};
 use crate::outage::Lack;
 use crate::state_machine::{RestartPoint, offered_from};
 use crate::wire::{AskStance, BeginEra, FetchState, Promise};
-use crate::witness::{Canvass, Offer, OfferedState, SignedMark};
+use crate::witness::{Canvass, Electorate, Offer, OfferedState, SignedMark};
 
 /// After a start, a witness that knows better has this long to be found. Each member looks for its council at least every 6 s.
 const VETOES_AWAITED: Duration = Duration::from_secs(12);
@@ -32,8 +32,8 @@ const VETOES_AWAITED: Duration = Duration::from_secs(12);
 const CANVASS_AHEAD: Duration = CALL_TIME;
 const CANVASS_PAUSE: Duration = Duration::from_secs(1);
 /// They are awaited for this long if so few as [`FORGETFUL_FEARED`] old disks could hide a mark that the absent have signed. A guess
-/// at how much longer than the others a computer may take to start, and to be found.
-const LATECOMERS_AWAITED: Duration = Duration::from_secs(75);
+/// at how much longer than the others a computer may take to start. The canvass that counts begins after it.
+const LATECOMERS_AWAITED: Duration = Duration::from_secs(61);
 /// Three times as many as we assume.
 const FORGETFUL_FEARED: usize = 6;
 /// If most voters are there and may be sure, Raft is given this long to elect a leader.
@@ -48,9 +48,16 @@ const MARKS_TRIED_MAX: usize = 8;
 /// The organiser's order lapses after this long.
 const ORDER_TRIED_FOR: Duration = Duration::from_secs(30);
 
+/// Whether a few old disks could hide a mark that the absent witnesses have signed.
+fn is_close(electorate: &Electorate, canvass: &Canvass) -> bool {
+    let is_absent = |peer| !canvass.is_able(peer);
+    electorate.members().into_iter().any(is_absent)
+        && electorate.lack_to_confirm(is_absent) <= FORGETFUL_FEARED
+}
+
 impl CouncilMembership {
     /// Whether this node is a signer, and has been without a working leader for long enough to canvass.
-    pub(super) fn is_standing(&self) -> bool {
+    fn is_standing(&self) -> bool {
         self.context.directory.is_signer(self.council, self.context.id())
             && self.waited() + CANVASS_AHEAD >= VETOES_AWAITED
     }
@@ -61,12 +68,17 @@ impl CouncilMembership {
         self.idle_for().min(joined)
     }
 
+    /// Whether other candidates should give way to this one: not while it waits for latecomers.
+    pub(super) fn is_about_to_offer(&self) -> bool {
+        let is_held_up = self.leader.lock().awaits_latecomers
+            && self.context.uptime() + CANVASS_AHEAD < LATECOMERS_AWAITED;
+        self.is_standing() && !is_held_up
+    }
+
     /// How long this candidate holds back once it could restart the council. `None` while vetoes are awaited.
     fn delay(&self, from: &RestartPoint, canvass: &Canvass) -> Option<Duration> {
         let is_able = |peer| canvass.is_able(peer);
-        let is_close = from.electorate.members().into_iter().any(|peer| !is_able(peer))
-            && from.electorate.lack_to_confirm(|peer| !is_able(peer)) <= FORGETFUL_FEARED;
-        if self.waited() < VETOES_AWAITED || (is_close && self.context.uptime() < LATECOMERS_AWAITED) {
+        if self.waited() < VETOES_AWAITED {
             return None;
         }
         let may_elect =
@@ -90,14 +102,25 @@ impl CouncilMembership {
                 (point, ready_since, self.leader.lock().own_outage) = (None, None, None);
                 continue;
             }
+            let too_early_by = LATECOMERS_AWAITED.saturating_sub(self.context.uptime());
+            if self.leader.lock().awaits_latecomers && (CANVASS_AHEAD + CANVASS_PAUSE) > too_early_by {
+                self.world().sleep(too_early_by).await;
+            }
+            let is_early = self.context.uptime() < LATECOMERS_AWAITED;
             let canvass = self.canvass(&mut point).await;
             let (outage, voters) = self.assess(point.as_ref(), &canvass, None);
-            self.leader.lock().own_outage = Some(outage);
+            let awaits_latecomers =
+                is_early && point.as_ref().is_some_and(|point| is_close(&point.electorate, &canvass));
+            {
+                let leader = &mut *self.leader.lock();
+                (leader.own_outage, leader.awaits_latecomers) = (Some(outage), awaits_latecomers);
+            }
             let is_willing = |peer| canvass.0.get(&peer).is_some_and(|stance| stance.is_willing);
             let ready = point.as_ref().zip(voters).filter(|(from, _)| {
                 from.electorate
                     .lack_to_restart(|peer| is_willing(peer) && canvass.accepts(peer, &from.offered))
                     == 0
+                    && !awaits_latecomers
             });
             let Some(((from, voters), delay)) =
                 ready.and_then(|ready| self.delay(ready.0, &canvass).map(|delay| (ready, delay)))
@@ -329,7 +352,14 @@ impl CouncilMembership {
         let tell = join_all(
             offer.voters.iter().skip(1).map(|&(peer, _)| directory.call(peer, &request, SLOW_CALL_TIME)),
         );
-        join(self.join_era(from, &offer, chain), tell).await.0
+        let begin = async {
+            self.join_era(from, &offer, chain).await?;
+            // If it comes to lead, it needn't wait for the absent all over again.
+            let absent = from.electorate.members().into_iter().filter(|peer| !canvass.0.contains_key(peer));
+            self.replica()
+                .map(|replica| replica.note_silences(&Vec::from_iter(absent.map(|peer| (peer, CALL_TIME)))))
+        };
+        join(begin, tell).await.0
     }
 
     /// A candidate has named this node as a voter of its era.

@@ -201,6 +201,8 @@ fn voters_that_return_with_the_forgotten_entries_catch_up_and_vote() {
             .collect();
             swarm.kill(&voters[2..]);
             forget_all_since(&swarm, if are_in_time { &older } else { &on_old_disks });
+            // Those who come later bring saves that the council has gone on without.
+            swarm.histories.lock().values_mut().for_each(|history| history.is_split = !are_in_time);
             go_back(&mut swarm, &disks).await;
             if are_in_time {
                 swarm.wait(55).await;

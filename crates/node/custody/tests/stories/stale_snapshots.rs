@@ -336,7 +336,7 @@ fn a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_r
 
 /// Every member that the record names goes back to before the order, and to before a blackout that followed it.
 #[test]
-fn a_review_passes_over_no_save_after_a_give_up_and_a_leap_of_which_only_newcomers_know() {
+fn no_restart_passes_over_a_save_after_a_give_up_and_a_leap_of_which_only_newcomers_know() {
     run(318, async |bed| {
         let mut swarm = Swarm::training(bed, 16, 16).await;
         swarm.wait(400).await;
@@ -378,6 +378,9 @@ fn a_review_passes_over_no_save_after_a_give_up_and_a_leap_of_which_only_newcome
         swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
         go_back(&mut swarm, &disks).await;
         go_back(&mut swarm, &newcomers).await;
+        swarm.wait(240).await;
+        assert!(swarm.served().is_empty(), "the newcomers' marks are no veto");
+        swarm.give_up_council(0, 1).await.unwrap();
         swarm.until("it is served", 240, |swarm| swarm.served().contains_key(&part)).await;
         let served = swarm.served()[&part].0;
         assert!(swarm.history(part).descends(Some(served), saved), "the later save is passed over");
@@ -426,7 +429,7 @@ fn two_snapshots_of_one_date_are_both_kept_and_only_their_names_tell_them_apart(
             swarm.machine(node).set_clock(-200.0, 0.0);
             swarm.restart(node).await;
         }
-        swarm.recover(13, &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(13, 1).await.unwrap();
         swarm.wait(200).await;
         let second_name = swarm.fill_snapshot(id, 60).await.name.unwrap();
         let second = swarm.read_snapshot(id).await;
