@@ -94,8 +94,9 @@ pub struct Figures {
 impl Figures {
     /// What can't be saved or served at the end. That breaks no promise, but no verdict may leave it out.
     pub fn standstill(&self) -> Option<String> {
-        let (councils, parts) = (self.councils_stopped.unwrap_or(0), self.parts_without_holders);
-        (councils + parts > 0)
+        let parts = self.parts_without_holders;
+        let councils = self.councils_stopped.map_or("unknown".into(), |count| count.to_string());
+        (self.councils_stopped > Some(0) || parts > 0)
             .then(|| format!("stopped councils: {councils}; parts without a running holder: {parts}"))
     }
 
