@@ -307,7 +307,7 @@ impl Archive {
         while futures::future::select_ok((0..self.councils).map(ask)).await.is_err() {}
     }
 
-    /// The councils that confirm nothing in this time, or in 40 s if that is less.
+    /// The councils that confirm nothing in this time, which should be no more than 40 s.
     pub async fn stopped_councils(&self, patience: Duration) -> Vec<u16> {
         let if_stopped = async |council| {
             let question = ListWaiting { council };
@@ -432,7 +432,15 @@ impl Archive {
                 }
             }
         };
-        world.before(deadline, ask).await.ok_or(ArchiveError::NoCouncil(council))
+        let (first, mut ask) = (directory.rank(council), std::pin::pin!(ask));
+        let reply = match world.before(deadline, &mut ask).await {
+            // A restart takes much of the time, and its leader answers some questions only once it has heard from its members.
+            None if first.is_some() && directory.rank(council) > first => {
+                world.within(ARCHIVE_PATIENCE, ask).await
+            }
+            reply => reply,
+        };
+        reply.ok_or(ArchiveError::NoCouncil(council))
     }
 }
 
