@@ -33,4 +33,6 @@ One trainer discounted 85 experts, by at most 0.007. The export scored 3.2972, a
 
 We wanted to delete the discount, and found no way. Without it one host that publishes a bias of 8 draws every token of its layers, and nothing but a trainer's own count can show that. A lower limit on biases would change saved models, and 2 still draws seven shares.
 So it now has no effect until the excess is more than all of a step's rows for the layer, and at least 256. A fixed allowance of 64 rows mended the seed too, but one repetitive sequence of `loom` can send an expert several hundred.
-A liar gains two steps' tokens, once. In `far.toml` and `slow.toml`, whose steps are large, neither rule ever discounted an honest bias.
+A liar gains two steps' tokens, once. In `far.toml`, `slow.toml` and small forms of `home` and `hot`, whose steps are large, neither rule ever discounted an honest bias.
+
+Both seeds pass now, as do seeds 0 to 15. Any change gives a seed another history, so that shows little, and each cause has a unit test of its own.

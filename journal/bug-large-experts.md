@@ -90,7 +90,7 @@ But a trainer that has the save needn't believe anything. It runs the expert's r
 
 **Not chosen, by reasoning.** Clipping outputs in the model itself would need no fetch, but changes every saved model and every program that runs one. Scaling a large answer down to the filter's limit lets noise of that size in.
 
-**Tests.** The two expected failures imitated a node's verdicts in the model's own tests, and there are none left to imitate. `an_export_is_what_trainers_see_from_their_first_call_to_a_large_expert` replaces both, with whole nodes and the same 0.03 bits, on each of a trainer's first twenty calls.
+**Tests.** The two expected failures imitated a node's verdicts in the model's own tests, and there are none left to imitate. `an_export_is_what_trainers_see_from_their_first_call_to_a_large_expert` replaces both, with whole nodes and the same 0.03 bits, on each of a trainer's first twenty calls. Without the saves it fails at the first, with 3.732 bits against the export's 3.852.
 `no_noise_gets_in_under_cover_of_a_large_expert` replaces the tests of verdicts that lapse.
 
 **What it costs, and what is left.** Fetches take at most 3% of the downlink, and the saves 32 MB. Nothing was run at `loom`'s size, where a fetch takes 5 to 25 s and the budget allows one in 80 s at 10 Mbps.

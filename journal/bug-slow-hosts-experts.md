@@ -113,8 +113,21 @@ It will try an expert again after some twenty minutes, and lose it within half a
 The old program made 3,000 tokens/s there, with all five nodes started together, and we stopped it at 2.8 million. The new one makes about 15,000. **Its slow nodes are given no experts, so they meet that demand by being sent no rows.** The way by which a host finds out that it is slow was run only on virtual time.
 
 A first run of 12 million tokens, in the test profile, passed: gaps of -0.004 and -0.006, quarters of 2.083, 1.984, 1.948 and 1.876, and 98% of the worst host's rows learned from.
+Then a release build ran twice for 40 million tokens, side by side on four cores, in about an hour. Both passed. That build had all of these changes, and those to the biases and to large experts.
+
+| | the export less the trainers, eight times | the quarters' means | the worst host's rows learned from |
+| --- | --- | --- | --- |
+| first | -0.007 to -0.012 | 1.905, 1.752, 1.725, 1.701 | 94 to 98% |
+| second | -0.008 to -0.012 | 1.925, 1.762, 1.725, 1.711 | 95 to 98% |
 
 ### What it costs
+
+`home` and `hot` on virtual time, cut down to 16 nodes, 128 experts and 280 s, with seed 1. One run each. At their full sizes they were too slow for the cores that we had.
+
+| | useful tokens/s, before and after | loss | median step, s |
+| --- | --- | --- | --- |
+| `home` | 22,063 and 21,928 | 2.041 and 2.037 | 2.31 and 2.31 |
+| `hot` | 15,056 and 15,045 | 2.080 and 2.074 | 2.38 and 2.38 |
 
 A slow volunteer now earns credit for training, but none for hosting. Two trainers that lie can take a host's experts, which `SECURITY.md` lists.
 A host that only one of several trainers finds late keeps its experts, and that trainer goes on without its answers.
@@ -124,4 +137,6 @@ A host that only one of several trainers finds late keeps its experts, and that 
 `the_export_uses_slow_hosts_experts_no_more_than_training_did` is the former expected failure, unchanged. It has no councils, so it tests the appetite. `races/slow_hosts.rs` has whole nodes on both scenarios.
 
 The simulator's judge compared the export only with a score, which waits for every answer and tries again. It now also takes the text through the forward half of a real step (`Trainer::rehearse`).
-That finds a far host, but not a slow one, which is in time once the swarm is at rest. So before work stops it also demands that every host's experts learn from three quarters of their rows.
+Before work stops, it also demands that every host's experts learn from three quarters of their rows.
+With the fixes switched off, that demand failed both scenarios: the far host learned from 4,226 of 48,987 rows, and a slow one from 2,938 of 17,404. **The comparison of losses passed both.**
+We had expected it to find the far host. It is made at rest, allows 0.03 bits and is tried again, and we didn't find out which of those let it through. So it is the count of rows that guards against this bug.
