@@ -7,7 +7,7 @@ mod snapshots;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::{join, try_join_all};
@@ -44,7 +44,7 @@ pub enum ArchiveError {
     #[error("this run has no part {}", .0.0)]
     NoSuchPart(PartId),
     #[error(
-        "council {0} does not answer; try again in a minute, and if it has lost its majority for good, ask the organiser to recover it"
+        "council {0} does not answer; try again in a minute, or see whom it waits for in a member's `hivemesh status`"
     )]
     NoCouncil(u16),
     #[error("every peer that holds part {} is away; try again when one has returned", .0.0)]
@@ -417,8 +417,10 @@ impl Archive {
     ) -> Result<T, ArchiveError> {
         let (directory, world) = (&self.directory, self.directory.world());
         let deadline: Instant = world.now() + ARCHIVE_PATIENCE;
+        let first = OnceLock::new();
         let ask = async {
             loop {
+                directory.rank(council).inspect(|&rank| _ = first.set(rank));
                 if let Some(leader) = directory.leader(council)
                     && let Ok(Some(reply)) = directory.call(leader, request, SLOW_CALL_TIME).await
                 {
@@ -432,10 +434,10 @@ impl Archive {
                 }
             }
         };
-        let (first, mut ask) = (directory.rank(council), std::pin::pin!(ask));
+        let mut ask = std::pin::pin!(ask);
         let reply = match world.before(deadline, &mut ask).await {
             // A restart takes much of the time, and its leader answers some questions only once it has heard from its members.
-            None if first.is_some() && directory.rank(council) > first => {
+            None if first.get().is_some_and(|&first| directory.rank(council) > Some(first)) => {
                 world.within(ARCHIVE_PATIENCE, ask).await
             }
             reply => reply,
