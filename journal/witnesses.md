@@ -59,7 +59,8 @@ Below ten a floor does harm: five witnesses must all promise, so one that has go
 ## What failed on the way
 
 - **Twelve seconds for vetoes.** A review had waited a minute for absent voters, and so kept saves that three old disks of nine had forgotten. Two old stories showed the loss. The wait is now a minute
-  where six old disks could hide a mark of the absent. Long lists don't pay it, nor does a candidate that has been running for that long.
+  where six old disks could hide a mark of the absent. Long lists don't pay it. It first went by the candidate's own start, which one that had only been cut off slipped past; it now goes by the third witness to have started.
+- **Empty disks promised like any other.** Three of them and four laggards made seven of nine. The voters' old rule had counted two at most, and so do the witnesses now.
 - **One deference for all.** Every candidate gave way for 15 s to any earlier one. After a partition two split the promises, and the rest waited for those two and then all went at once. Now each waits
   by its place in the order, and nobody waits for one that has had its turn.
 - **Dropping a leaver at once.** With deaths not yet noticed, the joint list had no majority, and could never be left. It now takes a roll call, as the voters do. They also taught the list to shrink in pairs.
@@ -70,7 +71,7 @@ Below ten a floor does harm: five witnesses must all promise, so one that has go
 ## What got worse
 
 - When half of the members vanish at once, saving stops even if most voters survive.
-- `order give-up --all` reports no loss by itself, and forgets earlier warnings, since a census no longer takes memories. Later copies that turn up are still kept and reported.
+- `order give-up --all` reports no loss by itself, and keeps only the earlier warnings that the organiser's node knew of, since a census no longer takes memories. Later copies that turn up are still kept and reported.
 - If seven disks of nine go back and the other two stay away for over a minute, the council goes on from the old state. A review would have found the later copies on any running holder.
 - Five friends are no better off: one scenario still saves nothing for 5,050 s of 7,200. With two disks that may be old, five must be unanimous.
 - Custody's product code grew by about 600 lines. Old logs still need the review's commands to be replayed.

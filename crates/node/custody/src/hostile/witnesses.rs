@@ -43,8 +43,15 @@ fn no_witness_signs_a_mark_that_one_replica_has_made_up_and_no_such_mark_vetoes_
         black_out(&mut swarm).await;
         let promised = Ballot { generation: 0, era: u32::MAX };
         let life = Some(swarm.life(liar).custody.life());
-        let lie =
-            Stance { promised, mark: Some(signed), log_end: None, is_willing: true, is_standing: true, life };
+        let lie = Stance {
+            promised,
+            mark: Some(signed),
+            log_end: None,
+            is_willing: true,
+            is_standing: true,
+            uptime: Default::default(),
+            life,
+        };
         swarm.life(liar).net.serve(move |_, _: AskStance| std::future::ready(Some((lie.clone(), None))));
         swarm.save_all(90).await;
         assert!(swarm.losses() == 0 && swarm.leaders()[0].1.era < 1000);

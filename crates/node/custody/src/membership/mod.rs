@@ -57,8 +57,6 @@ struct LeaderView {
     worked: Option<Instant>,
     /// When this node last offered to restart the council.
     offered: Option<Instant>,
-    /// Its last canvass lacked witnesses who may only be slow to start.
-    awaits_latecomers: bool,
     is_searching: bool,
     is_explaining: bool,
     /// When a leader last said that its list of members is full.

@@ -172,6 +172,18 @@ impl CouncilMembership {
             key.salt(council),
             layout.parts_of(council),
         );
+        // The organiser's own node is believed about the losses that were being reported.
+        let logged = self
+            .own_log()
+            .await
+            .and_then(|log| log.replay(log.end()))
+            .into_iter()
+            .flat_map(|old| old.machine.records);
+        for part in
+            logged.filter(|(_, record)| record.has_lost).map(|(part, _)| part).chain(self.notices().lost)
+        {
+            state.records.entry(part).and_modify(|record| record.has_lost = true);
+        }
         // A later generation finds the imports in its census, unless they have been saved since.
         if key.generation() == 0 {
             state.name_imports(imports, me);

@@ -24,18 +24,13 @@ use crate::limits::{CALL_TIME, SLOW_CALL_TIME};
 use crate::outage::Lack;
 use crate::state_machine::{RestartPoint, offered_from};
 use crate::wire::{AskStance, BeginEra, FetchState, Promise};
-use crate::witness::{Canvass, Electorate, Offer, OfferedState, SignedMark};
+use crate::witness::{Canvass, Offer, OfferedState, SignedMark};
 
 /// After a start, a witness that knows better has this long to be found. Each member looks for its council at least every 6 s.
 const VETOES_AWAITED: Duration = Duration::from_secs(12);
 /// A canvass waits for the absent, so it begins this much sooner.
 const CANVASS_AHEAD: Duration = CALL_TIME;
 const CANVASS_PAUSE: Duration = Duration::from_secs(1);
-/// They are awaited for this long if so few as [`FORGETFUL_FEARED`] old disks could hide a mark that the absent have signed. A guess
-/// at how much longer than the others a computer may take to start. The canvass that counts begins after it.
-const LATECOMERS_AWAITED: Duration = Duration::from_secs(61);
-/// Three times as many as we assume.
-const FORGETFUL_FEARED: usize = 6;
 /// If most voters are there and may be sure, Raft is given this long to elect a leader.
 const ELECTION_AWAITED: Duration = Duration::from_secs(8);
 /// A candidate gives way for this long to each that comes before it, and as long again. It must end, or one liar could keep a
@@ -48,16 +43,9 @@ const MARKS_TRIED_MAX: usize = 8;
 /// The organiser's order lapses after this long.
 const ORDER_TRIED_FOR: Duration = Duration::from_secs(30);
 
-/// Whether a few old disks could hide a mark that the absent witnesses have signed.
-fn is_close(electorate: &Electorate, canvass: &Canvass) -> bool {
-    let is_absent = |peer| !canvass.is_able(peer);
-    electorate.members().into_iter().any(is_absent)
-        && electorate.lack_to_confirm(is_absent) <= FORGETFUL_FEARED
-}
-
 impl CouncilMembership {
     /// Whether this node is a signer, and has been without a working leader for long enough to canvass.
-    fn is_standing(&self) -> bool {
+    pub(super) fn is_standing(&self) -> bool {
         self.context.directory.is_signer(self.council, self.context.id())
             && self.waited() + CANVASS_AHEAD >= VETOES_AWAITED
     }
@@ -66,13 +54,6 @@ impl CouncilMembership {
     fn waited(&self) -> Duration {
         let joined = self.slot.lock().joined.map_or(Duration::MAX, |(_, when)| self.world().since(when));
         self.idle_for().min(joined)
-    }
-
-    /// Whether other candidates should give way to this one: not while it waits for latecomers.
-    pub(super) fn is_about_to_offer(&self) -> bool {
-        let is_held_up = self.leader.lock().awaits_latecomers
-            && self.context.uptime() + CANVASS_AHEAD < LATECOMERS_AWAITED;
-        self.is_standing() && !is_held_up
     }
 
     /// How long this candidate holds back once it could restart the council. `None` while vetoes are awaited.
@@ -102,25 +83,26 @@ impl CouncilMembership {
                 (point, ready_since, self.leader.lock().own_outage) = (None, None, None);
                 continue;
             }
-            let too_early_by = LATECOMERS_AWAITED.saturating_sub(self.context.uptime());
-            if self.leader.lock().awaits_latecomers && (CANVASS_AHEAD + CANVASS_PAUSE) > too_early_by {
-                self.world().sleep(too_early_by).await;
-            }
-            let is_early = self.context.uptime() < LATECOMERS_AWAITED;
+            let began = self.world().now();
             let canvass = self.canvass(&mut point).await;
             let (outage, voters) = self.assess(point.as_ref(), &canvass, None);
-            let awaits_latecomers =
-                is_early && point.as_ref().is_some_and(|point| is_close(&point.electorate, &canvass));
-            {
-                let leader = &mut *self.leader.lock();
-                (leader.own_outage, leader.awaits_latecomers) = (Some(outage), awaits_latecomers);
+            self.leader.lock().own_outage = Some(outage);
+            let awaited_for = point
+                .as_ref()
+                .map_or(Duration::ZERO, |point| canvass.latecomers_awaited_for(&point.electorate));
+            if !awaited_for.is_zero() {
+                // The canvass that counts begins when the wait is over, and not a whole canvass later.
+                if awaited_for < 2 * (CANVASS_AHEAD + CANVASS_PAUSE) {
+                    self.world().sleep_until(began + awaited_for.saturating_sub(CANVASS_PAUSE / 2)).await;
+                }
+                ready_since = None;
+                continue;
             }
             let is_willing = |peer| canvass.0.get(&peer).is_some_and(|stance| stance.is_willing);
             let ready = point.as_ref().zip(voters).filter(|(from, _)| {
                 from.electorate
                     .lack_to_restart(|peer| is_willing(peer) && canvass.accepts(peer, &from.offered))
                     == 0
-                    && !awaits_latecomers
             });
             let Some(((from, voters), delay)) =
                 ready.and_then(|ready| self.delay(ready.0, &canvass).map(|delay| (ready, delay)))
@@ -176,6 +158,9 @@ impl CouncilMembership {
             wanted.extend(point.iter().flat_map(|point| point.electorate.members()));
             let unasked: Vec<_> = wanted.iter().copied().filter(|&peer| asked.insert(peer)).collect();
             if unasked.is_empty() {
+                if let Some(point) = point {
+                    canvass.discount_the_blank(&point.established_witnesses(), self.context.id());
+                }
                 return canvass;
             }
             let (generation, signers) = directory

@@ -80,9 +80,10 @@ impl CouncilMembership {
             promised,
             mark,
             log_end: own.filter(|own| own.mark.is_none()).map(|own| own.place),
+            uptime: self.context.uptime(),
             is_willing: self.is_willing(candidate),
             // Nobody gives way to a candidate that has had its turn.
-            is_standing: self.is_about_to_offer()
+            is_standing: self.is_standing()
                 && offered.is_none_or(|when| self.world().since(when) >= TURN_ENDS_AFTER),
             life: self.context.store.is_writable().then_some(self.context.life),
         }

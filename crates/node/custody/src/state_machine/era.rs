@@ -123,6 +123,19 @@ impl RestartPoint {
         self.state.configuration.voters().all(|(_, voter)| voter == peer)
     }
 
+    /// Those of whom a majority has signed, or has a log. Newcomers in a change that is under way may not have yet, nor may anybody
+    /// before the first save.
+    pub fn established_witnesses(&self) -> Vec<PeerId> {
+        let CouncilState { witnesses, records, .. } = &self.state.machine;
+        match records.values().any(|record| record.saved.is_some() && !record.is_imported()) {
+            false => Vec::new(),
+            true if witnesses.is_empty() => {
+                self.state.configuration.established_voters().map(|(_, peer)| peer).collect()
+            }
+            true => witnesses.present().to_vec(),
+        }
+    }
+
     pub fn has_most_voters(&self, is_there: impl Fn(PeerId) -> bool) -> bool {
         let voters = self.state.configuration.next_voters();
         2 * voters.iter().filter(|&&voter| is_there(voter)).count() > voters.len()

@@ -4,16 +4,22 @@
 //! [`Offer`], and ask for their promises.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hivemesh_ids::PeerId;
 use hivemesh_trust::{Endorsement, Scope, Statement};
 use serde::{Deserialize, Serialize};
 
-use super::list::{Electorate, UNRELIABLE_MAX};
+use super::list::{Electorate, UNRELIABLE_MAX, majority};
 use super::mark::{Ballot, OfferedState, Place, SignedMark};
 use super::record::ERA_STEP_MAX;
 use crate::codec::encode;
 use crate::consensus::StateDigest;
+
+/// A guess at how much longer than the others a computer may take to start.
+const LATECOMERS_AWAITED: Duration = Duration::from_secs(61);
+/// Three times as many as we assume.
+const FORGETFUL_FEARED: usize = 3 * UNRELIABLE_MAX;
 
 /// All that decides a new era's first state. A witness promises one offer an era, so an era begins only once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +48,8 @@ pub struct Stance {
     pub is_standing: bool,
     /// `None` if it can't write to its disk, and so can neither promise nor vote.
     pub life: Option<u64>,
+    /// How long its process has run.
+    pub uptime: Duration,
 }
 
 /// The stances of all who have answered.
@@ -107,6 +115,35 @@ impl Canvass {
             None => mark.place.generation >= state.place.generation,
         };
         self.marks().into_iter().any(|signed| knows_better(signed) && is_genuine(signed))
+    }
+
+    /// Of these witnesses, a majority has signed something. Those that show no trace of it may have lost their disks, so no more of
+    /// them count than we assume to be unreliable, and never a majority. The others are treated as unable. `first` is kept first.
+    pub fn discount_the_blank(&mut self, witnesses: &[PeerId], first: PeerId) {
+        let is_blank =
+            |stance: &Stance| stance.life.is_some() && stance.mark.is_none() && stance.log_end.is_none();
+        let mut blank: Vec<_> =
+            self.0.iter_mut().filter(|(peer, stance)| witnesses.contains(peer) && is_blank(stance)).collect();
+        blank.sort_by_key(|(peer, _)| **peer != first);
+        let counted = UNRELIABLE_MAX.min(majority(witnesses.len()) - 1);
+        blank.into_iter().skip(counted).for_each(|(_, stance)| stance.life = None);
+    }
+
+    /// For how much longer the absent witnesses should be awaited, who may only be slow to start.
+    ///
+    /// That matters only if a few old disks could hide a mark that the absent have signed, and more have just restarted than we
+    /// assume to be unreliable.
+    pub fn latecomers_awaited_for(&self, electorate: &Electorate) -> Duration {
+        let members = electorate.members();
+        let is_absent = |peer| !self.0.contains_key(&peer);
+        let is_close = members.iter().any(|&peer| is_absent(peer))
+            && electorate.lack_to_confirm(|peer| !self.is_able(peer)) <= FORGETFUL_FEARED;
+        let mut uptimes: Vec<_> = members.iter().filter_map(|peer| Some(self.0.get(peer)?.uptime)).collect();
+        uptimes.sort();
+        uptimes
+            .get(UNRELIABLE_MAX)
+            .filter(|_| is_close)
+            .map_or(Duration::ZERO, |&uptime| LATECOMERS_AWAITED.saturating_sub(uptime))
     }
 
     pub fn is_able(&self, peer: PeerId) -> bool {

@@ -135,11 +135,10 @@ fn a_lost_save_is_warned_of_and_kept_through_a_blackout_until_the_organiser_disc
 #[test]
 fn a_council_that_is_founded_anew_goes_on_warning_of_earlier_losses() {
     run(216, async |bed| {
-        let (mut swarm, part, ..) = after_a_give_up(bed).await;
-        swarm.grow(4).await;
+        let (swarm, part, ..) = after_a_give_up(bed).await;
         swarm.wait(30).await;
         swarm.kill(&swarm.voters()[..5]);
-        swarm.recover(swarm.up()[0], &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(swarm.up()[0], 1).await.unwrap();
         swarm.wait(90).await;
         assert!(swarm.served()[&part].0.generation == 1 && all_warn_of(&swarm, &[part]));
     });

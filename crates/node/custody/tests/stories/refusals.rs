@@ -49,10 +49,8 @@ fn a_save_after_one_that_used_up_a_new_leaders_belief_waits_and_accuses_nobody()
     });
 }
 
-/// The review that follows ends every epoch. See `journal/bug-holder-that-died-with-the-leader.md`.
 #[test]
-#[should_panic(expected = "a running owner's steps were dropped")]
-fn known_bug_an_owner_that_runs_on_keeps_its_work_when_all_the_voters_restart() {
+fn an_owner_that_runs_on_keeps_its_work_when_all_the_voters_restart() {
     run(3, async |bed| {
         let (mut swarm, part, voters) = part_outside_the_council(bed).await;
         let before = swarm.history(part).steps_dropped();
