@@ -190,6 +190,11 @@ impl Host {
         HostStatus { parts, pressure: self.pressure(), rows_sent, rows_learned }
     }
 
+    /// Whether the council has confirmed the part's epoch. Until then that may never come to count.
+    pub fn has_begun(&self, id: PartId) -> bool {
+        self.parts.lock().get(&id).is_some_and(|owned| owned.unconfirmed.is_none())
+    }
+
     /// A part that has come back answers as it was handed over, until its council has confirmed the new epoch.
     fn part(&self, id: PartId) -> Option<Arc<Part>> {
         self.draining.lock().get(&id).cloned().or_else(|| self.held(id))

@@ -351,6 +351,8 @@ impl Node {
     pub fn status(&self) -> NodeStatus {
         let Inner { net, dht, orders, host, custody, corpus, trainer, .. } = &*self.0;
         let progress = self.progress();
+        let mut hosted = host.status();
+        hosted.parts.retain(|held| host.has_begun(held.part));
         NodeStatus {
             peers: dht.peers().len(),
             founding: net.founding().map(|founding| founding.to_string()).unwrap_or_default(),
@@ -369,7 +371,7 @@ impl Node {
             banned: net.is_banned_itself(),
             invite_only: self.0.run.invite_only,
             duplicate: net.duplicate(),
-            host: host.status(),
+            host: hosted,
             custody: custody.status(),
             train: trainer.as_ref().map(Trainer::status),
             corpus: corpus.as_deref().map(CorpusStore::status),

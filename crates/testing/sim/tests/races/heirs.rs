@@ -169,6 +169,8 @@ fn a_part_that_comes_back_to_its_old_owner_is_answered_for_while_the_council_is_
 
         swarm.stays_leaderless(10).await;
         assert!(!swarm.parts_on(owner).contains(&part), "the council must not have confirmed it");
+        let is_shown = node.status().host.parts.iter().any(|held| held.part == part);
+        assert!(has_loaded() && !is_shown, "`status` shows an epoch that the council may never confirm");
         swarm.a_newcomer_reaches(&[part], swarm.bystander(&[owner])).await;
     });
 }
