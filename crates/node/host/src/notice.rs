@@ -21,8 +21,11 @@ impl Host {
     pub(crate) fn count_outcomes(&self, caller: PeerId, outcomes: RowOutcomes) {
         self.rows_sent.fetch_add(outcomes.sent(), Ordering::Relaxed);
         self.world.meter().count("rows_sent", "", outcomes.sent());
+        // A host that is paused or has no experts hears from no honest trainer, so a liar would have the only word.
+        let has_experts = self.parts.lock().range(..PartId(self.spec.experts())).next().is_some();
+        let is_trained = has_experts && !self.is_paused.load(Ordering::Relaxed);
         // Its own trainer's calls cross no link, so they say nothing of it.
-        if caller != self.net.id() {
+        if is_trained && caller != self.net.id() {
             let member = self.net.member_behind(caller);
             self.dropped_rows.lock().note(member, outcomes, self.world.now());
         }
