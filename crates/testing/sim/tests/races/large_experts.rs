@@ -2,6 +2,7 @@
 
 use hivemesh_links::Host;
 use hivemesh_model::Batch;
+use hivemesh_scenario::{DiskLeft, Roles};
 use hivemesh_sim::small_text;
 use hivemesh_train::Trainer;
 use hivemesh_world::Attack;
@@ -89,5 +90,47 @@ fn no_noise_gets_in_under_cover_of_a_large_expert() {
         score(swarm, host, 20).await;
         let scored = score(swarm, host, 1).await;
         assert!((exported - scored).abs() < 0.03, "the export has {exported} bits, and not {scored}");
+    });
+}
+
+/// Every later fetch of a save then fails.
+#[test]
+fn no_noise_gets_in_under_cover_of_a_large_expert_whose_council_has_stopped() {
+    play(&SETS, async |swarm| {
+        let trainers = stop_with_a_large_expert(swarm).await;
+        notice(swarm, &trainers).await;
+        let liar = swarm.owner(PART).unwrap();
+        let host = *trainers.iter().find(|&&host| host != liar).unwrap();
+        // The voters that will die first give their parts away, so that every expert still answers.
+        let mut doomed = swarm.voters();
+        let majority = doomed.len() / 2 + 1;
+        doomed.retain(|voter| ![host, liar].contains(voter));
+        doomed.truncate(majority);
+        doomed.iter().for_each(|&voter| swarm.node(voter).unwrap().custody().set_parts_max(Some(0)));
+        let own_nothing = || doomed.iter().all(|&voter| swarm.parts_on(voter).is_empty());
+        swarm.until("they own nothing", 120, own_nothing).await;
+        let exported = swarm.judge_export(&small_text().held_out, &[host]).await.unwrap();
+        // The trainer must have the saves of the liar's other experts too, or it would go without those.
+        swarm.turn(liar, Attack::Garbage);
+        score(swarm, host, 20).await;
+        swarm.kill(&doomed, DiskLeft::Own);
+        swarm.stays_leaderless(30).await;
+        score(swarm, host, 20).await;
+        assert_eq!(swarm.owner(PART), Some(liar));
+        let scored = score(swarm, host, 1).await;
+        assert!((exported - scored).abs() < 0.03, "the export has {exported} bits, and not {scored}");
+    });
+}
+
+/// Steps then use a save that is some tens of seconds old, while their gradients go to the expert as it is now.
+#[test]
+fn a_large_expert_shrinks_while_steps_compute_it_from_an_old_save() {
+    race_in(&SETS, async |swarm| {
+        let trainers = stop_with_a_large_expert(swarm).await;
+        notice(swarm, &trainers).await;
+        swarm.set_working(true);
+        let has_shrunk = || trainers.iter().all(|&host| trainer(swarm, host).large_experts().is_empty());
+        swarm.until("it is within every trainer's filter", 900, has_shrunk).await;
+        swarm.judge_export(&small_text().held_out, &trainers).await.unwrap();
     });
 }

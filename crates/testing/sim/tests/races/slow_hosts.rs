@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
+use hivemesh_links::Host;
 use hivemesh_scenario::{Nemesis, Overrides, Plan, Scenario};
 use hivemesh_sim::{LEARNED_SHARE_MIN, Outcome, Swarm, small_text};
 
+const FAR: &str = include_str!("../../../../../scenarios/far.toml");
+const SLOW: &str = include_str!("../../../../../scenarios/slow.toml");
+
 /// Returns each host's rows, sent and learned from, in the minute after training has had so long to settle.
-fn rows_by_host(scenario: &str, settling_s: u64) -> Vec<(u64, u64)> {
-    let scenario = Scenario::parse(scenario, &Overrides::default()).unwrap();
+fn rows_by_host(scenario: &str, sets: &[&str], settling_s: u64) -> Vec<(u64, u64)> {
+    let sets = sets.iter().map(|&set| set.into()).collect();
+    let scenario = Scenario::parse(scenario, &Overrides { sets, ..Overrides::default() }).unwrap();
     hivemesh_testbed::run(scenario.seed, async |bed| {
         let plan = Plan::new(&scenario);
         let swarm = Swarm::new(&bed, &plan, small_text().train);
@@ -23,7 +28,7 @@ fn rows_by_host(scenario: &str, settling_s: u64) -> Vec<(u64, u64)> {
             Vec::from_iter(after.iter().map(|(host, now)| (now.0 - before[host].0, now.1 - before[host].1)));
         assert!(
             rows.iter().all(|&(sent, learned)| learned as f64 >= LEARNED_SHARE_MIN * sent as f64),
-            "{rows:?}"
+            "a host's experts learn from too few of their rows: {rows:?}"
         );
         rows
     })
@@ -31,12 +36,54 @@ fn rows_by_host(scenario: &str, settling_s: u64) -> Vec<(u64, u64)> {
 
 #[test]
 fn a_far_hosts_experts_learn_from_their_rows_from_the_start() {
-    let rows = rows_by_host(include_str!("../../../../../scenarios/far.toml"), 0);
+    let rows = rows_by_host(FAR, &[], 0);
     assert!(rows.iter().all(|&(sent, _)| sent > 50_000), "a host has been left out: {rows:?}");
 }
 
 #[test]
 fn slow_hosts_give_up_the_experts_that_they_cannot_serve() {
-    let rows = rows_by_host(include_str!("../../../../../scenarios/slow.toml"), 90);
+    let rows = rows_by_host(SLOW, &[], 90);
     assert_eq!(rows.iter().filter(|&&(sent, _)| sent > 100_000).count(), 3, "{rows:?}");
+}
+
+/// A leader goes by the median host's share, which is then a slow one's. See `journal/second-reading-of-routing.md`.
+#[test]
+#[should_panic(expected = "learn from too few of their rows")]
+fn known_bug_slow_hosts_give_up_their_experts_though_most_hosts_are_slow() {
+    let three_of_five = r#"links.classes=[
+        { name = "fast", share = 0.4, up_mbps = [50, 50], down_mbps = [50, 50] },
+        { name = "slow", share = 0.6, up_mbps = [0.5, 0.5], down_mbps = [50, 50] },
+    ]"#;
+    rows_by_host(SLOW, &[three_of_five], 150);
+}
+
+/// Half of the nodes are behind relays. Much of the shortfall is from reports that count twice, as in the next test.
+#[test]
+#[should_panic(expected = "learn from too few of their rows")]
+fn known_bug_hosts_behind_relays_learn_from_their_rows() {
+    rows_by_host(FAR, &["links.nat={ open = 0.5, port_restricted = 0.0, symmetric = 0.5 }"], 30);
+}
+
+/// A trainer that gets no reply sends its report again, though the host may have counted it. See the same entry.
+#[test]
+#[should_panic(expected = "hosts were told of")]
+fn known_bug_a_host_counts_each_row_once_though_its_replies_are_lost() {
+    let sets = vec![
+        r#"links.classes=[{ name = "fast", share = 1.0, up_mbps = [50, 50], down_mbps = [50, 50] }]"#.into(),
+    ];
+    let scenario = Scenario::parse(SLOW, &Overrides { sets, ..Overrides::default() }).unwrap();
+    hivemesh_testbed::run(scenario.seed, async |bed| {
+        let plan = Plan::new(&scenario);
+        let swarm = Swarm::new(&bed, &plan, small_text().train);
+        swarm.form(&mut Nemesis::new(&plan)).await.unwrap();
+        swarm.begin();
+        bed.sleep(Duration::from_secs(30)).await;
+        swarm.machine(Host(3)).set_mbps(50.0, 0.5);
+        bed.sleep(Duration::from_secs(90)).await;
+        let rows = swarm.rows_sent_and_learned();
+        let told: u64 = rows.values().map(|&(sent, _)| sent).sum();
+        let chosen: u64 =
+            rows.keys().flat_map(|&host| swarm.node(host).unwrap().client().visits_by_part()).sum();
+        assert!(told <= chosen, "hosts were told of {told} rows, and gates chose {chosen}");
+    });
 }
