@@ -20,7 +20,8 @@ use crate::membership::{peek_fence, peek_record};
 use crate::replica;
 use crate::snapshots::{is_snapshot_file, read_snapshot_file};
 use crate::state_machine::{CouncilState, PartRecord};
-use crate::witness::Place;
+use crate::witness::list::restart_quorum;
+use crate::witness::{Place, WitnessRecord};
 
 /// What the disks have of one part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,18 +60,18 @@ struct FoundCopy {
 /// What the disks have of one council, apart from copies.
 struct CouncilFiles {
     logs: Vec<PersistentState<CouncilState>>,
-    /// The latest mark that any of their nodes has signed.
-    witnessed: Place,
+    /// What each of their nodes has last signed as a witness.
+    signed: Vec<WitnessRecord>,
     /// The disks whose nodes followed another history than most did.
     split_off: BTreeSet<usize>,
 }
 
 impl CouncilFiles {
     async fn read(disks: &[Arc<dyn Disk>], council: u16) -> io::Result<Self> {
-        let mut witnessed = Place::default();
+        let mut signed = Vec::new();
         let (mut logs, mut followed) = (Vec::new(), Vec::<(usize, Chain)>::new());
         for (number, disk) in disks.iter().enumerate() {
-            witnessed = witnessed.max(peek_record(&**disk, council).await?.unwrap_or_default().place());
+            signed.extend(peek_record(&**disk, council).await?);
             let fence = peek_fence(&**disk, council).await?;
             let log = replica::peek(&**disk, council).await?;
             let logged =
@@ -88,14 +89,14 @@ impl CouncilFiles {
             followed.iter().filter(|(_, other)| own.is_rival_of(other)).map(|&(number, _)| number).collect()
         };
         let rivals = followed.iter().map(|(_, own)| rivals_of(own)).filter(|rivals| !rivals.is_empty());
-        Ok(Self { witnessed, logs, split_off: rivals.min_by_key(BTreeSet::len).unwrap_or_default() })
+        Ok(Self { signed, logs, split_off: rivals.min_by_key(BTreeSet::len).unwrap_or_default() })
     }
 }
 
 /// The most advanced of a council's logs, replayed.
 struct ReplayedLog {
     council_state: CouncilState,
-    /// Whether a majority of its voters' logs were read, so that it has every entry that was committed.
+    /// Whether it has every entry that was committed: a majority of its voters' logs were read, and no later era can have begun.
     is_complete: bool,
 }
 
@@ -136,7 +137,7 @@ impl OfflineArchive {
             images.sort_by_key(|image| image.generation);
             while let Some(generation) = images.first().map(|image| image.generation) {
                 let of_generation = images.extract_if(.., |image| image.generation == generation).collect();
-                let mut log = ReplayedLog::best_of(of_generation, files.witnessed);
+                let mut log = ReplayedLog::best_of(of_generation, &files.signed);
                 log.iter_mut().for_each(|log| log.is_complete &= !log.has_gone_back(&confirmed));
                 for (&part, record) in log.iter().flat_map(|log| &log.council_state.records) {
                     archive.newest_recorded.extend(record.saved_version().map(|saved| (part, saved)));
@@ -154,7 +155,7 @@ impl OfflineArchive {
         self.split_off.iter().copied().collect()
     }
 
-    /// The councils of which too few voters' disks were given to be sure which saves were the last, and those that
+    /// The councils of which too few voters' or witnesses' disks were given to be sure which saves were the last, and those that
     /// had been founded anew and had yet to find out.
     pub fn unconfirmed_councils(&self) -> Vec<u16> {
         let is_sure = |log: &ReplayedLog| {
@@ -264,9 +265,8 @@ impl ReplayedLog {
         })
     }
 
-    /// The log that would win an election among these, as it would be once its leader had committed it. It isn't complete
-    /// if a later place has been `witnessed`.
-    fn best_of(images: Vec<PersistentState<CouncilState>>, witnessed: Place) -> Option<Self> {
+    /// The log that would win an election among these, as it would be once its leader had committed it.
+    fn best_of(images: Vec<PersistentState<CouncilState>>, signed: &[WitnessRecord]) -> Option<Self> {
         let generation = images.iter().map(|persistent_state| persistent_state.generation).max()?;
         let peers = images.into_iter().filter(|persistent_state| persistent_state.generation == generation);
         let logs: Vec<_> = peers.filter(|log| log.base.is_some()).collect();
@@ -274,12 +274,26 @@ impl ReplayedLog {
         let best = logs.iter().max_by_key(|log| Place::new(generation, log.end()))?;
         let AppliedState { configuration, machine: council_state } = best.replay(best.end())?;
         let read = configuration.voters().filter(|(replica, _)| replicas.contains(replica)).count();
-        Some(Self {
-            council_state,
-            is_complete: 2 * read > configuration.voters().count()
-                && Place::new(generation, best.end()) >= witnessed,
-        })
+        let is_complete = 2 * read > configuration.voters().count()
+            && signed.iter().all(|record| record.place() <= Place::new(generation, best.end()))
+            && (council_state.witnesses.is_empty() || is_of_the_last_era(best, signed));
+        Some(Self { council_state, is_complete })
     }
+}
+
+/// A council can restart without most of its voters. It has not, if the witnesses that have promised nothing later than this log
+/// leave the others short of a quorum. A record doesn't name its node, so those count that have signed for the log's latest list.
+fn is_of_the_last_era(log: &PersistentState<CouncilState>, signed: &[WitnessRecord]) -> bool {
+    let ballot = Place::new(log.generation, log.end()).ballot();
+    let list_of = |record: &WitnessRecord| {
+        let is_of_this_era = record.promised == ballot && record.place().ballot() == ballot;
+        Some(log.replay(record.place().log_id()).filter(|_| is_of_this_era)?.machine.witnesses)
+    };
+    let lists: Vec<_> = signed.iter().filter_map(list_of).collect();
+    lists.iter().max_by_key(|list| list.revision()).is_some_and(|latest| {
+        let listed = latest.electorate().members().len();
+        lists.iter().filter(|&list| list == latest).count() + restart_quorum(listed) > listed
+    })
 }
 
 #[cfg(test)]

@@ -68,7 +68,7 @@ impl FolderSource {
         let unconfirmed: Vec<_> = folders.archive.unconfirmed_councils().iter().map(u16::to_string).collect();
         if !unconfirmed.is_empty() {
             eprintln!(
-                "Warning: most voters of council {} are not among these folders, or it had yet to finish a recovery, \
+                "Warning: too few voters or witnesses of council {} are among these folders, or it had yet to finish a recovery, \
                  so the newest copies are taken. A later save or a rollback may be unknown here.",
                 words::list(&unconfirmed)
             );
