@@ -54,11 +54,14 @@ impl PartRecord {
         self.epoch = self.epoch.saturating_add(1);
         if self.epoch < era.epoch_floor {
             self.epoch = era.epoch_floor;
-            // After a rollback, the later saves are the ones that the organiser has thrown away.
-            if !self.rewound {
-                let since = Version { generation, epoch: self.epoch, step: 0 };
-                self.lineage = self.lineage.branch(self.saved_version(), since);
-            }
+            self.branch_at(Version { generation, epoch: self.epoch, step: 0 });
+        }
+    }
+
+    fn branch_at(&mut self, since: Version) {
+        // After a rollback, the later saves are the ones that the organiser has thrown away.
+        if !self.rewound {
+            self.lineage = self.lineage.branch(self.saved_version(), since);
         }
     }
 }
@@ -162,7 +165,13 @@ impl RestartPoint {
         }
         if chain.scope.generation > machine.generation() {
             // The generation is the leap, and it has ended every epoch.
-            machine.records.values_mut().for_each(|record| (record.owner, record.serial) = (None, 0));
+            let since = Version { generation: machine.generation(), epoch: u32::MAX, step: 0 };
+            for record in machine.records.values_mut() {
+                (record.owner, record.serial) = (None, 0);
+                if !record.in_census {
+                    record.branch_at(since);
+                }
+            }
             (machine.authority, machine.era) = (Authority::new(chain), Era::default());
         } else {
             machine.leap(offer.draw);
