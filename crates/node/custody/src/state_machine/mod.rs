@@ -574,7 +574,7 @@ impl CouncilState {
                 }
             }
             Command::Snapshots(change) if !self.is_true(&change) => {}
-            Command::Snapshots(change) => self.catalog.apply(change, &mut self.records),
+            Command::Snapshots(change) => self.catalog.apply(change, &mut self.records, self.era.epoch_floor),
             Command::Resume { part, epoch, serial, from } => {
                 let generation = self.generation();
                 if let Some(record) = self

@@ -250,18 +250,18 @@ impl Catalog {
             _ => {}
         }
         if !change.is_of_a_rollback() {
-            self.edit(change, self.clock.at(now_s), records);
+            self.edit(change, self.clock.at(now_s), records, 0);
         }
     }
 
-    /// A change on the leader's word.
-    pub fn apply(&mut self, change: Change, records: &mut Records) {
+    /// A change on the leader's word. A part that goes back begins no epoch below `epoch_floor`.
+    pub fn apply(&mut self, change: Change, records: &mut Records, epoch_floor: u32) {
         if self.stage == Stage::Unseconded || change.is_of_a_rollback() {
-            self.edit(change, 0, records);
+            self.edit(change, 0, records, epoch_floor);
         }
     }
 
-    fn edit(&mut self, change: Change, running_s: u64, records: &mut Records) {
+    fn edit(&mut self, change: Change, running_s: u64, records: &mut Records, epoch_floor: u32) {
         let (is_running, has_place) = (self.stage == Stage::Running, self.entries().count() < 2 * PLACES);
         let begun_s = if is_running { running_s } else { 0 };
         match change {
@@ -308,7 +308,7 @@ impl Catalog {
                 };
                 let is_due = is_in_snapshot && (order.is_some() || !is_running);
                 if let Some(record) = records.get_mut(&part).filter(|record| !record.in_census && is_due) {
-                    roll_back(record, number, to);
+                    roll_back(record, number, to, epoch_floor);
                 }
             }
             _ => {}
@@ -318,7 +318,7 @@ impl Catalog {
 
 /// The new epoch fences the old weights' saves, and gives the restored ones a higher version.
 /// The lineage stays as it is, so that holders drop the saves that the organiser has thrown away.
-fn roll_back(record: &mut PartRecord, number: u64, to: Target) {
+fn roll_back(record: &mut PartRecord, number: u64, to: Target, epoch_floor: u32) {
     if record.rollback < number {
         record.rollback = number;
         let restored = match to {
@@ -327,7 +327,7 @@ fn roll_back(record: &mut PartRecord, number: u64, to: Target) {
             Target::Unchanged => return,
         };
         record.rewound |= record.saved.is_some() || restored.is_some();
-        (record.epoch, record.serial) = (record.epoch.saturating_add(1), 0);
+        (record.epoch, record.serial) = (record.epoch.saturating_add(1).max(epoch_floor), 0);
         (record.saved, record.salvaged) = (restored, record.rewound);
         record.given_up = false;
     } else if let Target::Checkpoint(copies) = to
