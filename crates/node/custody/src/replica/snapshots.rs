@@ -310,7 +310,7 @@ impl Replica {
     ) -> Option<Listed> {
         self.propose_and_answer(|_, _| Vec::new(), |_, _| ()).await?;
         let state = self.state.lock();
-        let (leader_state, (_, council_state)) = (state.leader_state.as_ref()?, state.raft.state()?);
+        let (leader_state, (_, council_state)) = (state.leader_state.as_ref()?, state.raft.confirmed()?);
         let view = self.view(council_state, leader_state.scheduler.time_as_leader(), config, orders)?;
         let listed = leader_state.snapshots.planner.list(&view, list.locate)?;
         let copies = listed.located.iter().flat_map(|(_, copies)| copies);
