@@ -255,7 +255,7 @@ fn one_member_can_give_a_council_that_is_founded_anew_no_false_snapshot_and_no_f
         let inventory = DiskInventory { held: vec![(PartId(0), label)], ..DiskInventory::default() };
         swarm.life(liar).net.serve(move |_, _: Search| std::future::ready(Some(inventory.clone())));
 
-        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(organiser, 1).await.unwrap();
         swarm.wait(120).await;
         let listed = list(&swarm).await;
         assert_eq!((listed.get(past), listed.get(id).map(|one| one.rate_scale)), (None, Some(1.0)));
@@ -320,7 +320,7 @@ fn a_council_that_is_founded_anew_takes_a_snapshots_last_copy_of_a_part_but_not_
         for &node in &others {
             swarm.restart(node).await;
         }
-        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+        swarm.give_up_council(organiser, 1).await.unwrap();
         swarm.wait(120).await;
 
         let (machine, archive) = (swarm.machine(organiser), &swarm.life(organiser).archive);

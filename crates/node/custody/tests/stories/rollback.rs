@@ -152,7 +152,7 @@ fn a_council_that_is_founded_anew_does_not_roll_back_again() {
         swarm.spread_orders();
         swarm.all_go_back(1, 20).await;
         swarm.save_all(30).await;
-        swarm.lose_and_recover_council(1).await;
+        swarm.lose_and_give_up_council(1).await;
         swarm.serve_all(90).await;
         swarm.fill_snapshot(snapshot.0, 30).await;
         swarm.wait(20).await;
@@ -174,7 +174,7 @@ fn a_council_that_is_founded_anew_obeys_an_order_that_the_old_one_never_heard() 
     run(163, async |bed| {
         let (mut swarm, snapshot) = ruined(bed, 14).await;
         swarm.sign_rollback(&snapshot, false);
-        swarm.lose_and_recover_council(1).await;
+        swarm.lose_and_give_up_council(1).await;
         swarm.spread_orders();
         swarm.all_go_back(1, 90).await;
         swarm.save_all(40).await;

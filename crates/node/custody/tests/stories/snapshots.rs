@@ -7,7 +7,6 @@ use hivemesh_custody::{
 };
 use hivemesh_ids::PartId;
 use hivemesh_testbed::run;
-use hivemesh_trust::FoundingKey;
 use hivemesh_world::Disk as _;
 
 use crate::swarm::Swarm;
@@ -84,12 +83,11 @@ impl Swarm {
     }
 
     /// Takes away the council's majority for good, and founds it anew.
-    pub async fn lose_and_recover_council(&mut self, generation: u32) {
+    pub async fn lose_and_give_up_council(&mut self, generation: u32) {
         let voters = self.voters();
         self.kill(&voters[..5]);
         let node = *self.up().last().unwrap();
-        let recover = self.life(node).custody.recover(FoundingKey::recovery(&self.organiser, 0, generation));
-        self.machine(node).run(recover).await.unwrap().unwrap();
+        self.give_up_council(node, generation).await.unwrap();
         self.wait(10).await;
         for &voter in &voters[..5] {
             self.restart(voter).await;
@@ -324,7 +322,7 @@ fn a_council_that_is_founded_anew_finds_the_same_snapshots() {
         let name = swarm.name_of(id).await;
         swarm.orders.rate_scale = 2.0;
         swarm.spread_orders();
-        swarm.lose_and_recover_council(1).await;
+        swarm.lose_and_give_up_council(1).await;
         swarm.serve_all(90).await;
         assert_eq!(swarm.fill_snapshot(id, 30).await.rate_scale, 0.5);
         assert_eq!(swarm.name_of(id).await, name);
