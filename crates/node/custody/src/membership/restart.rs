@@ -24,6 +24,7 @@ use crate::limits::{CALL_TIME, SLOW_CALL_TIME};
 use crate::outage::Lack;
 use crate::state_machine::{RestartPoint, offered_from};
 use crate::wire::{AskStance, BeginEra, FetchState, Promise};
+use crate::witness::restart::LATECOMERS_AWAITED;
 use crate::witness::{Canvass, Offer, OfferedState, SignedMark};
 
 /// After a start, a witness that knows better has this long to be found. Each member looks for its council at least every 6 s.
@@ -76,11 +77,12 @@ impl CouncilMembership {
 
     /// Runs for as long as the node does.
     pub async fn keep_restarting(self: Arc<Self>) {
-        let (mut point, mut ready_since) = (None, None);
+        let (mut point, mut ready_since, mut quorum_since) = (None, None, None);
         loop {
             self.world().sleep(CANVASS_PAUSE).await;
             if !self.is_standing() {
                 (point, ready_since, self.leader.lock().own_outage) = (None, None, None);
+                quorum_since = None;
                 continue;
             }
             let began = self.world().now();
@@ -90,7 +92,11 @@ impl CouncilMembership {
             let awaited_for = point
                 .as_ref()
                 .map_or(Duration::ZERO, |point| canvass.latecomers_awaited_for(&point.electorate));
-            if !awaited_for.is_zero() {
+            // Members that keep restarting must not begin the wait again and again.
+            quorum_since = voters.as_ref().and(quorum_since.or(Some(self.world().now())));
+            let has_awaited =
+                quorum_since.is_some_and(|since| self.world().since(since) >= LATECOMERS_AWAITED);
+            if !awaited_for.is_zero() && !has_awaited {
                 // The canvass that counts begins when the wait is over, and not a whole canvass later.
                 if awaited_for < 2 * (CANVASS_AHEAD + CANVASS_PAUSE) {
                     self.world().sleep_until(began + awaited_for.saturating_sub(CANVASS_PAUSE / 2)).await;

@@ -17,7 +17,7 @@ use crate::codec::encode;
 use crate::consensus::StateDigest;
 
 /// A guess at how much longer than the others a computer may take to start.
-const LATECOMERS_AWAITED: Duration = Duration::from_secs(61);
+pub const LATECOMERS_AWAITED: Duration = Duration::from_secs(61);
 /// Three times as many as we assume.
 const FORGETFUL_FEARED: usize = 3 * UNRELIABLE_MAX;
 
