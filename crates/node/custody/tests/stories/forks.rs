@@ -1,0 +1,359 @@
+//! Attempts to make two histories, to lose a confirmed save, or to give one version to two sets of weights.
+
+use std::time::Duration;
+
+use hivemesh_custody::{FoundOnDisk, read_checkpoint};
+use hivemesh_ids::{PartId, Version};
+use hivemesh_testbed::run;
+
+use crate::offline::open;
+use crate::stale::{copy_disks, forget_all_since, go_back, last_saves};
+use crate::swarm::Swarm;
+
+/// Four of nine miss some saves. After a blackout, three of the other five have no trace of their council, and two are late.
+fn three_forget_everything(forget: fn(&Swarm, usize)) {
+    run(640, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        let voters = swarm.voters();
+        swarm.kill(&voters[5..]);
+        swarm.wait(35).await;
+        swarm.kill(&voters[..5]);
+        for &node in &voters[2..5] {
+            forget(&swarm, node);
+        }
+        for &node in &voters[2..] {
+            swarm.restart(node).await;
+        }
+        swarm.wait(300).await;
+        assert!(swarm.leaders().is_empty());
+        for &node in &voters[..2] {
+            swarm.restart(node).await;
+        }
+        swarm.until("there is a leader", 120, |swarm| !swarm.leaders().is_empty()).await;
+        swarm.wait(120).await;
+    });
+}
+
+#[test]
+fn three_witnesses_with_empty_disks_do_not_promise_for_the_saves_that_they_have_forgotten() {
+    three_forget_everything(|swarm, node| swarm.machine(node).disk().wipe());
+}
+
+#[test]
+fn three_witnesses_that_have_lost_only_their_records_and_logs_do_not_either() {
+    three_forget_everything(|swarm, node| {
+        swarm.machine(node).disk().remove_where(|name| ["witness-0", "council-0"].contains(&name));
+    });
+}
+
+#[test]
+fn a_founders_early_disk_and_two_empty_ones_start_no_second_history() {
+    return_with_the_first_two_members(true);
+}
+
+/// Until the first save, they are taken for newcomers that have yet to sign.
+#[test]
+#[should_panic(expected = "began from None")]
+fn known_bug_a_founders_disk_from_before_the_first_save_and_two_empty_ones_start_no_second_history() {
+    return_with_the_first_two_members(false);
+}
+
+/// The founder's disk is from when the swarm had three members.
+fn return_with_the_first_two_members(had_saved: bool) {
+    run(641, async |bed| {
+        let mut swarm = Swarm::new(bed, 16);
+        swarm.grow(3).await;
+        swarm.settle(60).await;
+        if had_saved {
+            swarm.train(true);
+            swarm.save_all(30).await;
+        }
+        let early_disk = copy_disks(&swarm, &[0]);
+        let mut swarm = swarm.trained_by(9).await;
+        swarm.kill(&[0, 1, 2]);
+        swarm.wait(60).await;
+        let rest = swarm.up();
+        rest.iter().for_each(|&node| swarm.machine(node).pause(false));
+        swarm.isolate(&rest);
+        go_back(&mut swarm, &early_disk).await;
+        for node in [1, 2] {
+            swarm.machine(node).disk().wipe();
+            swarm.restart(node).await;
+        }
+        rest.iter().for_each(|&node| swarm.machine(node).resume());
+        swarm.wait(180).await;
+        assert!(swarm.leaders().iter().all(|(leader, _)| rest.contains(leader)), "it has a second council");
+    });
+}
+
+/// Newcomers that have yet to sign anything must not be taken for witnesses that have forgotten.
+#[test]
+fn a_blackout_at_any_moment_of_a_swarms_growth_needs_no_more_than_a_confirmation() {
+    for (first, newcomers) in [(2, 1), (3, 9)] {
+        for after_ms in (0..4000).step_by(if first == 2 { 40 } else { 200 }) {
+            println!("{first} members, {after_ms} ms after the newcomers");
+            run(642, async |bed| {
+                let mut swarm = Swarm::new(bed, 12);
+                swarm.grow(first).await;
+                swarm.settle(60).await;
+                swarm.train(true);
+                swarm.grow(newcomers).await;
+                swarm.bed.sleep(Duration::from_millis(after_ms)).await;
+                let everyone = swarm.up();
+                swarm.kill(&everyone);
+                for node in everyone {
+                    swarm.restart(node).await;
+                }
+                swarm.life(0).custody.confirm_alone();
+                swarm.save_all(150).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn the_folders_of_voters_that_their_council_has_restarted_without_are_not_called_complete() {
+    run(643, async |bed| {
+        let swarm = Swarm::training(bed, 24, 26).await;
+        swarm.wait(30).await;
+        let dead = swarm.voters()[..5].to_vec();
+        swarm.kill(&dead);
+        swarm.save_all(120).await;
+        let archive = open(&swarm, dead).await;
+        let is_stale =
+            |part| matches!(archive.find(part), FoundOnDisk::Saved(found) if Some(found) < swarm.saved(part));
+        assert!(swarm.parts().any(is_stale));
+        assert_eq!(archive.unconfirmed_councils(), [0], "old saves pass for the last");
+
+        swarm.kill(&swarm.up());
+        assert_eq!(open(&swarm, 0..24).await.unconfirmed_councils(), [0; 0]);
+    });
+}
+
+type Copies = Vec<(PartId, Version, usize)>;
+
+/// The copies of the last saves that these nodes have.
+fn held_by(swarm: &Swarm, nodes: &[usize]) -> Copies {
+    let copies = |part| {
+        let holders = swarm.holders(part).into_iter().filter(|holder| nodes.contains(holder));
+        holders.map(move |holder| (part, swarm.saved(part).unwrap(), holder))
+    };
+    swarm.parts().flat_map(copies).collect()
+}
+
+async fn assert_are_kept_and_reported(swarm: &Swarm, copies: Copies) {
+    assert!(!copies.is_empty());
+    for (part, version, holder) in copies {
+        let copy = read_checkpoint(swarm.machine(holder).disk(), part, version).await;
+        assert!(copy.is_some(), "a save has been deleted: {part:?} {version}");
+        let abandoned = swarm.life(holder).custody.status().abandoned;
+        assert!(abandoned.iter().any(|copy| copy.part == part && copy.version >= version), "{part:?}");
+    }
+}
+
+/// Seven of nine go back, and the organiser doesn't wait for them to restart.
+#[test]
+fn saves_that_turn_up_after_a_recovery_are_kept_and_reported() {
+    run(205, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        swarm.rest().await;
+        let (voters, older) = (swarm.voters(), last_saves(&swarm));
+        let (fresh, disks) = (&voters[..2], copy_disks(&swarm, &voters[2..]));
+        swarm.train(true);
+        swarm.save_all(40).await;
+        swarm.save_all(40).await;
+        swarm.rest().await;
+        let later = held_by(&swarm, fresh);
+        swarm.kill(&voters);
+        forget_all_since(&swarm, &older);
+        swarm.config.parts_max = Some(0);
+        go_back(&mut swarm, &disks).await;
+        swarm.wait(120).await;
+        swarm.recover(voters[2], &swarm.organiser, 1).await.unwrap();
+        swarm.config.parts_max = None;
+        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_parts_max(None));
+        swarm.train(true);
+        swarm.wait(120).await;
+        for &node in fresh {
+            swarm.restart(node).await;
+        }
+        swarm.wait(180).await;
+        assert_are_kept_and_reported(&swarm, later).await;
+    });
+}
+
+/// The old council has most of the witnesses, and saves all the while.
+#[test]
+fn the_saves_of_a_council_that_was_given_up_while_it_ran_are_kept_and_reported() {
+    run(54, async |bed| {
+        let swarm = Swarm::training(bed, 20, 40).await;
+        let voters = swarm.voters();
+        let side = Vec::from_iter(swarm.up().into_iter().filter(|node| !voters.contains(node)).take(7));
+        let rest = Vec::from_iter(swarm.up().into_iter().filter(|node| !side.contains(node)));
+        swarm.isolate(&side);
+        swarm.wait(40).await;
+        swarm.give_up_council(side[0], 1).await.unwrap();
+        swarm.wait(90).await;
+        swarm.train(false);
+        swarm.wait(30).await;
+        let mut passed_over = Vec::new();
+        for part in swarm.parts().filter(|&part| swarm.saved(part).unwrap().generation == 1) {
+            let saved = swarm.machine(rest[0]).run(swarm.life(rest[0]).archive.saved(part)).await;
+            let saved = saved.unwrap().unwrap().unwrap();
+            passed_over.extend(saved.holders.iter().map(|&peer| (part, saved.version, swarm.index(peer))));
+        }
+        swarm.bed.heal();
+        swarm.settle(180).await;
+        swarm.train(true);
+        swarm.wait(120).await;
+        assert_are_kept_and_reported(&swarm, passed_over).await;
+        assert!(swarm.up().into_iter().all(|node| !swarm.life(node).custody.status().abandoned.is_empty()));
+    });
+}
+
+/// An owner sleeps while heirs train its parts. Every other disk then goes back to when it was the owner.
+#[test]
+fn a_rollback_after_a_restart_makes_no_version_of_a_forgotten_history_again() {
+    run(644, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        let snapshot = swarm.take_snapshot().await;
+        swarm.rest().await;
+        let (_, sleeper) = swarm.ordinary_part();
+        let others = Vec::from_iter(swarm.up().into_iter().filter(|&node| node != sleeper));
+        let (disks, saves) = (copy_disks(&swarm, &others), last_saves(&swarm));
+        swarm.isolate(&[sleeper]);
+        swarm.wait(1).await;
+        swarm.machine(sleeper).pause(false);
+        swarm.train(true);
+        swarm.save_all(60).await;
+        swarm.kill(&others);
+        swarm.train(false);
+        forget_all_since(&swarm, &saves);
+        swarm.bed.heal();
+        swarm.machine(sleeper).resume();
+        go_back(&mut swarm, &disks).await;
+        swarm.serve_all(120).await;
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm.train(true);
+        swarm.wait(60).await;
+        assert!(swarm.parts().all(|part| swarm.history(part).rollbacks == 1));
+    });
+}
+
+/// The list changes whenever a member dies or comes, so these blackouts fall before, in and after a change.
+#[test]
+fn a_blackout_in_the_middle_of_a_change_of_witnesses_loses_no_save() {
+    for after_ms in (0..12_000).step_by(750) {
+        println!("{after_ms} ms after the deaths");
+        run(645, async |bed| {
+            let mut swarm = Swarm::training(bed, 16, 18).await;
+            let voters = swarm.voters();
+            let dead = Vec::from_iter(swarm.up().into_iter().filter(|node| !voters.contains(node)).take(2));
+            swarm.kill(&dead);
+            swarm.grow(3).await;
+            swarm.bed.sleep(Duration::from_millis(after_ms)).await;
+            let everyone = swarm.up();
+            swarm.kill(&everyone);
+            for node in everyone {
+                swarm.restart(node).await;
+            }
+            swarm.save_all(150).await;
+            assert_eq!(swarm.losses(), 0);
+        });
+    }
+}
+
+/// Each blackout cuts the restart from the one before at another point.
+#[test]
+fn a_council_restarts_although_its_restart_is_cut_again_and_again() {
+    for members in [3, 9] {
+        run(646, async |bed| {
+            let mut swarm = Swarm::training(bed, members, 12).await;
+            for after_ms in (11_500..18_000).step_by(250) {
+                let everyone = swarm.up();
+                swarm.kill(&everyone);
+                for node in everyone {
+                    swarm.restart(node).await;
+                }
+                swarm.bed.sleep(Duration::from_millis(after_ms)).await;
+            }
+            swarm.save_all(120).await;
+            assert_eq!(swarm.losses(), 0);
+        });
+    }
+}
+
+/// Seven of nine go back by one save, which the run made as it paused. The other two stay away for five minutes.
+#[test]
+#[should_panic(expected = "a save has been deleted")]
+fn known_bug_a_single_forgotten_save_that_turns_up_is_kept_and_reported() {
+    run(647, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        swarm.rest().await;
+        let (voters, older) = (swarm.voters(), last_saves(&swarm));
+        let (fresh, disks) = (&voters[..2], copy_disks(&swarm, &voters[2..]));
+        swarm.train(true);
+        swarm.wait(1).await;
+        swarm.rest().await;
+        let mut later = held_by(&swarm, fresh);
+        later.retain(|&(part, version, _)| Some(version) > older[part.0 as usize]);
+        swarm.kill(&voters);
+        forget_all_since(&swarm, &older);
+        go_back(&mut swarm, &disks).await;
+        swarm.train(true);
+        swarm.wait(300).await;
+        for &node in fresh {
+            swarm.restart(node).await;
+        }
+        swarm.wait(180).await;
+        assert_are_kept_and_reported(&swarm, later).await;
+    });
+}
+
+/// Four of nine are cut off, and miss some saves. The power then fails for the other five alone. Three return with old disks, and
+/// two take a minute longer.
+#[test]
+fn three_old_disks_undo_no_save_although_those_who_lag_have_never_restarted() {
+    run(648, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        swarm.wait(90).await;
+        let voters = swarm.voters();
+        let disks = copy_disks(&swarm, &voters[2..5]);
+        swarm.isolate(&voters[5..]);
+        swarm.wait(35).await;
+        swarm.kill(&voters[..5]);
+        swarm.bed.heal();
+        go_back(&mut swarm, &disks).await;
+        swarm.wait(55).await;
+        for &node in &voters[..2] {
+            swarm.restart(node).await;
+        }
+        let held = held_by(&swarm, &voters[..2]);
+        swarm.save_all(180).await;
+        for (part, save, _) in held {
+            assert!(swarm.history(part).descends(swarm.saved(part), save), "{part:?}");
+        }
+    });
+}
+
+#[test]
+fn three_members_that_keep_restarting_do_not_keep_a_council_waiting_for_a_latecomer() {
+    run(649, async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 18).await;
+        let voters = swarm.voters();
+        let restless = Vec::from_iter(swarm.up().into_iter().filter(|node| !voters.contains(node)));
+        swarm.kill(&swarm.up());
+        for node in (0..12).filter(|&node| node != voters[0]) {
+            swarm.restart(node).await;
+        }
+        for _ in 0..5 {
+            swarm.wait(40).await;
+            swarm.kill(&restless);
+            for &node in &restless {
+                swarm.restart(node).await;
+            }
+        }
+        assert!(!swarm.leaders().is_empty(), "eight of twelve have run for 200 s");
+    });
+}
