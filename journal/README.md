@@ -27,7 +27,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 | virtual time, the testbed or the simulator | the real node code in one process, where a seed replays exactly |
 | the lab, or "real processes" | one process for each node, behind emulated home links; a run is *void* if the lab itself fell behind |
 | the outside check | a black-box test that shares no code with the lab |
-| the forecast | a model of the code's rules, for swarms larger than we can run |
+| the stand-in | the simulator with a toy that is padded to `loom`'s bytes and job times |
+| the forecast | a model of the code's rules in Python, which the stand-in replaced |
 
 | [scenario](../scenarios) | is |
 | --- | --- |

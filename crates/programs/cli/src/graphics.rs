@@ -51,9 +51,7 @@ fn child_exit_code() -> Option<i32> {
 /// What does the arithmetic for a model, and why.
 pub fn in_words(spec: &ModelSpec) -> String {
     let why = match CARD_CHECK.get() {
-        _ if !cfg!(feature = "gpu") => {
-            "this build leaves the graphics card alone, since the link is the limit"
-        }
+        _ if !cfg!(feature = "gpu") => "this build leaves the graphics card alone",
         _ if !Device::suits_a_gpu(spec) => "this model is too small for a graphics card to help",
         None => "the graphics card is still being tried",
         Some(CardCheck::NoCard) => "no graphics card with a working driver was found",

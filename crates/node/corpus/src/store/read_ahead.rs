@@ -16,7 +16,7 @@ use crate::transfer::{self, AskMirroredChunk, MirroredChunk};
 use crate::{Digest, Manifest};
 
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
-/// It is assumed for a node that is slower, or has not begun. The forecast for `loom` on a home link is 24.
+/// It is assumed for a node that is slower, or has not begun. A node of `loom` on a home link makes about 24.
 const TOKENS_PER_S_MIN: f64 = 30.0;
 /// The node's pacer can't see what comes from the web. This keeps it to about 1.6 Mbps.
 const FETCH_EVERY: Duration = Duration::from_secs(5);

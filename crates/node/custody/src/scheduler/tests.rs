@@ -336,3 +336,23 @@ fn a_latecomer_gets_experts_of_every_layer() {
     harness.owned(peer(4)).iter().for_each(|(part, _)| by_layer[part.0 as usize / 64] += 1);
     assert!(by_layer.iter().all(|experts| (8..=24).contains(experts)), "{by_layer:?}");
 }
+
+/// It takes 3 s to fetch each, as a full-size expert does at 8 Mbps. See `journal/why-parts-move.md`.
+#[test]
+#[should_panic(expected = "was taken from the newcomer")]
+fn known_bug_a_newcomer_is_given_no_more_experts_than_it_can_fetch_in_time() {
+    let (mut swarm, newcomer) = (Harness::of(25, 512, 0), peer(26));
+    swarm.run(Duration::from_secs(120));
+    swarm.reports.insert(newcomer, MemberReport { site: 26, ..swarm.reports[&peer(1)].clone() });
+    let (mut given, mut fetched) = (Vec::new(), 0);
+    for tick in 1..=Duration::from_secs(180).as_millis() / TICK.as_millis() {
+        swarm.run(TICK);
+        let owned = Vec::from_iter(swarm.owned(newcomer).into_iter().map(|(part, _)| part));
+        let taken = given.iter().find(|part| !owned.contains(part));
+        assert!(taken.is_none(), "{taken:?} was taken from the newcomer");
+        given.extend(Vec::from_iter(owned.into_iter().filter(|part| !given.contains(part))));
+        fetched += usize::from(tick % (3000 / TICK.as_millis()) == 0 && fetched < given.len());
+        swarm.stuck = given[fetched..].to_vec();
+    }
+    assert!(fetched >= 19, "it has only {fetched} experts");
+}

@@ -6,8 +6,8 @@ import { inFormsWords, readChanges, showLimits } from "./limits.js";
 import { duration, find, make } from "./words.js";
 
 const POLL_MS = 500;
-// The forecast for Open Loom on links of 10 to 50 Mbit/s, which welcome.html also gives.
-const UNCAPPED_GB_A_MONTH = 8200;
+// What a node of Open Loom uses on links of 10 to 50 Mbit/s, which welcome.html also gives.
+const UNCAPPED_GB_A_MONTH = 12000;
 
 const form = find("welcome");
 const fields = form.elements;
