@@ -10,7 +10,7 @@ the commit that has it. An entry describes the code of its time; [the guides](..
 2. [Exact deltas](exact-deltas.md): keeping a trunk of 135M weights fresh over home links, and a bug that both our
    checkers missed.
 3. [Councils](councils.md): Raft at round trips of a second, and why a failover doesn't wait for the lease.
-4. [Voters that come back with old disks](rejoining.md): Raft when a disk can go back in time.
+4. [Witnesses](witnesses.md): one history, although disks go back in time and voters vanish.
 5. [No timer gives up a save](waiting-for-holders.md): our worst bug, which 130,000 simulator seeds had missed.
 6. [Lost packets](tail-loss.md): one parity packet against a 3 s deadline.
 7. [Training the whole `loom`](the-whole-loom.md): 12B weights on 200 nodes, at a third of the rate that we forecast.
@@ -41,6 +41,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 - [The first optimizer](optimizer.md): SOAP, and learning rates given per round trip of a gradient.
 - [Muon on whitened inputs](whitened-muon.md): what replaced SOAP, and a bias that oscillated.
+- [One study](one-study.md): experts against a dense model, the swarm's delays, and forms that stock programs load.
 - [Word tokens](word-tokens.md): which choices made on bytes hold with a tokenizer.
 - [Rounds](rounds.md): several layers call their experts together.
 - [Balancing](balancing.md): the routing bias that keeps experts' loads even.
@@ -67,6 +68,10 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Keeping a majority](keeping-a-majority.md): replacing voters faster than they die.
 - [Rejoining](rejoining.md): voters that come back with stale or empty disks.
 - [Model checking](model-checking.md): every state of a small council whose voters forget, and the two bugs that it showed.
+- [No council restarts on one disk](no-restart-on-one-disk.md): deleting forks and merges, for one confirmation by a lone founder.
+- [Witnesses](witnesses.md): one way to restart a council, in place of reviews and censuses.
+- [Checking the witnesses](checking-the-witnesses.md): a model check, real old folders, and the judges.
+- [Why parts kept moving](why-parts-move.md): 300 changes of owner after two crashes.
 - [Waking](waking.md): when an owner that slept may serve, and how an heir begins without a clock.
 - [Placement](placement.md): where parts and their copies go.
 - [Gathering](gathering.md): a run that waits until there is memory for it.
@@ -77,6 +82,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Waiting for holders](waiting-for-holders.md): no timer gives up a save.
 - [Checkpoint format](checkpoint-format.md): a version names 8-bit weights.
 - [Snapshots](snapshots.md): older states for one more copy, and a rollback that happens exactly once.
+- [Snapshots by hash](snapshots-by-hash.md): a name that never gives other weights, and age by running time.
 - [Fetching checkpoints](fetching-checkpoints.md): an export that starved itself with hedged requests.
 - [Large exports](large-exports.md): writing and scoring a model that is larger than memory.
 - [Starting from an export](starting-from-an-export.md): restoring a backup, and exporting from a dead swarm.
@@ -117,6 +123,9 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Volunteers, organisers and researchers
 
+- [One reader](one-reader.md): every command reads data alike, and refuses what it would misread.
+- [Undoing a mix](undoing-a-mix.md): a rollback that leaves bad data behind.
+- [What the page promises](what-the-page-promises.md): it says what has happened, and changes only what it was asked to.
 - [Invites and founding](invites-and-founding.md): a restored backup that founded the run twice.
 - [Sharing the corpus](corpus-sharing.md): text that outlives the founders, and when the organiser may leave.
 - [Reading datasets](reading-datasets.md): 20 GB of parquet in 236 s.
@@ -151,6 +160,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Benchmarks
 
+- [The stand-in](the-stand-in.md): a toy that shows the whole `loom`'s bottlenecks on one core.
+- [The missing factor](the-missing-factor.md): why the real run made half of what its stand-in did.
 - [The baseline](baseline.md): the first whole version.
 - [Earlier benchmarks](earlier-benchmarks.md): the figures that came next, with their misses.
 - [The second round's benchmarks](second-round-benchmarks.md): every scenario, before and after.
@@ -161,8 +172,10 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Bugs
 
-One entry for each: how it showed, its cause, the fix, what that cost, and the test. [The ledger](ledger.md) says in one line how each ended.
+One entry for each: how it showed, its cause, the fix, what that cost, and the test. [The ledger](ledger.md) says in one line how each stood at 1.0.0-rc.2, and [another entry](changes-of-rc2.md) what the fixes cost.
 
+- [A holder that died with the leader](bug-holder-that-died-with-the-leader.md): it cost its owner 90 s of work.
+- [The exported model ignored its arguments](bug-ignored-arguments.md): wrong losses and gradients in `transformers`.
 - [An export without links](bug-swap-without-links.md): a kill during the swap left no model, on Windows and FAT.
 - [Copies of the text](bug-text-copies.md): a holder that lies, a piece that stayed at three, and lost text that was added again.
 - [False claims kept a piece of the text from being copied](bug-false-claims-of-text.md)

@@ -11,7 +11,7 @@ The links lead to the causes, the other tests and the costs.
 | **not reached** | No fix was built. An argument that one would be large or costly counts as this. |
 | no bug | A test or a measurement shows that. |
 
-A test whose name has `known_bug_` is expected to fail, and has a row in [the known issues](../README.md#known-issues). An open bug that names no test has neither.
+A test whose name has `known_bug_` was expected to fail. Tests have the names that they had in that release, and many of those bugs have since been closed: [the known issues](../docs/known-issues.md) are today's.
 
 ## Saves, snapshots, text, keys and exports
 
