@@ -1,6 +1,6 @@
 # Trying to break the rules for slow hosts and large experts
 
-**Decision.** A host takes no report of dropped answers while it is paused or has no experts. Three other faults stay open, each with an expected failure in `races/slow_hosts.rs`.
+**Decision.** A host takes no report of dropped answers while it is paused or has no experts. Three other faults stay open, each with an expected failure in `races/slow_hosts.rs`. A fourth, an honest member that was named, has none.
 
 This is a second reading of [the fixes for slow hosts](bug-slow-hosts-experts.md#the-fix) and [for large experts](bug-large-experts.md#the-trainer-computes-it-from-the-save).
 All runs were of whole nodes on virtual time, one run each. Unless a row says otherwise, the swarm was `slow.toml`'s five nodes and 24 experts, all at 50 Mbps until a link was slowed.
@@ -12,6 +12,7 @@ All runs were of whole nodes on virtual time, one run each. Unless a row says ot
 | One downlink falls to 0.5 Mbps | Its experts had moved within 60 s, and no other host lost one. But [reports counted twice](#reports-count-twice). |
 | All five uplinks at 0.5 Mbps | Eight moves in the first minute, and then none. From 120 s on, hosts learned from 64% or more. |
 | Three uplinks of five at 0.5 Mbps | [The experts left, and came back](#most-hosts-are-slow). |
+| Two uplinks at 0.5 Mbps, and no host has room for more | Nothing moved. The two kept about 2% of the rows from 90 s on, and learned from 9 to 23% of those. The export agreed with the trainers at rest. |
 | The only trainer has a downlink of 0.3 Mbps | It blamed all four other hosts. After 21 moves the experts were even again. The biases gave nine tenths of the rows to its own five experts, and the others learned nothing. The export agreed with it at rest. |
 | `far.toml`, with half of the nodes behind relays | [Five hosts of twelve learned from 53 to 74%](#relays). |
 | One of two trainers reports a million dropped rows a second | The host kept its experts and its rows. |
@@ -20,9 +21,11 @@ All runs were of whole nodes on virtual time, one run each. Unless a row says ot
 | Training resumes with a large expert, so that steps use a save that is some tens of seconds old | We feared that gradients for an old save would make it grow. It was within both trainers' filters after 520 s, and the saved loss fell from 3.88 to 1.54 meanwhile. |
 | A large expert's host turns to noise, and its council stops | The score was 0.038 bits from the export if the council stopped first, and within 0.03 if the trainer had already fetched the saves of all that host's experts. Without a save it goes without the expert. |
 
-Looked at once a second, through up to 45 moves in a run, no expert's step ever went back. Not tried: a swarm with no room elsewhere, trainers that haven't heard of a pause, and a save of `loom`'s size.
+Looked at once a second, through up to 45 moves in a run, no expert's step ever went back. Not tried: trainers that haven't heard of a pause, and a save of `loom`'s size.
 
-The first run with a slow downlink failed the simulator's verdict, and we had not printed why. That was before councils had witnesses. With them, its seed and three others pass, which doesn't show that the cause is gone.
+**The first run with a slow downlink named an honest member** for false gradients to the trunk, by three accusers, 150 s after host 3's downlink fell. That was seed 4, at the commit "Describe how the export stays the model that was trained", where it repeats.
+We guess that it is the slow trainer, whose steps push the trunk's gradients though they lack most of their experts' answers. We didn't check that, or whether it happened before these fixes.
+Later commits give the seed another history, and there we couldn't make it happen, in four seeds of 180 s and two of 450 s. So it has no test, and nothing has mended it.
 
 ## One member had the only word
 
