@@ -52,6 +52,9 @@ No seed was changed, and no test is ignored or commented out.
 | Two stories that had a `lost` line for the saves of a council that was cut off | After `recover` they now assert that nothing is lost. After `give-up --all` no such line is written any more, and a new story asserts that the copies are kept and reported. |
 | The simulator's judges | Stricter in two ways: no second council is allowed, and no minute for a review. Looser in two: a stall is excused while the witnesses lack a quorum, and the organiser's order is given on a member's account of the outage, checked against who is down. |
 
+One new story was wrong. It asked a recovery to go on from the saves as they were before the order. But a mark was under way when the leader died, and three parts went on from
+step 64 where the story had noted 57. The new leader had confirmed those saves. It now asks for the old generation's last confirmed save, and for no earlier one than it noted.
+
 ## The known issues that were to be closed
 
 | group | tests | what became of them |

@@ -17,7 +17,7 @@ pub struct PartHistory {
     pub epochs: BTreeMap<Version, Option<Version>>,
     /// In order.
     pub owners: Vec<PeerId>,
-    saves: BTreeSet<Version>,
+    pub saves: BTreeSet<Version>,
     pub saved: Option<Version>,
     /// What was saved when each heir last said that it had loaded the part.
     saved_when_loaded: BTreeMap<PeerId, Option<Version>>,

@@ -150,7 +150,12 @@ fn the_organiser_stands_in_for_a_second_signer_and_loses_no_save() {
         let saved: BTreeMap<PartId, _> = swarm.parts().map(|part| (part, swarm.saved(part))).collect();
         swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
         save_those_with_holders(&swarm, 60).await;
-        assert!(swarm.served().keys().all(|part| swarm.history(*part).restored() == saved[part]));
+        // A mark may have been under way when the leader died. The new leader then confirms its saves too.
+        for part in swarm.served().into_keys() {
+            let history = swarm.history(part);
+            let last = history.saves.iter().copied().rfind(|save| save.generation == 0);
+            assert!(history.restored() == last && last >= saved[&part], "{part:?}");
+        }
     });
 }
 
