@@ -51,7 +51,7 @@ Witnesses that shrank to two would do the same. We first chose a floor of ten, b
 | 10 | 6 | 7 | 16 | 21 | 21, 21, 21 |
 | 14 | 8 | 9 | 15 | 19 | |
 | 16 | 9 | 10 | 15 | 18 | |
-| **18** | 10 | 11 | 15 | 17 | NIGHT18 |
+| **18** | 10 | 11 | 15 | 17 | 18, 17, 18 |
 
 A higher floor stops saving sooner in the evening. So it is three quarters of the most that the list has had, from 10 to 18, and a swarm of 60 still saves with a quarter of its members.
 Below ten a floor does harm: five witnesses must all promise, so one that has gone for good would block every restart.
@@ -75,3 +75,8 @@ Below ten a floor does harm: five witnesses must all promise, so one that has go
 - If seven disks of nine go back and the other two stay away for over a minute, the council goes on from the old state. A review would have found the later copies on any running holder.
 - Five friends are no better off: one scenario still saves nothing for 5,050 s of 7,200. With two disks that may be old, five must be unanimous.
 - Custody's product code grew by about 600 lines. Old logs still need the review's commands to be replayed.
+
+## Later
+
+A starved leader's handovers overran a story's 15 s, since a part that changes hands now waits for a mark too. Those entries are proposed at once, up to one a tick, and not at the
+next half second. The story passes, by a margin that was not measured. The table of costs is from before that.
