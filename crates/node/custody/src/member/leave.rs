@@ -55,10 +55,11 @@ impl Member {
         let dropped_before = self.owner.dropped_unsaved();
         let progress = &mut Progress::default();
         let is_confirmed = tokio::select! {
-            biased;
-            is_confirmed = self.hand_over(progress) => Some(is_confirmed),
-            () = self.run_out_of_time() => None,
-        };
+                    biased;
+                    is_confirmed = self.hand_over(progress) => Some(is_confirmed),
+                    () = self.run_out_of_time() => None,
+        never = self.have_holders_read() => never,
+                };
         let is_confirmed = match is_confirmed {
             Some(is_confirmed) => is_confirmed,
             // Its leaders may be keeping it for the sake of a part of which it has nothing.
@@ -68,6 +69,12 @@ impl Member {
             needs_folder: !is_confirmed,
             unsaved_parts: self.owner.dropped_unsaved() - dropped_before + self.owner.unsaved_parts(),
         }
+    }
+
+    /// Asks the holders once at the start, so that they read their disks while this node's parts and duties are handed over.
+    async fn have_holders_read<T>(&self) -> T {
+        join_all((0..self.context.layout.councils()).map(|council| self.find_other_copies(council))).await;
+        std::future::pending().await
     }
 
     async fn run_out_of_time(&self) {
