@@ -76,7 +76,9 @@ Below ten a floor does harm: five witnesses must all promise, so one that has go
 - Five friends are no better off: one scenario still saves nothing for 5,050 s of 7,200. With two disks that may be old, five must be unanimous.
 - Custody's product code grew by about 600 lines. Old logs still need the review's commands to be replayed.
 
-## Later
+## Stories at their limits
 
-A starved leader's handovers overran a story's 15 s, since a part that changes hands now waits for a mark too. Those entries are proposed at once, up to one a tick, and not at the
-next half second. The story passes, by a margin that was not measured. The table of costs is from before that.
+A part that changes hands now waits for a mark too, and a starved leader's handovers overrun one story's 15 s. That is a known issue. Proposing those entries at once, and not at the next half second,
+passed it ("Propose a handover's entries at once"). But a node on 1 Mbps then took over 40 s to be rid of its shards, probably because its batches were split over more marks, so that was reverted.
+
+A leaver of two councils took 38.2 s against a limit of 37. Its holders now read their disks during the handover, and not after it.

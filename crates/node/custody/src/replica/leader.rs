@@ -53,8 +53,6 @@ pub struct LeaderState {
     shown: BTreeSet<PeerId>,
     behind: BTreeSet<PeerId>,
     ticks: u64,
-    /// The tick in which an entry was last proposed out of turn.
-    hurried: u64,
     /// The commands of the next entry. `entry_waiters` are told when it has been confirmed.
     next_entry: Vec<SignedCommand>,
     entry_bytes: usize,
@@ -164,7 +162,6 @@ impl Replica {
                 announced: None,
                 receipts: ReceiptCheck::new(now, unsaved),
                 ticks: 0,
-                hurried: 0,
                 next_entry: Vec::new(),
                 entry_bytes: 0,
                 entry_waiters: Vec::new(),
@@ -311,16 +308,6 @@ impl Replica {
                 self.is_stalled(&leader_state.marking),
                 due_poll,
             ));
-        }
-    }
-
-    /// Proposes the next entry now, but only once a tick. A part that changes hands is served by nobody until it is confirmed.
-    pub(super) fn hurry(self: &Arc<Self>, ReplicaState { raft, leader_state, .. }: &mut ReplicaState) {
-        if let Some(leader_state) =
-            leader_state.as_mut().filter(|led| led.hurried < led.ticks && self.directory.slowdown() == 1)
-        {
-            leader_state.hurried = leader_state.ticks;
-            self.propose_entry(raft, leader_state);
         }
     }
 

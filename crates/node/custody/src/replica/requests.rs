@@ -45,11 +45,7 @@ impl Replica {
 
     /// The first signature for an ownership certificate. `None` unless the epoch is still the caller's.
     pub async fn confirm_owner(self: &Arc<Self>, peer: PeerId, asked: ConfirmOwner) -> Option<Confirmed> {
-        let applied = self.with(|state| {
-            let applied = state.leader_state.as_mut()?.submit(Vec::new());
-            self.hurry(state);
-            Some(applied)
-        });
+        let applied = self.with(|state| Some(state.leader_state.as_mut()?.submit(Vec::new())));
         self.world().within(CONFIRMATION_AWAITED, applied??).await?.ok()?;
         let state = self.state.lock();
         self.confirmation(state.raft.confirmed().filter(|_| state.leader_state.is_some())?.1, peer, &asked)
@@ -201,13 +197,10 @@ impl Replica {
     ) -> Option<T> {
         let applied = self.with(|state| {
             let (leader_state, (_, council_state)) = (state.leader_state.as_mut()?, state.raft.state()?);
-            let own = propose(&leader_state.scheduler, council_state);
-            let is_handover = own.iter().any(|command| matches!(command, Command::Assign { .. }));
-            let applied = leader_state.submit_with(relay(council_state), own);
-            if is_handover {
-                self.hurry(state);
-            }
-            Some(applied)
+            Some(
+                leader_state
+                    .submit_with(relay(council_state), propose(&leader_state.scheduler, council_state)),
+            )
         });
         self.world().within(SLOW_CALL_TIME, applied??).await?.ok()?;
         let state = self.state.lock();
