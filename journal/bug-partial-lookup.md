@@ -42,3 +42,9 @@ The twin failed on seed 10 while successors didn't count: a newcomer that notice
 The cost is that `lookup` can time out for those 12 s when nobody lies. That rule missed [two honest cases](bug-lookups-past-silent-servers.md).
 
 **Tried against it.** The tests of the lying server and of first lookups pass on 12 other seeds, with their first limits. On real processes, among 10 to 16 nodes on home links and behind routers, with moves and kills, 750 joins took 3.1 s at the median and 6.8 s at most. Two more missed, to an owner that had been killed.
+
+## An impostor's record outlived the owner's
+
+`an_impostor_that_says_it_is_busy_hides_no_expert` began to fail when other changes shifted the times at which records are written. A client that watches nothing reads a part's
+records again only when none is left in its cache. The owner's expired 3 s before the impostor's, so every 24 s three calls went to a host that had already failed: 11 of 100, where the test allows 10.
+The client now reads again first, for up to 1.2 s, if the only claimant has failed and the proven owner is still heard. The test is unchanged.

@@ -22,6 +22,10 @@ impl Client {
         part: PartId,
         deadline: Instant,
     ) -> Result<OwnershipClaim, CallError> {
+        if self.has_only_failed_claims(part) {
+            let deadline = deadline.min(self.world().now() + REREAD_EVERY);
+            let _in_the_cache = self.claims(part, true, deadline).await;
+        }
         let (likeliest, proven) = self.choose(part, &self.cached_claims(part));
         if let Some(claim) = likeliest.into_iter().chain(proven).find(|claim| self.is_alive(claim)) {
             return Ok(claim);
@@ -31,6 +35,18 @@ impl Client {
             claim = self.claim_in_cache(part, |_| true) => Ok(claim),
             outcome = self.read_owner(part, deadline) => outcome,
         }
+    }
+
+    /// Whether a live owner's record has expired from the cache before that of a claimant that has already failed.
+    fn has_only_failed_claims(&self, part: PartId) -> bool {
+        let (Some(claim), None) = self.choose(part, &self.cached_claims(part)) else { return false };
+        let owner = {
+            let owners = self.shared.owners.lock();
+            owners.proven_host(part).filter(|_| owners.is_unresponsive(part, claim.host, self.world().now()))
+        };
+        owner.is_some_and(|owner| {
+            owner != claim.host && self.net().is_connected(owner) && !self.net().is_silent(owner)
+        })
     }
 
     /// Returns a claim of a newer epoch, if one appears while the host of `called` is silent or has just refused.

@@ -260,6 +260,10 @@ impl OwnerCache {
         self.parts.get(part.0 as usize).is_some_and(|entry| entry.proven == Some((host, epoch_of(version))))
     }
 
+    pub fn proven_host(&self, part: PartId) -> Option<PeerId> {
+        Some(self.parts.get(part.0 as usize)?.proven?.0)
+    }
+
     pub fn is_blocked(&self, part: PartId, host: PeerId, now: Instant) -> bool {
         self.parts.get(part.0 as usize).is_some_and(|entry| entry.blocked.has(host, now))
     }
