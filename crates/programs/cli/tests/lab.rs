@@ -170,7 +170,7 @@ fn bad_input_gets_one_line_and_damages_nothing() {
     for (arguments, remedy) in [
         ("run missing.toml --data text --out new", "can't read the scenario"),
         ("run test.toml --data text --out new --set swarm.node=3", "unknown key `node`"),
-        ("run test.toml --data missing --out new", "give a text file"),
+        ("run test.toml --data missing --out new", "give parquet, JSONL, CSV or text files"),
         ("run test.toml --data text --out .", "a new or empty folder"),
         ("solo test.toml --data text --out text", "a folder with room"),
         ("run test.toml --data text --out new --slice 2/2 --machines a,b --start-at 0", "give 0/2 to 1/2"),
