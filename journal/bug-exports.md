@@ -27,7 +27,7 @@ So an export now refuses to replace one with another tokenizer. `no_export_takes
 **Tried against it.** An export of a snapshot removed the folder's `contributors.json`, which nothing can replace once the
 swarm is gone. It now stays, with a warning. The swap without links was [mended later](bug-swap-without-links.md).
 
-**A resumed export kept old parts.** [The strict check](../check/PROMISES.md) found parts that were a few saves older than the export's last start, and we first took that for harmless. But nothing bounded
+**A resumed export kept old parts.** [The strict check](strict-check-runs.md) found parts that were a few saves older than the export's last start, and we first took that for harmless. But nothing bounded
 their age: an attempt of a week before would have been mixed with today's saves, and called the last saves. A part is now kept only if its council says that it still is the last save. The progress log
 disowns it before it is overwritten. With `--partial` it stands in for one that can't be had, and is named as older. `a_resumed_export_keeps_only_the_parts_that_are_still_the_last_saves` failed before.
 The cost is that an export of a swarm that trains fetches nearly everything again. One of a snapshot, or of a paused run, goes on from where it was.

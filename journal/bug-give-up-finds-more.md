@@ -1,6 +1,6 @@
 # A give-up that found a later checkpoint kept nothing
 
-**How it showed.** In [the strict check](../check/PROMISES.md)'s run 13, a part that was given up at step 38 went on from step 40, which a running member had and
+**How it showed.** In [the strict check](strict-check-runs.md)'s run 13, a part that was given up at step 38 went on from step 40, which a running member had and
 nobody had confirmed. No member warned, and the copies of step 38 were dropped when their holders returned, though the order had said that they would be kept.
 
 **Cause.** Only going back counted as a loss, and the save counted as an ancestor of the later checkpoint. Two members' word is all that stands behind that one.

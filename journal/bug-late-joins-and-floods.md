@@ -38,7 +38,7 @@ Packets are lost at random there, so no number of repeats can rule a late join o
 
 **Fix.** Such a second counts if all the packets that did arrive had stood in a queue, and some of those went to a peer that the node had dialled itself. Without that last condition, callers that lose their replies could lower the estimate, as an existing test showed. In the seed that we traced, the estimate is then right after 6 s.
 
-**Test.** `newcomers_reach_an_owner_whose_uplink_has_collapsed` begins its joins 10 s after the collapse, and passes on 24 seeds. On real processes ([run 38](../check/PROMISES.md)) every join was then answered,
+**Test.** `newcomers_reach_an_owner_whose_uplink_has_collapsed` begins its joins 10 s after the collapse, and passes on 24 seeds. On real processes ([run 38](strict-check-runs.md)) every join was then answered,
 but seven still took 10.9 to 15.9 s, and began up to 26 s after the fall. That owner also led its council. We didn't trace them.
 
 **Still open.** Joins that begin in the first seconds can be late: `known_bug_newcomers_reach_an_owner_just_as_its_uplink_collapses`. A second is judged once its acknowledgements are due, and it takes two, or each short outage would cost a node its estimate.
@@ -58,7 +58,7 @@ A node that hears nobody else for 3 s can still be misled, since it sees just wh
 
 **Cost.** A join through a banned node takes up to 2.5 s longer. Its own `status` may still say for 20 s that it is banned.
 
-**Tried against it.** Its test passes on 12 other seeds. On real processes one join was still late, to an owner that had been banned and unbanned in a blackout ([run 45](../check/PROMISES.md)).
+**Tried against it.** Its test passes on 12 other seeds. On real processes one join was still late, to an owner that had been banned and unbanned in a blackout ([run 45](strict-check-runs.md)).
 By the record, that owner answered other newcomers all the while. This one came through a member that had gone down between the ban and its end, and had been back for 7 s. So it most likely took the old ban, and a pure client asks for orders again only after 30 s.
 `a_member_that_was_down_when_a_ban_was_lifted_keeps_no_newcomer_from_an_expert` forces that, and failed before. Now a node that holds any ban, and has missed a comparison of orders, also catches up before it answers a newcomer,
 which can take 2.5 s. Run 45 was not repeated.

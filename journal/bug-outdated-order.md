@@ -3,7 +3,7 @@
 **How it showed.** In two ways.
 
 - A snapshot was ordered 2 s before five of nine voters died, and `order recover` followed. The command waited for three minutes, and would then have said that the swarm goes on with it
-  ([run 48](../check/PROMISES.md)).
+  ([run 48](strict-check-runs.md)).
 - The voters forgot a snapshot and its order, and came back with calendars that were behind. They heard of the order just before its date, and took the id again, with other weights.
 
 **Cause.** A new generation takes no id from before its founding, but the list told only of reviews. And an order bore nothing but its id, so one that was heard of at its date looked just like one that was given then.

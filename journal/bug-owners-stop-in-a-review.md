@@ -1,6 +1,6 @@
 # An owner stopped serving while its expert was still in review
 
-**How it showed.** In [run 52](../check/PROMISES.md) a join took 10.2 s. Its expert's owner was running, but had served nothing for some seconds.
+**How it showed.** In [run 52](strict-check-runs.md) a join took 10.2 s. Its expert's owner was running, but had served nothing for some seconds.
 
 **Cause.** Owners serve on during a review only while every part is in it. One that waits longer than the others, for a holder that is away, is served by nobody.
 

@@ -1,6 +1,6 @@
 # A node sent a little more than its upload limit
 
-**How it showed.** On real processes a node sent 1.0005 Mbps over 45 s, under a limit of 1 ([run 41](../check/PROMISES.md)).
+**How it showed.** On real processes a node sent 1.0005 Mbps over 45 s, under a limit of 1 ([run 41](strict-check-runs.md)).
 
 **Cause.** It was paced at exactly the limit, and the pacer may run about 0.15 s ahead of its rate. A measure that begins when it is level and ends when it is ahead comes out over.
 

@@ -11,7 +11,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from strict import keeping_rules, plug_rules, telling_rules
+from strict import keeping_rules, plug_rules, telling_rules, witness_rules
 
 ENDS = {
     "down": ("up",),
@@ -446,7 +446,7 @@ def judged(events):
     judge = Judge(events)
     for rule in (judge.saves, judge.versions, judge.calls, judge.gradients, judge.joins, judge.taking, judge.nodes):
         rule()
-    for rule in (*keeping_rules.ALL, *telling_rules.ALL, *plug_rules.ALL):
+    for rule in (*keeping_rules.ALL, *telling_rules.ALL, *plug_rules.ALL, *witness_rules.ALL):
         rule(judge)
     return judge
 
