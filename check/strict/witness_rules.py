@@ -15,15 +15,19 @@ LEARNED_SHARE_MIN = 0.75
 def running_owners(judge: Any) -> None:
     """An owner that no fault and no order has touched loses no step when its part moves or takes a new epoch."""
     orders = judge.ev["way_back"] + judge.ev["recover"]
-    for claims in judge.claims.values():
+    shown = judge.forwards + judge.saveds
+    for part, claims in judge.claims.items():
+        seen = claims + [e for e in shown if e["part"] == part]
         serving = sorted((c for c in claims if c["serving"]), key=lambda c: (c["version"], c["t"]))
         epochs = [list(epoch) for _, epoch in groupby(serving, lambda c: c["version"][:2])]
         for old, (first, *_) in pairwise(epochs):
             if not (before := [c for c in old if c["t"] < first["t"]]):
                 continue
             last = before[-1]
-            is_ordered = any(o["t0"] < first["t"] and last["t"] < o["t"] + ORDER_ACTS_S for o in orders)
-            if not is_ordered and not judge.faults_on(last["host"], last["t"] - LEASE_S, first["t"]):
+            # An owner that was deposed in a fault serves on until it hears of that.
+            ended_t = min(last["t"], *(e["t"] for e in seen if e["version"][:2] > last["version"][:2]))
+            is_ordered = any(o["t0"] < first["t"] and ended_t < o["t"] + ORDER_ACTS_S for o in orders)
+            if not is_ordered and not judge.faults_on(last["host"], ended_t - LEASE_S, first["t"]):
                 holds = first["version"][2] >= last["version"][2]
                 judge.need("P70", holds, "a running owner's steps were thrown away", last, first)
 
