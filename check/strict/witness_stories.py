@@ -137,7 +137,9 @@ def upgrade(rig: Rig, older: str, stale: str = "1", empty: str = "1", late: str 
     ways = ["stale"] * int(stale) + ["empty"] * int(empty) + ["late"] * int(late)
     way, invite = dict(zip(rig.voters(), ways, strict=False)), rig.fresh_invite()
     each(lambda node: node.kill(), rig.nodes)
-    rig.take("--folder", "offline-model-before", "--from-folders", *(node.folder for node in rig.nodes))
+    # This takes a log's last entries as committed. Every confirmed save is in several logs, so also in a sound one.
+    sound = [node.folder for node in rig.nodes if way.get(node) not in ("stale", "empty")]
+    rig.take("--folder", "offline-model-before", "--from-folders", *sound)
     saves = json.loads((rig.options.out / "record" / "offline-model-before" / "versions.json").read_text())
 
     def start(node: Node) -> None:
