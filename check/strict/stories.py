@@ -23,7 +23,7 @@ def _gentlest(rig, choices):
 
 def recover_if_stuck(rig, after, limit_s=100):
     if not rig.wait_for_saving(after, limit_s) and (members := rig.those(lambda s: s["peers"])):
-        # A founder that has restarted alone needs only its confirmation. Otherwise the second order tries a recovery first.
+        # A founder that has restarted alone needs only its confirmation. `give-up --all` tries a recovery first.
         if not any("hivemesh order recover`" in trouble for trouble in (rig.founder.look() or {}).get("troubles", [])):
             rig.order("give-up", "--all", ev="recover", on=members[0])
         else:
