@@ -70,3 +70,8 @@ into incomplete ones.
 - Two stories failed on one intermediate commit and passed after unrelated changes, with no fix. A leaver took 37.7 s against
   a limit of 37, in a swarm with no snapshot; eight seeds take 28.2 to 36.5 s. And a leader's chain stopped growing at 1,500 of the
   1,900 certificates that a story needs, which three seeds have not repeated and we did not trace.
+- The run's last snapshot used to wait for parts in review, and that condition was deleted with the reviews ("Confirm entries by
+  witnesses, and restart councils on their promises"). After a restart it then began while some saves were only on absent
+  members, and closed ten minutes later without five parts. It now waits, for a day at most, for any part whose save has no
+  running holder or that is in a census. The price is that a holder that has gone for good delays it until the organiser gives
+  the part up. `no_snapshot_takes_the_recorded_save_of_a_part_that_waits_for_a_later_one` found it.

@@ -56,9 +56,16 @@ impl Planner {
         let records = &view.council_state.records;
         // Before the first save, an automatic one would only fill the disks with initial weights.
         let has_saved = records.values().any(|record| record.saved.is_some());
+        // A manifest is open for ten minutes only, so the run's last would lack such a part for good.
+        let is_out_of_reach = |record: &PartRecord| {
+            let is_away = |saved: &Copies| !saved.holders.iter().any(|peer| self.members.contains_key(peer));
+            record.in_census || record.saved.as_ref().is_some_and(is_away)
+        };
         let awaits_saves = |id: SnapshotId| {
             view.may_await_saves(id)
-                && (!view.knows_members() || self.members.values().any(|holder| holder.status.has_unsaved))
+                && (!view.knows_members()
+                    || records.values().any(is_out_of_reach)
+                    || self.members.values().any(|holder| holder.status.has_unsaved))
         };
         // An owner may have learned something that it has yet to save, so it is asked for a save.
         let is_unsaved =
