@@ -71,6 +71,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [No council restarts on one disk](no-restart-on-one-disk.md): deleting forks and merges, for one confirmation by a lone founder.
 - [Witnesses](witnesses.md): one way to restart a council, in place of reviews and censuses.
 - [Checking the witnesses](checking-the-witnesses.md): a model check, real old folders, and the judges.
+- [A second reading of custody](second-reading-of-custody.md): eight ways to fork or lose a save that the first witnesses had.
 - [Why parts kept moving](why-parts-move.md): 300 changes of owner after two crashes.
 - [Waking](waking.md): when an owner that slept may serve, and how an heir begins without a clock.
 - [Placement](placement.md): where parts and their copies go.
@@ -138,6 +139,9 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## How we test
 
+- [The test loop](the-test-loop.md): an incremental profile with overflow checks, and nextest.
+- [The outside check of the witnesses](outside-check-of-witnesses.md), and [the strict check's earlier runs](strict-check-runs.md).
+- [A second reading of routing](second-reading-of-routing.md): where the rules for slow hosts still fail.
 - [The simulator](simulator.md): the real node code on virtual time.
 - [Bugs from the simulator](bugs-from-the-simulator.md): every failure that it found.
 - [The history and its checker](history-checker.md): what is recorded, and how the promises are read.

@@ -342,7 +342,7 @@ A test whose name has `known_bug_` was expected to fail. Tests have the names th
 | [Learners piled up while a sole voter waited for its note](bug-learners-pile-up.md) | fixed | `a_council_grows_after_a_crowd_has_come_while_the_organisers_folder_was_full` |
 | [A large expert is left out for a few more checks after a quiet answer](bug-large-experts.md) | **not reached** | No other rule was tried. `known_bug_an_export_is_what_trainers_see_after_they_have_checked_only_a_quiet_answer` |
 | [Two seeds' exports differ from a trainer's score, and one seed's part stays unsaved for 85 s](long-checks.md#the-last-seeds) | **not reached** | No cause was found, and there is no test. |
-| [Snapshots pass their half of the disk by a few kilobytes](../check/PROMISES.md#the-latest-runs) | **not reached** | There is no test. |
+| [Snapshots pass their half of the disk by a few kilobytes](strict-check-runs.md) | **not reached** | There is no test. |
 | [Eleven loosened tests](bug-loosened-tests.md) | done | Five were restored, and six confirmed by a second reader. [Later changes](tests-that-changed.md) were read too. |
 | [Every promise checked from outside](../check/PROMISES.md) | done | Its table has each result, and the commit. |
 | [Every scenario and drill on the final code](long-checks.md) | **not reached** | All 50 drills passed. `modest` and `deep` were not run, and `thousand` was void. That entry has each one's commit. |
