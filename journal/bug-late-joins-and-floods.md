@@ -128,3 +128,22 @@ There the link is full from the first second, and soon over four fifths of what 
 
 So a limit on the DHT's calls helps, but only if it holds from the first second, before any rate can be known. We didn't put it on every newcomer, whose first lookups would wait for it on any link.
 [Earlier attempts](pacer.md#not-fixed-a-link-far-slower-than-the-first-guess) were for the uplink.
+
+## Two slow dials, and a slow handover
+
+**How they showed.** Three tests of joins failed once witnesses and the new placement were in. We suspected those, and for two of the tests that was wrong: the luck had only shifted.
+Later commits shifted it back, and all three passed again with nothing mended. So we traced them, and measured the fixes, at the commit where they failed.
+
+**Half an answer ended a dial's repeats.** An owner's uplink had collapsed, and its estimate took 11 s to fall. A newcomer got part of its answer to a handshake after 2.1 s, and had not connected 6.5 s later.
+Any authentic packet stopped the repeats, and left the rest to QUIC, which waits three times its first sample of the round trip. Now a dial is repeated every 1.1 s until it is complete.
+That join takes 6.8 s, and `newcomers_reach_an_owner_whose_uplink_has_collapsed` passes. The estimate is no quicker to fall than it was.
+
+**A dial's first try went only through relays that were already overdue.** The newcomer had been dialling both, as members, for 1.3 and 2.3 s. It still waited 1.1 s before it asked others to pass its packet on.
+Now it asks at once if all of the host's relays are overdue. In `a_newcomer_reaches_a_host_whose_relays_can_send_but_not_hear` one join of 40 took over 10 s, and the rest 6.6 s on average. Now all take 5.5 s on average, and at most 8.7.
+
+Both changes were in one binary, so neither was measured alone. Neither has a test that forces its case.
+
+**Still open: a handover can take over 11 s.** In `newcomers_reach_a_part_that_is_being_handed_over` the newcomer did reach the part. What failed was the check that the part had moved meanwhile.
+A save there takes 4 to 5 s, with its wait for the witnesses. A handover is such a save, and first waits for the one that is under way: its checkpoint was taken 3.7 and 4.9 s after the leader had planned it, in the two runs that we traced.
+The test passed on seven of seeds 1 to 8, and failed so on 3, before the two changes above. An owner could put off ordinary saves once it has lowered its `parts_max`, but only tests do that, so it would help no user.
+Proposing a handover's entries at once [was tried and reverted](witnesses.md#stories-at-their-limits).

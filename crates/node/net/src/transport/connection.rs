@@ -161,7 +161,7 @@ impl Connection {
 
     /// How long an acknowledgement may take before we suspect a loss. It is shorter than QUIC's probe timeout.
     pub fn ack_timeout(&self) -> Duration {
-        if self.path.last_received.is_none() {
+        if self.path.last_received.is_none() || self.handshake.dial.is_some() {
             return REDIAL_PERIOD;
         }
         self.path.rtt.smoothed() * 17 / 16 + ACK_DELAY * 3

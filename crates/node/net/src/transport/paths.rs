@@ -76,7 +76,10 @@ impl Transport {
         if is_worse && path.last_received.is_some_and(|received| self.now - received < STRAGGLER_TIME) {
             return;
         }
-        (path.last_received, path.probe_due) = (Some(self.now), None);
+        // Half an answer doesn't end a dial. QUIC would wait three times as long as that half took, queues included.
+        let is_dialling = connection.handshake.dial.is_some() && connection.quic.is_handshaking();
+        (path.last_received, path.probe_due) =
+            (Some(self.now), is_dialling.then(|| self.now + REDIAL_PERIOD));
         if std::mem::replace(&mut path.route, route) != route && peer.is_some() {
             tracing::debug!(?peer, ?route, "route changed");
             path.rtt.restart();
@@ -156,6 +159,19 @@ impl Transport {
             connection.path.route = route;
             connection.handshake.first_flight.clone().iter().for_each(|quic| self.send_quic(number, quic));
         }
+    }
+
+    /// Whether the peer has relays, and each has left a packet of ours unanswered for too long.
+    pub(super) fn are_relays_overdue(&self, id: PeerId) -> bool {
+        let Some(contact) = self.peers.contact_of(id) else { return false };
+        let is_overdue = |relay| {
+            self.connections.values().any(|one| {
+                one.route() == Route::Direct(relay)
+                    && one.path.unanswered_since.is_some_and(|since| self.now - since >= one.ack_timeout())
+            })
+        };
+        let mut relays = contact.candidates().relays.into_iter().flatten().peekable();
+        relays.peek().is_some() && relays.all(|path| is_overdue(path.relay))
     }
 
     /// A node behind a NAT may have lost all the relays that we know of. Its other connections are still open, and in a

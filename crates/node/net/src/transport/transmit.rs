@@ -1,8 +1,8 @@
 //! From a connection's pending frames to UDP packets, with their parity and their retransmissions.
 
-use super::Transport;
 use super::connection::HolePunch;
 use super::tail_loss::{HASTY_TIME, TAIL_PACKETS};
+use super::{DialTarget, Transport};
 use crate::handles::ConnectionNumber;
 use crate::limits::{PARITY_GROUP, QUEUE_FULL, QUEUE_PROBING, QUIC_PACKET_BYTES};
 use crate::quic::{self, is_handshake};
@@ -135,11 +135,20 @@ impl Transport {
         if let Some(dial) = &mut connection.handshake.dial {
             dial.mac.get_or_insert_with(|| self.link.envelope().handshake_mac(preamble, quic));
         }
+        let first_try = match connection.handshake.dial.as_ref().map(|dial| &dial.target) {
+            Some(&DialTarget::Peer(id)) if connection.handshake.first_flight.is_empty() => Some(id),
+            _ => None,
+        };
         // The peer can read nothing else until it has the last packet, and all its relays may have gone meanwhile.
         let is_overdue = |since| self.now - since >= connection.ack_timeout();
         if let Some(id) =
             connection.peer().filter(|_| connection.path.unanswered_since.is_some_and(is_overdue))
         {
+            self.send_through_members(id, Packet::Handshake { preamble, quic });
+        }
+        // Nor does a dial's first try rely on relays that have already stopped answering us.
+        if let Some(id) = first_try.filter(|&id| self.are_relays_overdue(id)) {
+            self.note_handshake_by(number, None);
             self.send_through_members(id, Packet::Handshake { preamble, quic });
         }
         for route in self.handshake_routes(number) {
