@@ -58,6 +58,8 @@ fn a_council_that_loses_its_majority_restarts_by_itself_and_running_owners_lose_
                 (swarm.leaders()[0].1.generation, swarm.leaders()[0].1.era, swarm.losses()),
                 (0, 1, 0)
             );
+            // A part's first save may be one that was under way at the crash, and so older than what it served.
+            save_those_with_holders(&swarm, 30).await;
             for (part, (version, _)) in running {
                 assert!(swarm.history(part).descends(swarm.saved(part), version), "{part:?} has lost steps");
             }
