@@ -53,13 +53,16 @@ fn a_council_that_loses_its_majority_restarts_by_itself_and_running_owners_lose_
             let mut running = swarm.served();
             running.retain(|_, (_, owner)| !dead.contains(owner));
             swarm.kill(&dead);
-            save_those_with_holders(&swarm, 75).await;
+            // A part's first save may be one that was under way at the crash, and so older than what it served.
+            let has_caught_up = |swarm: &Swarm| {
+                running.iter().all(|(&part, &(version, _))| swarm.saved(part) >= Some(version))
+            };
+            let catch_up = swarm.until("what was served is saved", 75, has_caught_up);
+            futures::future::join(save_those_with_holders(&swarm, 75), catch_up).await;
             assert_eq!(
                 (swarm.leaders()[0].1.generation, swarm.leaders()[0].1.era, swarm.losses()),
                 (0, 1, 0)
             );
-            // A part's first save may be one that was under way at the crash, and so older than what it served.
-            save_those_with_holders(&swarm, 30).await;
             for (part, (version, _)) in running {
                 assert!(swarm.history(part).descends(swarm.saved(part), version), "{part:?} has lost steps");
             }
