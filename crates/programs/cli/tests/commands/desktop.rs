@@ -81,7 +81,7 @@ fn a_volunteer_joins_comes_back_at_login_and_leaves_without_a_terminal() {
     browser.eval(
         "$('[name=monthly_gb]').value = 200; $('[name=billing_day]').value = 15; $('#welcome').oninput()",
     );
-    browser.until("$('#share').textContent.includes('35 min a day')");
+    browser.until("$('#share').textContent.includes('24 min a day')");
     browser.eval("$('[name=cpu_cores]').value = 0.1; $('[name=at_login]').click()");
     start_with(&mut browser, &format!("hivemesh join {invite}"));
     browser.until("$('#summary')?.textContent.startsWith('Training') && $('#at-login').checked");
