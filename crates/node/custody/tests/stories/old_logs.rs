@@ -116,6 +116,16 @@ fn a_part_waits_for_a_save_that_only_a_learner_or_a_late_voter_remembers() {
 
 #[test]
 fn no_snapshot_takes_the_recorded_save_of_a_part_that_waits_for_a_later_one() {
+    take_a_snapshot_as_holders_return(usize::MAX);
+}
+
+#[test]
+#[should_panic(expected = "after 120 s it is")]
+fn known_bug_a_snapshot_is_completed_when_one_absent_holder_returns() {
+    take_a_snapshot_as_holders_return(1);
+}
+
+fn take_a_snapshot_as_holders_return(returning: usize) {
     for is_last in [false, true] {
         run(241, async |bed| {
             let (mut swarm, part, saved, away) = remembered_by_one(bed, false).await;
@@ -124,7 +134,7 @@ fn no_snapshot_takes_the_recorded_save_of_a_part_that_waits_for_a_later_one() {
             *if is_last { &mut swarm.orders.last } else { &mut swarm.orders.snapshot } = Some(id);
             swarm.spread_orders();
             swarm.wait(if is_last { 630 } else { 60 }).await;
-            for &holder in &away {
+            for &holder in away.iter().take(returning) {
                 swarm.restart(holder).await;
             }
             swarm.fill_snapshot(id, 120).await;
