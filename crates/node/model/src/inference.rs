@@ -9,7 +9,7 @@ use hivemesh_ids::PartId;
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 
-use crate::expert::Expert;
+use crate::architecture::expert::Expert;
 use crate::{Batch, Device, ExpertRows, ModelSpec, Pass, Routes, Trunk};
 
 /// Tokens in one batch: few enough to stay in cache.

@@ -8,86 +8,52 @@
 //! - Numbers are sent [`Quantized`], changes to weights as a [`Delta`], and a shard's gradient as a [`ShardGradient`].
 //! - A [`Model`] is all the parts in one process, for scoring, sampling and export.
 //!
-//! Researchers should start with `transformer.rs`, which is the whole forward computation. Then:
+//! Researchers should start with `architecture/transformer.rs`, which is the whole forward computation. Then:
 //!
-//! | for | read |
-//! | --- | --- |
-//! | top-k routing and load balancing | `routes.rs`, `moe.rs`, `balance.rs` |
-//! | the optimizer | `optimizer.rs`, `hyperparameters.rs`, `muon.rs`, `preconditioner.rs` |
-//! | quantization | `quantized.rs` at 8 bits, `eden.rs` at 1 to 4 |
-//! | gradient compression with error feedback | `power_sgd.rs` |
-//! | sparse updates of the served weights | `delta.rs` |
-//! | robustness to bad gradients and outputs | `outliers.rs`, `influence.rs`, `clipping.rs`, `plausibility.rs` |
+//! | for | in | read |
+//! | --- | --- | --- |
+//! | top-k routing and load balancing | `architecture/` | `routes.rs`, `moe.rs`, `balance.rs` |
+//! | the optimizer | `optimizer/` | `mod.rs`, `hyperparameters.rs`, `muon.rs`, `preconditioner.rs` |
+//! | quantization | `codecs/` | `quantized.rs` at 8 bits, `eden.rs` at 1 to 4 |
+//! | gradient compression with error feedback | `codecs/` | `power_sgd.rs` |
+//! | sparse updates of the served weights | `codecs/` | `delta.rs` |
+//! | robustness to bad gradients and outputs | `defences/` | `outliers.rs`, `influence.rs`, `clipping.rs`, `plausibility.rs` |
 
-#[cfg(feature = "hostile")]
-mod attack;
-mod attention;
-mod balance;
-mod batch;
-mod bench;
-mod checkpoint;
-mod clipping;
-mod delta;
-mod device;
-mod eden;
-mod expert;
+mod architecture;
+mod codecs;
+mod costs;
+mod defences;
 pub mod files;
-mod footprint;
-mod golomb;
-#[cfg(feature = "gpu")]
-mod gpu;
-mod grid;
-mod huffman;
-mod hyperparameters;
 mod inference;
-mod influence;
-mod kernel;
-mod layout;
-mod matrix;
+mod kernels;
 mod model;
-mod moe;
-mod muon;
 mod optimizer;
-mod outliers;
-mod pass;
-mod plausibility;
-mod power_sgd;
-mod precision;
-mod preconditioner;
-mod quantized;
-mod routes;
-mod simd;
-mod skew;
 pub mod solo;
-mod spec;
 pub mod stand_in;
-mod trainable;
-mod transformer;
-mod trunk;
 
-pub use balance::bounded_bias;
-pub use batch::Batch;
-pub use bench::Bench;
-pub use checkpoint::CheckpointError;
-pub use clipping::OutputFilter;
-pub use delta::Delta;
-pub use device::Device;
-pub use footprint::Footprint;
-pub use kernel::{Costs, Kernel};
-pub use layout::{SHARD_PARAMS_MAX, SHARD_PARAMS_MIN};
+pub use architecture::balance::bounded_bias;
+pub use architecture::batch::Batch;
+pub use architecture::layout::{SHARD_PARAMS_MAX, SHARD_PARAMS_MIN};
+pub use architecture::moe::ExpertRows;
+pub use architecture::pass::Pass;
+pub use architecture::routes::Routes;
+pub use architecture::skew::{Skew, SkewLayout};
+pub use architecture::spec::{ModelSpec, SpecError};
+pub use architecture::trunk::Trunk;
+pub use codecs::checkpoint::CheckpointError;
+pub use codecs::delta::Delta;
+pub use codecs::power_sgd::{ErrorFeedback, ShardGradient};
+pub use codecs::precision::RowPrecision;
+pub use codecs::quantized::{Bits, DequantizeError, MAGNITUDE_MAX, Quantized};
+pub use costs::bench::Bench;
+pub use costs::footprint::Footprint;
+pub use costs::kernel::{Costs, Kernel};
+pub use defences::clipping::OutputFilter;
+pub use defences::plausibility::{Served, SizeMark};
+pub use kernels::device::Device;
 pub use model::Model;
-pub use moe::ExpertRows;
 pub use optimizer::StepTiming;
-pub use pass::Pass;
-pub use plausibility::{Served, SizeMark};
-pub use power_sgd::{ErrorFeedback, ShardGradient};
-pub use precision::RowPrecision;
-pub use quantized::{Bits, DequantizeError, MAGNITUDE_MAX, Quantized};
-pub use routes::Routes;
-pub use skew::{Skew, SkewLayout};
-pub use spec::{ModelSpec, SpecError};
-pub use trainable::{RowGradients, TrainablePart};
-pub use trunk::Trunk;
+pub use optimizer::trainable::{RowGradients, TrainablePart};
 
 /// Written into exported folders. Raise it whenever the same weights come to mean another model.
 pub const FORMAT: u8 = 1;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hivemesh_ids::PartId;
 use rand::Rng;
 
-use crate::checkpoint::Checkpoint;
+use crate::codecs::checkpoint::Checkpoint;
 use crate::inference::Inference;
 use crate::{CheckpointError, DequantizeError, ModelSpec, Quantized};
 

@@ -13,10 +13,10 @@ use serde::Deserialize;
 
 use super::tensors::{self, BIAS, FloatType, INDEX, Location, ONLY_FILE, Tensor};
 use super::{FileError, PartVersions, config, damaged, locate, read, unreadable};
-use crate::balance::BIAS_MAX;
-use crate::checkpoint::Checkpoint;
+use crate::architecture::balance::BIAS_MAX;
+use crate::codecs::checkpoint::Checkpoint;
+use crate::codecs::quantized::{MAGNITUDE_MAX, max_abs};
 use crate::inference::Inference;
-use crate::quantized::{MAGNITUDE_MAX, max_abs};
 use crate::{Bits, ModelSpec, Quantized};
 
 /// The limit that the safetensors format itself sets.

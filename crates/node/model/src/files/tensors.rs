@@ -12,7 +12,7 @@ use safetensors::tensor::TensorInfo;
 use serde_json::{Value, json};
 
 use crate::ModelSpec;
-use crate::layout::Block;
+use crate::architecture::layout::Block;
 
 pub const BIAS: &str = "routing.bias";
 pub const SKEW: &str = "routing.skew";

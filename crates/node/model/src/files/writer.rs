@@ -15,7 +15,7 @@ use super::config::{self, CONFIG, TRANSFORMERS_FILES, VERSIONS};
 use super::tensors::{self, BIAS, FileLayout, FloatType, INDEX, Location, SKEW, Storage};
 use super::{FileError, PartVersions, names, open_synced, swap, write_synced};
 use crate::ModelSpec;
-use crate::checkpoint::Checkpoint;
+use crate::codecs::checkpoint::Checkpoint;
 
 const DRAFTS: &str = "unfinished-export";
 const JOURNAL: &str = "journal";

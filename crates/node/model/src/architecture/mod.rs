@@ -1,0 +1,14 @@
+//! What the model computes: its sizes, its weights, the gate and the passes through it.
+
+pub mod balance;
+pub mod batch;
+pub mod expert;
+pub mod grid;
+pub mod layout;
+pub mod moe;
+pub mod pass;
+pub mod routes;
+pub mod skew;
+pub mod spec;
+pub mod transformer;
+pub mod trunk;

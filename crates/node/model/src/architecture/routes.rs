@@ -1,0 +1,147 @@
+//! Top-k routing among the experts that are reachable, by beam search over the grid (Ryabinin and Gusev, 2020).
+
+use std::sync::Arc;
+
+use hivemesh_ids::PartId;
+
+use crate::ModelSpec;
+use crate::architecture::balance::bounded_bias;
+
+/// Prefixes that the gate's search keeps at each axis, for each expert that it is to choose.
+const BEAM_PER_CHOICE: usize = 4;
+
+const ABSENT: f32 = f32::NEG_INFINITY;
+
+/// The experts that can be called, as a tree of their prefixes. Making one calibrates the skew, so
+/// keep it and `set` what changes; a clone is cheap.
+#[derive(Clone, Debug)]
+pub struct Routes {
+    layers: Vec<LayerTree>,
+    skew: Arc<[f32]>,
+    top_k: usize,
+}
+
+#[derive(Clone, Debug)]
+struct LayerTree {
+    first_expert: u32,
+    levels: Vec<Level>,
+}
+
+/// All the prefixes of one length.
+#[derive(Clone, Debug)]
+struct Level {
+    side: usize,
+    /// The highest bias under each prefix, or `ABSENT` if no expert is there. It lets the search find an expert with
+    /// a high bias under a prefix that scores low.
+    best_bias: Vec<f32>,
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    prefix: usize,
+    score: f32,
+    /// The score with the best bias under the prefix.
+    biased_score: f32,
+}
+
+impl Routes {
+    /// No expert is present.
+    pub fn empty(spec: &ModelSpec) -> Self {
+        let tree = |layer| {
+            let mut prefixes = 1;
+            let level = |side| {
+                prefixes *= side;
+                Level { side, best_bias: vec![ABSENT; prefixes] }
+            };
+            LayerTree {
+                first_expert: spec.experts_in(layer).start,
+                levels: spec.sides(layer).map(level).collect(),
+            }
+        };
+        Self {
+            layers: (0..spec.layers).map(tree).collect(),
+            skew: spec.skew_biases().into(),
+            top_k: spec.top_k,
+        }
+    }
+
+    /// Every expert is present, with no bias of its own.
+    pub fn full(spec: &ModelSpec) -> Self {
+        let mut routes = Self::empty(spec);
+        (0..spec.experts()).for_each(|expert| routes.set(PartId(expert), Some(0.0)));
+        routes
+    }
+
+    /// Makes an expert present with the bias that its host published, or absent. The skew is added here. The bias is
+    /// clamped, and a part that isn't an expert is ignored.
+    pub fn set(&mut self, expert: PartId, bias: Option<f32>) {
+        let Some(skew) = self.skew.get(expert.0 as usize) else { return };
+        let mut best = bias.map_or(ABSENT, |bias| bounded_bias(bias) + skew);
+        let layer = self.layers.partition_point(|tree| tree.first_expert <= expert.0) - 1;
+        let tree = &mut self.layers[layer];
+        let mut prefix = (expert.0 - tree.first_expert) as usize;
+        for level in tree.levels.iter_mut().rev() {
+            level.best_bias[prefix] = best;
+            prefix /= level.side;
+            best =
+                level.best_bias[prefix * level.side..][..level.side].iter().copied().fold(ABSENT, f32::max);
+        }
+    }
+
+    pub fn has(&self, layer: usize, expert: PartId) -> bool {
+        let tree = &self.layers[layer];
+        let bias = expert
+            .0
+            .checked_sub(tree.first_expert)
+            .and_then(|leaf| tree.levels.last()?.best_bias.get(leaf as usize));
+        bias.is_some_and(|&bias| bias != ABSENT)
+    }
+
+    /// One token's `top_k` experts, best first, or all that are present if there are fewer.
+    /// `scores` has the layer's [`gate_width`](ModelSpec::gate_width).
+    pub fn top_k(&self, layer: usize, scores: &[f32]) -> Vec<PartId> {
+        self.beam_search(layer, scores, self.top_k, BEAM_PER_CHOICE * self.top_k)
+    }
+
+    /// The best `count` experts, found by keeping `beam_width` prefixes at each axis.
+    pub fn beam_search(
+        &self,
+        layer: usize,
+        mut scores: &[f32],
+        count: usize,
+        beam_width: usize,
+    ) -> Vec<PartId> {
+        let tree = &self.layers[layer];
+        let mut beam = vec![Candidate { prefix: 0, score: 0.0, biased_score: 0.0 }];
+        for level in &tree.levels {
+            let axis_scores;
+            (axis_scores, scores) = scores.split_at(level.side);
+            let keep = if scores.is_empty() { count } else { beam_width.max(count) };
+            beam = level.extend(&beam, axis_scores, keep);
+        }
+        beam.iter().map(|found| PartId(tree.first_expert + found.prefix as u32)).collect()
+    }
+}
+
+impl Level {
+    /// The `keep` best children of the beam that have an expert under them, best first.
+    fn extend(&self, beam: &[Candidate], scores: &[f32], keep: usize) -> Vec<Candidate> {
+        let mut kept: Vec<Candidate> = Vec::with_capacity(keep + 1);
+        let mut threshold = ABSENT;
+        for parent in beam {
+            let first = parent.prefix * self.side;
+            for (index, (score, bias)) in scores.iter().zip(&self.best_bias[first..]).enumerate() {
+                let score = parent.score + score;
+                let biased_score = score + bias;
+                if biased_score > threshold {
+                    let place = kept.partition_point(|better| better.biased_score >= biased_score);
+                    kept.insert(place, Candidate { prefix: first + index, score, biased_score });
+                    kept.truncate(keep);
+                    threshold =
+                        kept.last().filter(|_| kept.len() == keep).map_or(ABSENT, |last| last.biased_score);
+                }
+            }
+        }
+        kept
+    }
+}

@@ -1,0 +1,184 @@
+//! Sparse updates of the 8-bit weights, and exact deltas between their versions.
+//!
+//! The optimizer changes every master weight at every step, which no home link could pass on. So the 8-bit weights
+//! that are served get a top-k update with error feedback: only those furthest from the master weights are updated,
+//! and the difference that remains counts toward a later step. The [`Delta`] between two versions is then small, and
+//! whoever applies it has the owner's weights bit for bit.
+
+use std::ops::Range;
+
+use half::bf16;
+use serde::{Deserialize, Serialize};
+
+use crate::codecs::golomb::{GolombCoded, SparseEntry};
+use crate::codecs::huffman::HuffmanCoded;
+use crate::codecs::quantized::{GROUP_SIZE, max_abs};
+use crate::stand_in::Ballast;
+use crate::{DequantizeError, Quantized};
+
+/// A group's scale, and then its codes.
+const GROUP_BYTES: usize = 2 + GROUP_SIZE;
+
+/// A new scale changes all of a group's codes, so a group keeps its scale while its largest code is in this range. A
+/// new scale leaves room for growth.
+const LARGEST_CODE_RANGE: Range<f32> = 64.0..127.49;
+const LARGEST_CODE_TARGET: f32 = 110.0;
+
+/// What turns one version of a part's weights into another.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    /// Added to the bits of each group's scale. That group is then quantized again at the new scale.
+    scales: GolombCoded,
+    /// Added to the codes after that.
+    codes: CodeChanges,
+    pub(crate) ballast: Ballast,
+}
+
+/// Few codes change in one step of a shard, and nearly all between two saves of an expert.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum CodeChanges {
+    Sparse(GolombCoded),
+    Dense(HuffmanCoded),
+}
+
+impl Default for CodeChanges {
+    fn default() -> Self {
+        Self::Sparse(GolombCoded::default())
+    }
+}
+
+impl CodeChanges {
+    /// A Huffman code spends a whole bit on each zero, so runs are shorter until about a fifth have moved.
+    fn encode(moves: &[u8]) -> Self {
+        if 5 * moves.iter().filter(|&&by| by != 0).count() > moves.len() {
+            return Self::Dense(HuffmanCoded::encode(moves));
+        }
+        let entries =
+            (0..).zip(moves).filter(|&(_, &by)| by != 0).map(|(place, &by)| (place, (by as i8).into()));
+        Self::Sparse(GolombCoded::encode(&entries.collect::<Vec<SparseEntry>>()))
+    }
+
+    fn decode(&self, len: usize) -> Option<Vec<u8>> {
+        match self {
+            Self::Dense(dense) => dense.decode(len),
+            Self::Sparse(sparse) => {
+                let mut moves = vec![0; len];
+                sparse.decode(len)?.into_iter().for_each(|(place, by)| moves[place as usize] = by as u8);
+                Some(moves)
+            }
+        }
+    }
+
+    fn wire_bytes(&self) -> usize {
+        1 + match self {
+            Self::Sparse(sparse) => sparse.wire_bytes(),
+            Self::Dense(dense) => dense.wire_bytes(),
+        }
+    }
+}
+
+impl Delta {
+    /// Both must be one row of 8-bit weights, of the same length.
+    pub fn between(old: &Quantized, new: &Quantized) -> Self {
+        let (mut scales, mut codes) = (Vec::<SparseEntry>::new(), Vec::with_capacity(new.width()));
+        let groups = old.bytes().chunks(GROUP_BYTES).zip(new.bytes().chunks(GROUP_BYTES));
+        for (index, (old, new)) in (0..).zip(groups) {
+            let mut expected = [0; GROUP_BYTES];
+            let expected = &mut expected[..old.len()];
+            expected.copy_from_slice(old);
+            if scale(old).to_bits() != scale(new).to_bits() {
+                scales.push((index, i32::from(scale(new).to_bits()) - i32::from(scale(old).to_bits())));
+                rescale(expected, scale(new));
+            }
+            codes.extend(new[2..].iter().zip(&expected[2..]).map(|(new, old)| new.wrapping_sub(*old)));
+        }
+        Self {
+            scales: GolombCoded::encode(&scales),
+            codes: CodeChanges::encode(&codes),
+            ballast: Ballast::default(),
+        }
+    }
+
+    /// Changes one row of 8-bit weights. Check their hash afterwards: a delta doesn't know its base.
+    pub fn apply(&self, weights: &mut Quantized) -> Result<(), DequantizeError> {
+        let len = weights.eight_bit_row_len()?;
+        let decoded = self.scales.decode(len.div_ceil(GROUP_SIZE)).zip(self.codes.decode(len));
+        let (scales, codes) = decoded.ok_or(DequantizeError::Misshapen { width: len })?;
+        let bytes = weights.bytes_mut();
+        for (index, by) in scales {
+            let start = index as usize * GROUP_BYTES;
+            let end = bytes.len().min(start + GROUP_BYTES);
+            let new_scale = bf16::from_bits(scale(&bytes[start..]).to_bits().wrapping_add(by as u16));
+            rescale(&mut bytes[start..end], new_scale);
+        }
+        for (group, moves) in bytes.chunks_mut(GROUP_BYTES).zip(codes.chunks(GROUP_SIZE)) {
+            group[2..].iter_mut().zip(moves).for_each(|(code, &by)| *code = code.wrapping_add(by));
+        }
+        Ok(())
+    }
+
+    pub fn wire_bytes(&self) -> usize {
+        self.scales.wire_bytes() + self.codes.wire_bytes() + self.ballast.0
+    }
+}
+
+/// Sets about `moves` of the 8-bit `weights` to the `master` weights: those with the largest residual, in units of
+/// their group's scale. `values` are the `weights` dequantized.
+pub(crate) fn apply_top_k(weights: &mut Quantized, values: &[f32], master: &[f32], moves: usize) {
+    let scales: Vec<f32> = weights.bytes().chunks(GROUP_BYTES).map(|group| scale(group).to_f32()).collect();
+    let residual =
+        |at: usize| (master[at] - values[at]).abs() / scales[at / GROUP_SIZE].max(f32::MIN_POSITIVE);
+    // A residual under half a scale is only rounding.
+    let residual_max = top_k_threshold(master.len(), moves, residual).clamp(0.5, LARGEST_CODE_RANGE.end);
+
+    let groups = weights
+        .bytes_mut()
+        .chunks_mut(GROUP_BYTES)
+        .zip(values.chunks(GROUP_SIZE).zip(master.chunks(GROUP_SIZE)));
+    for (group, (values, master)) in groups {
+        let (old_scale, mut wanted) = (scale(group).to_f32(), [0.0; GROUP_SIZE]);
+        for ((wanted, &value), &master) in wanted.iter_mut().zip(values).zip(master) {
+            *wanted = if (master - value).abs() <= residual_max * old_scale { value } else { master };
+        }
+        if wanted[..values.len()] == *values {
+            continue;
+        }
+        if !LARGEST_CODE_RANGE.contains(&(max_abs(&wanted) / old_scale)) {
+            group[..2].copy_from_slice(&bf16::from_f32(max_abs(&wanted) / LARGEST_CODE_TARGET).to_le_bytes());
+        }
+        quantize_group(group, &wanted);
+    }
+}
+
+/// The size that about `count` of `len` numbers exceed, judged from a sample; zero if that is all of them.
+fn top_k_threshold(len: usize, count: usize, size: impl Fn(usize) -> f32) -> f32 {
+    /// With this many of the sample above the threshold, the count is right to about an eighth.
+    const SAMPLED_ABOVE: usize = 64;
+    /// A prime, so that the sample doesn't keep to a few columns of a matrix.
+    const STRIDE: u64 = 2_654_435_761;
+    if count >= len {
+        return 0.0;
+    }
+    let samples = (SAMPLED_ABOVE * len / count.max(1)).min(len);
+    let mut sizes: Vec<f32> =
+        (0..samples as u64).map(|at| size((at * STRIDE % len as u64) as usize)).collect();
+    *sizes.select_nth_unstable_by(count * samples / len, |a, b| b.total_cmp(a)).1
+}
+
+fn scale(group: &[u8]) -> bf16 {
+    bf16::from_le_bytes([group[0], group[1]])
+}
+
+/// Quantizes a group's weights again at another scale.
+fn rescale(group: &mut [u8], new_scale: bf16) {
+    let (old_scale, mut values) = (scale(group).to_f32(), [0.0; GROUP_SIZE]);
+    values.iter_mut().zip(&group[2..]).for_each(|(value, &code)| *value = f32::from(code as i8) * old_scale);
+    group[..2].copy_from_slice(&new_scale.to_le_bytes());
+    quantize_group(group, &values);
+}
+
+fn quantize_group(group: &mut [u8], values: &[f32; GROUP_SIZE]) {
+    let codes = crate::codecs::quantized::codes(values, scale(group));
+    let len = group.len() - 2;
+    group[2..].copy_from_slice(&codes[..len]);
+}

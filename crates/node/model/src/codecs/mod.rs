@@ -1,0 +1,10 @@
+//! How numbers are sent and saved.
+
+pub mod checkpoint;
+pub mod delta;
+pub mod eden;
+pub mod golomb;
+pub mod huffman;
+pub mod power_sgd;
+pub mod precision;
+pub mod quantized;

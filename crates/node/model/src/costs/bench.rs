@@ -1,0 +1,231 @@
+//! Times each [`Kernel`] on one core, through the calls that a node makes.
+
+use std::collections::BTreeMap;
+use std::hint::black_box;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_ids::{PartId, PeerId, Version};
+use rand::Rng;
+use rand_distr::StandardNormal;
+use serde::{Deserialize, Serialize};
+
+use crate::costs::kernel::{Costs, Kernel};
+use crate::{
+    Batch, Delta, ErrorFeedback, ModelSpec, Pass, Quantized, Routes, RowGradients, StepTiming, TrainablePart,
+    Trunk,
+};
+
+/// Calls go round this many experts, as a host's do, so that their weights come from memory and not from a cache.
+const EXPERTS: u32 = 20;
+const ROWS: [usize; 7] = [1, 2, 4, 8, 16, 64, 256];
+/// Each size of call has at least this many rows at each expert, since gradients are added up 64 rows at a time.
+const ROWS_EACH: usize = 64;
+const STEPS: usize = 5;
+/// A trainer's pull brings a few deltas.
+const DELTAS: [usize; 3] = [0, 1, 4];
+const SHARD_REPEATS: usize = 200;
+/// The share of a shard's weights that move in a step, and a push's bytes for each weight, in a swarm of `loom`.
+const MOVING_SHARE: f64 = 0.004;
+const PUSHED_BYTES_PER_WEIGHT: f64 = 0.01;
+
+/// The size of a call in [`Bench::cpu_ms_per_token`].
+const USUAL_ROWS: f64 = 8.0;
+/// In that figure every part steps once in this many tokens, which is a few seconds of 4,000 volunteers.
+const TOKENS_PER_OPTIMIZER_STEP: f64 = (1 << 20) as f64;
+
+const MEMBER: PeerId = PeerId([0; 32]);
+const TIMING: StepTiming =
+    StepTiming { elapsed: Duration::from_secs(1), planned: None, rate_scale: 1.0, staleness: 2.0 };
+
+/// What `hivemesh bench --json` prints.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bench {
+    /// The sum of `ms_per_token`.
+    pub cpu_ms_per_token: f64,
+    pub ms_per_token: TokenCost,
+    pub devices: Vec<DeviceSpeed>,
+    pub costs: Costs,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TokenCost {
+    pub trunk: f64,
+    pub experts: f64,
+    pub optimizers: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeviceSpeed {
+    pub kind: String,
+    pub trunk_tokens_per_s: f64,
+    /// How far its gradient is from the processor's, as a share of that. So it is 0 for the processor itself.
+    pub gradient_error: f64,
+}
+
+impl Bench {
+    /// `cpu_time` reads the processor time that has been used so far.
+    pub fn run(spec: &ModelSpec, cpu_time: impl Fn() -> Duration) -> Self {
+        let (model, mut watch) = (Arc::new(spec.clone()), Stopwatch { cpu_time, laps: BTreeMap::new() });
+        time_experts(&model, &mut watch);
+        let (shard_len, bytes_per_move) = time_shard(&model, &mut watch);
+        time_trunk(spec, &mut watch);
+
+        let mut kernels = BTreeMap::<_, Vec<_>>::new();
+        for ((kernel, count), (total, laps)) in watch.laps {
+            kernels.entry(kernel).or_default().push((count, total.as_secs_f64() / f64::from(laps)));
+        }
+        Self::of(Costs { model: spec.clone(), shard_len, bytes_per_move, kernels })
+    }
+
+    fn of(costs: Costs) -> Self {
+        let (spec, ms) =
+            (&costs.model, |kernel, count| 1e3 * costs.seconds(kernel, count).unwrap_or(f64::NAN));
+        let rounds = spec.rounds as f64 * (ms(Kernel::TrunkForward, 1.0) + ms(Kernel::TrunkBackward, 1.0));
+        let call = ms(Kernel::ExpertForward, USUAL_ROWS) + ms(Kernel::ExpertBackward, USUAL_ROWS);
+        let steps = f64::from(spec.experts()) * ms(Kernel::ExpertStep, 1.0)
+            + spec.trunk_params() as f64 / costs.shard_len as f64 * ms(Kernel::ShardStep, 1.0);
+        let each = TokenCost {
+            trunk: (rounds + ms(Kernel::TrunkLoss, 1.0)) / spec.context as f64,
+            experts: (spec.layers * spec.top_k) as f64 * call / USUAL_ROWS,
+            optimizers: steps / TOKENS_PER_OPTIMIZER_STEP,
+        };
+        let cpu =
+            DeviceSpeed { kind: "cpu".into(), trunk_tokens_per_s: 1e3 / each.trunk, gradient_error: 0.0 };
+        let cpu_ms_per_token = each.trunk + each.experts + each.optimizers;
+        Self { cpu_ms_per_token, ms_per_token: each, devices: vec![cpu], costs }
+    }
+}
+
+struct Stopwatch<Clock> {
+    cpu_time: Clock,
+    /// By kernel and count: the total time, and how many runs that was.
+    laps: BTreeMap<(Kernel, usize), (Duration, u32)>,
+}
+
+impl<Clock: Fn() -> Duration> Stopwatch<Clock> {
+    fn time<T>(&mut self, kernel: Kernel, count: usize, job: impl FnOnce() -> T) -> T {
+        let (began, result) = ((self.cpu_time)(), black_box(job()));
+        let (total, laps) = self.laps.entry((kernel, count)).or_default();
+        (*total, *laps) = (*total + (self.cpu_time)().saturating_sub(began), *laps + 1);
+        result
+    }
+}
+
+fn noise(rng: &mut impl Rng, len: usize) -> Vec<f32> {
+    (0..len).map(|_| rng.sample(StandardNormal)).collect()
+}
+
+fn time_experts(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration>) {
+    let (width, bits, mut rng) = (spec.expert_width, spec.precision(), spec.rng("bench", 0));
+    let parts = (0..EXPERTS.min(spec.experts())).map(PartId);
+    let mut experts = Vec::from_iter(parts.clone().map(|part| TrainablePart::initial(spec, part)));
+    for expert in &mut experts {
+        // This touches the gradient's pages, which a node does only once.
+        expert.backward(&noise(&mut rng, ROWS_EACH * width), &noise(&mut rng, ROWS_EACH * width));
+    }
+    for rows in ROWS {
+        let [x, dy] = [bits.input, bits.output_gradient]
+            .map(|bits| Quantized::new(&noise(&mut rng, rows * width), width, bits));
+        for _ in 0..ROWS_EACH.div_ceil(rows) {
+            for expert in &experts {
+                let forward = || Quantized::new(&expert.forward(&x.values()), width, bits.output);
+                watch.time(Kernel::ExpertForward, rows, forward);
+            }
+            for expert in &mut experts {
+                watch.time(Kernel::ExpertBackward, rows, || {
+                    let call = RowGradients { member: MEMBER, x: x.values(), dy: dy.values() };
+                    let dx = expert.backward_batch([&call].into_iter());
+                    Quantized::new(&dx[0], width, bits.input_gradient)
+                });
+            }
+        }
+    }
+    for (part, mut expert) in parts.zip(experts).take(STEPS) {
+        // The first step touches the optimizer's pages.
+        expert.step(TIMING);
+        let base = expert.checkpoint();
+        expert.backward(&noise(&mut rng, 2 * ROWS_EACH * width), &noise(&mut rng, 2 * ROWS_EACH * width));
+        watch.time(Kernel::ExpertStep, 1, || expert.step(TIMING));
+        let (base, new) = (Some(&base[..]), expert.checkpoint());
+        let delta = watch.time(Kernel::SaveDiff, 1, || spec.diff(part, base, &new)).unwrap_or_default();
+        _ = watch.time(Kernel::SavePatch, 1, || spec.patch(part, base, &delta));
+        _ = watch.time(Kernel::SaveMovement, 1, || spec.movement(part, base, &new, 1.0, 1.0));
+    }
+}
+
+/// Times the shard in the middle of the trunk, and returns its size and its deltas' bytes for each move.
+fn time_shard(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration>) -> (usize, f64) {
+    let (middle, mut rng) = (spec.shards() / 2, spec.rng("bench", 1));
+    let parts = (middle..spec.shards()).map(|shard| PartId(spec.experts() + shard));
+    // A gate's shard is small, and so is no guide to the rest.
+    let part = parts.take(4).max_by_key(|&part| spec.shard_len(part)).unwrap_or(PartId(spec.experts()));
+    let (len, columns) = (spec.shard_len(part), spec.shard_columns()[(part.0 - spec.experts()) as usize]);
+    let (mut shard, mut feedback) = (TrainablePart::initial(spec, part), ErrorFeedback::new(columns));
+    shard.limit_updates(MOVING_SHARE * len as f64);
+    let (first, mut deltas) = (shard.quantized().clone(), Vec::new());
+    for _ in 0..SHARD_REPEATS {
+        let (gradient, bytes) = (noise(&mut rng, len), (PUSHED_BYTES_PER_WEIGHT * len as f64) as usize);
+        let compress = || feedback.compress(gradient, Version::default(), spec.context as u32, bytes);
+        if let Some(push) = watch.time(Kernel::ShardCompress, 1, compress) {
+            let add = |values: Vec<f32>| shard.add_gradient_from(MEMBER, &values, push.tokens);
+            _ = watch.time(Kernel::ShardAccumulate, 1, || push.decompress(len).map(add));
+        }
+        deltas.push(watch.time(Kernel::ShardStep, 1, || {
+            let before = shard.quantized().clone();
+            shard.step(TIMING);
+            shard.delta_since(&before)
+        }));
+    }
+    for count in DELTAS.repeat(SHARD_REPEATS) {
+        _ = watch.time(Kernel::ShardPull, count, || {
+            let mut weights = first.clone();
+            let applied = deltas[..count].iter().try_for_each(|delta| delta.apply(&mut weights));
+            (applied.and(weights.check_weights(len)), weights.fingerprint())
+        });
+    }
+    // The served weights fall further behind at first, and so their moves grow.
+    let settled = &deltas[SHARD_REPEATS / 2..];
+    let moves = settled.len() as f64 * MOVING_SHARE * len as f64;
+    (len, settled.iter().map(Delta::wire_bytes).sum::<usize>() as f64 / moves)
+}
+
+/// One sequence, with experts that send back what they get. The first pass touches memory, and is not counted.
+fn time_trunk(spec: &ModelSpec, watch: &mut Stopwatch<impl Fn() -> Duration>) {
+    let (trunk, routes, mut rng) = (Trunk::initial(spec), Routes::full(spec), spec.rng("bench", 2));
+    let (width, bits) = (spec.expert_width, spec.precision());
+    let across_the_wire = |rows: &[f32], bits| Some(Quantized::new(rows, width, bits).values());
+    let mut warming = Stopwatch { cpu_time: &watch.cpu_time, laps: BTreeMap::new() };
+    let mut laps = BTreeMap::new();
+    for _ in 0..2 {
+        let text = (0..=spec.context).map(|_| rng.random_range(0..spec.vocab as u32));
+        let mut pass = Pass::begin(&trunk, Batch::new(text.collect(), spec.context));
+        for _ in 0..spec.rounds {
+            warming.time(Kernel::TrunkForward, 1, || {
+                let visits = pass.dispatch(&routes);
+                pass.combine(visits.iter().map(|visit| across_the_wire(&visit.rows, bits.input)).collect());
+            });
+        }
+        warming.time(Kernel::TrunkLoss, 1, || (pass.loss(), pass.take_gradients().map(black_box).count()));
+        for _ in 0..spec.rounds {
+            warming.time(Kernel::TrunkBackward, 1, || {
+                let sent = pass.output_gradients().into_iter();
+                pass.backward(sent.map(|rows| across_the_wire(&rows?, bits.output_gradient)).collect());
+                pass.take_gradients().map(black_box).count()
+            });
+        }
+        laps = std::mem::take(&mut warming.laps);
+    }
+    watch.laps.extend(laps);
+}
+
+#[test]
+fn every_kernel_is_timed_and_a_token_costs_its_share_of_each() {
+    // A clock that moves a millisecond each time it is read makes every kernel take that long.
+    let now = std::cell::Cell::new(Duration::ZERO);
+    let bench = Bench::run(&ModelSpec::tiny(), || now.replace(now.get() + Duration::from_millis(1)));
+    assert_eq!(bench.costs.check(), Ok(()));
+    let TokenCost { trunk, experts, .. } = bench.ms_per_token;
+    // Three stages for 64 tokens, and 8 visits of two calls for 8 rows.
+    assert!((trunk - 3.0 / 64.0).abs() < 1e-9 && (experts - 2.0).abs() < 1e-9, "{trunk} {experts}");
+}

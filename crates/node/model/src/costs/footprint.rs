@@ -1,0 +1,53 @@
+//! How much memory the model's parts and passes take, so that a node can tell beforehand what fits.
+
+use hivemesh_ids::PartId;
+
+use crate::ModelSpec;
+use crate::architecture::expert::ROWS_BUFFERED;
+use crate::optimizer::preconditioner::Preconditioner;
+
+const FLOAT: usize = size_of::<f32>();
+
+/// In bytes, counted from what the code allocates. `journal/gathering.md` compares them with measurements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Footprint {
+    /// What its owner keeps of an expert, and of the largest shard.
+    pub expert: u64,
+    pub shard: u64,
+    /// The same for all the parts together.
+    pub model: u64,
+    /// What a trainer needs however many steps it has in flight, if only one at a time computes its loss.
+    pub trainer: u64,
+    /// What a step of one sequence keeps while it waits for experts.
+    pub sequence: u64,
+}
+
+impl Footprint {
+    pub fn of(spec: &ModelSpec) -> Self {
+        // Four floats a weight: the weights, the master weights, the momentum and the gradient. And a byte each
+        // for the quantized weights, the last save and a shard's deltas.
+        let block = |len: usize, columns| len * (4 * FLOAT + 3) + Preconditioner::bytes(columns);
+        let factors = ROWS_BUFFERED * 2 * (spec.expert_width + spec.expert_hidden) * FLOAT;
+        let matrices = spec.blocks(PartId(0)).into_iter().map(|matrix| block(matrix.len(), matrix.columns));
+        let expert = factors + matrices.sum::<usize>();
+        let shard = spec.shard_blocks().map(|shard| block(shard.len(), shard.columns)).max().unwrap_or(0);
+
+        // Two quantized copies of the trunk, and error feedback at two bytes a weight. Then the logits, and three
+        // matrices of the vocabulary's size: the head, its gradient, and another step's embedding.
+        let trunk = spec.trunk_params();
+        let trainer = 4 * trunk + spec.vocab * (spec.context + 3 * spec.width) * FLOAT;
+        let attention = 4 * spec.heads * spec.head_width;
+        let layer = (2 * spec.width + attention + (spec.top_k + 2) * spec.expert_width) * FLOAT;
+        // A pass also keeps the weights that it used, and has one round's gradients at a time.
+        let gradients = trunk.saturating_sub(2 * spec.vocab * spec.width) / spec.rounds * FLOAT;
+        let sequence = spec.context * spec.layers * layer + trunk + gradients;
+
+        let [expert, shard, trainer, sequence] = [expert, shard, trainer, sequence].map(|bytes| bytes as u64);
+        let model = u64::from(spec.experts()) * expert + u64::from(spec.shards()) * shard;
+        Self { expert, shard, model, trainer, sequence }
+    }
+
+    pub fn part(&self, spec: &ModelSpec, part: PartId) -> u64 {
+        if spec.is_expert(part) { self.expert } else { self.shard }
+    }
+}

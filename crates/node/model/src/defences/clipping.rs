@@ -1,0 +1,126 @@
+//! Clips experts' outputs and input gradients, so that one host's huge but finite answers can't dominate a step.
+//!
+//! A size is a root mean square, relative to the upper quartile of the layer's answers to the same batch. A fifth of
+//! the hosts can't move that quartile far.
+//!
+//! An export has no filter, so a trainer computes from the expert's save what the filter has taken out. That is slow,
+//! and honest experts should stay within it. Nothing in the loss opposes a large output, since the next norm hides its
+//! size, so a penalty does (`journal/bug-large-experts.md`).
+
+use std::collections::BTreeMap;
+
+use hivemesh_ids::PartId;
+
+use crate::ModelSpec;
+use crate::kernels::matrix::{root_mean_square, scale};
+
+/// The largest size of an input gradient, and of the EMA of an expert's outputs. Single honest answers were seen to
+/// reach 3.3.
+const MEAN_RATIO_MAX: f32 = 4.0;
+/// The largest size of a single output. It leaves room for rare tokens, because each output that is over it costs a
+/// fetch of its expert's save.
+const SINGLE_RATIO_MAX: f32 = 16.0;
+/// Outputs up to this size have no penalty. Nearly all are, even without one.
+const UNPENALIZED_RATIO_MAX: f32 = 2.0;
+/// With fewer answers than this, a liar's may be the quartile.
+const ANSWERS_MIN: usize = 4;
+const SIZE_EMA_RATE: f32 = 0.1;
+
+pub(crate) fn upper_quartile(sizes: impl Iterator<Item = f32>) -> Option<f32> {
+    let mut sizes: Vec<f32> = sizes.filter(|size| size.is_normal()).collect();
+    let place = (sizes.len() >= ANSWERS_MIN).then(|| (sizes.len() - 1) * 3 / 4)?;
+    Some(*sizes.select_nth_unstable_by(place, f32::total_cmp).1)
+}
+
+/// The size of the gradient that shrinks an output of this size, as a share of a usual token's gradient. It is all of
+/// that where the filter begins, so that no gain in the loss can hold an expert there.
+pub(crate) fn penalty_share(ratio: f32) -> f32 {
+    ((ratio - UNPENALIZED_RATIO_MAX) / (MEAN_RATIO_MAX - UNPENALIZED_RATIO_MAX)).clamp(0.0, 1.0).powi(2)
+}
+
+/// Scales down those of a layer's input gradients that are too large. Each comes with its size, and the larger an
+/// outlier is, the smaller it ends up.
+pub(crate) fn clip<'a>(answers: impl Iterator<Item = (f32, &'a mut Vec<f32>)>) {
+    let answers: Vec<_> = answers.collect();
+    let Some(quartile) = upper_quartile(answers.iter().map(|&(size, _)| size)) else { return };
+    for (size, answer) in answers.into_iter().filter(|&(size, _)| size > MEAN_RATIO_MAX * quartile) {
+        scale(answer, (MEAN_RATIO_MAX * quartile / size).powi(2));
+    }
+}
+
+/// An EMA of the size of each expert's outputs, as one trainer has seen them.
+#[derive(Default)]
+pub struct OutputFilter {
+    means: BTreeMap<PartId, f32>,
+}
+
+impl OutputFilter {
+    /// The experts whose answers are left out for their usual size.
+    pub fn too_large(&self) -> Vec<PartId> {
+        self.means.iter().filter(|&(_, &mean)| mean > MEAN_RATIO_MAX).map(|(&part, _)| part).collect()
+    }
+
+    /// Takes out huge outputs, and those of experts that are steadily too large. Returns what it took from each place,
+    /// for [`Pass::shrink`].
+    ///
+    /// [`Pass::shrink`]: crate::Pass::shrink
+    pub fn drop_outliers(
+        &mut self,
+        spec: &ModelSpec,
+        outputs: &mut [Option<(PartId, Vec<f32>)>],
+    ) -> Vec<Option<Vec<f32>>> {
+        let (mut layers, mut dropped) = (BTreeMap::<usize, Vec<_>>::new(), vec![None; outputs.len()]);
+        for (place, output) in outputs.iter().enumerate() {
+            if let Some((part, rows)) = output {
+                layers.entry(spec.layer_of(*part)).or_default().push((*part, root_mean_square(rows), place));
+            }
+        }
+        for layer in layers.into_values() {
+            let Some(quartile) = upper_quartile(layer.iter().map(|&(_, size, _)| size)) else { continue };
+            for (part, size, place) in layer {
+                let mean = self.means.entry(part).or_insert(1.0);
+                *mean += SIZE_EMA_RATE * ((size / quartile).min(SINGLE_RATIO_MAX) - *mean);
+                let is_outlier = *mean > MEAN_RATIO_MAX || size > SINGLE_RATIO_MAX * quartile;
+                dropped[place] = outputs[place].take_if(|_| is_outlier).map(|(_, rows)| rows);
+            }
+        }
+        dropped
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_huge_answer_is_shrunk_to_little_and_the_rest_are_untouched() {
+        let mut answers = [0.5, 1.0, 1.0, 1.0, 1.0, 1.0, 3.0, 1000.0].map(|size| vec![size]);
+        clip(answers.iter_mut().map(|answer| (answer[0], answer)));
+        assert_eq!(answers[..7].concat(), [0.5, 1.0, 1.0, 1.0, 1.0, 1.0, 3.0]);
+        assert!(answers[7][0] < 0.1);
+    }
+
+    /// Its size is all that a trainer judges. See `journal/bug-needs-recomputing.md`.
+    #[test]
+    #[should_panic(expected = "a reversed gradient is used")]
+    fn known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used() {
+        let mut answers = [1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, -1.0].map(|value| vec![value]);
+        clip(answers.iter_mut().map(|answer| (root_mean_square(answer), answer)));
+        assert!(answers[7][0] > -0.1, "a reversed gradient is used");
+    }
+
+    #[test]
+    fn an_expert_is_left_out_only_while_it_is_huge_or_steadily_too_large() {
+        let (spec, mut sizes) = (ModelSpec::tiny(), OutputFilter::default());
+        let mut is_kept = |size: f32| {
+            let output = |part| Some((PartId(part), vec![if part == 0 { size } else { 1.0 }]));
+            let mut outputs: Vec<_> = (0..8).map(output).collect();
+            sizes.drop_outliers(&spec, &mut outputs);
+            assert!(outputs[1..].iter().all(Option::is_some));
+            outputs[0].is_some()
+        };
+        assert!(!is_kept(1000.0) && is_kept(1.0));
+        assert_eq!([10.0; 5].map(&mut is_kept), [true, true, false, false, false]);
+        assert_eq!([1.0; 5].map(&mut is_kept).last(), Some(&true));
+    }
+}

@@ -1,0 +1,90 @@
+//! The optimizer's hyperparameters. `journal/optimizer.md` has the runs that chose them.
+//!
+//! A *turnaround* is the gradients' delay: the time from serving weights until the gradient that was computed from
+//! them arrives. That delay limits how far the weights may move, however many steps they take meanwhile. So learning
+//! rates and EMA horizons are given per turnaround, and each step takes its share of one. The same numbers then suit
+//! any links, and a synchronous run, in which a turnaround is one step.
+
+use hivemesh_ids::PartId;
+
+use crate::ModelSpec;
+use crate::architecture::layout::{Block, Weight};
+
+/// The time constant of the EMAs of Adam's second moments and the preconditioner's covariance, in turnarounds.
+/// Results are not sensitive to it.
+pub const SECOND_MOMENT_HORIZON: f32 = 5.0;
+
+/// The share of its size that a matrix loses in a turnaround at the full rate. It keeps a long run's weights,
+/// and with them the gate's scores, from growing without end.
+pub const WEIGHT_DECAY: f32 = 0.003;
+
+/// The weight of the newest gradient in an update, beside the momentum (Nesterov momentum).
+pub const NESTEROV_WEIGHT: f32 = 0.35;
+
+/// For experts, one step in a turnaround learned more slowly. Twice these values were no faster.
+const EXPERT_STEPS_PER_TURNAROUND: f32 = 2.0;
+const SHARD_STEPS_PER_TURNAROUND: f32 = 4.0;
+const SHARD_CRITICAL_BATCH_TOKENS: f32 = 4000.0;
+
+/// What differs from part to part.
+#[derive(Clone, Copy)]
+pub struct Hyperparameters {
+    pub steps_per_turnaround: f32,
+    /// The critical batch size. With fewer rows than this in a turnaround, gradient noise limits learning more than
+    /// delay does, and the learning rate is lowered.
+    pub critical_batch_rows: f32,
+    /// The factor on the learning rates of the embedding and the head. In a large vocabulary each token is rare, so
+    /// its row gets few updates and can take larger ones.
+    vocabulary_factor: f32,
+}
+
+impl Hyperparameters {
+    pub fn of(spec: &ModelSpec, part: PartId) -> Self {
+        let (steps_per_turnaround, critical_batch_rows) = if spec.is_expert(part) {
+            (EXPERT_STEPS_PER_TURNAROUND, spec.expert_hidden as f32)
+        } else {
+            (SHARD_STEPS_PER_TURNAROUND, SHARD_CRITICAL_BATCH_TOKENS)
+        };
+        let vocabulary_factor = (spec.vocab as f32 / 512.0).clamp(1.0, 8.0);
+        Self { steps_per_turnaround, critical_batch_rows, vocabulary_factor }
+    }
+
+    /// About how far each of a matrix's weights moves in a turnaround, at this age.
+    pub fn learning_rate(&self, block: &Block, turnarounds: f32) -> f32 {
+        // This makes a step change a matrix's output equally at any width.
+        let unit = (block.columns as f32).sqrt().recip();
+        // The head needs a high rate at first, and oscillates if it keeps it.
+        let young = (1.0 + turnarounds / 4.0).recip();
+        match block.weight {
+            Weight::Embedding => 0.03 * self.vocabulary_factor,
+            Weight::Query(_) | Weight::Key(_) => 0.08 * unit,
+            Weight::Value(_) | Weight::Output(_) => 0.04 * unit,
+            Weight::Gate(_) => 0.008 * unit,
+            Weight::Down(_) | Weight::Up(_) => 0.012 * unit,
+            Weight::ExpertInput | Weight::ExpertOutput => 0.07 * unit,
+            Weight::Head => (0.04 * self.vocabulary_factor + 0.12 * young) * unit,
+            Weight::HeadBias => (1.2 * young).max(0.05),
+            // Adam's customary rate, a little raised for the delay's smaller steps; a guess.
+            Weight::Dense => 0.003,
+        }
+    }
+}
+
+/// The rows of these matrices are separate tokens or single numbers, which learn better by Adam than by Muon.
+pub fn uses_adam(weight: Weight) -> bool {
+    matches!(weight, Weight::Embedding | Weight::Head | Weight::HeadBias | Weight::Dense)
+}
+
+/// The factor on all learning rates: inverse square root decay with the part's age, and linear decay with its
+/// `progress` through a run of known length, from 0 to 1.
+pub fn age_decay(turnarounds: f32, progress: f32) -> f32 {
+    // The rates were chosen on runs of 200 turnarounds; longer runs, and endless ones, need smaller.
+    let settled = (1.0 + turnarounds / 200.0).sqrt().recip();
+    settled.max(0.05) * (1.0 - progress).max(0.05)
+}
+
+/// The time constant of the momentum, in turnarounds. It is short while the gradient turns quickly, and longer once
+/// the gradient is mostly noise.
+pub fn momentum_horizon(turnarounds: f32) -> f32 {
+    1.5 * (1.0 + turnarounds / 10.0).sqrt().min(4.0)
+}

@@ -1,0 +1,213 @@
+//! The optimizer: Muon for hidden matrices and row-wise Adam for the embedding and the head, each between two
+//! applications of a preconditioner. It has Nesterov momentum, decoupled weight decay and 32-bit master weights.
+//!
+//! Learning rates and EMA horizons are given per *turnaround*, which `hyperparameters.rs` defines.
+
+pub mod hyperparameters;
+pub mod muon;
+pub mod preconditioner;
+pub mod trainable;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::architecture::layout::{Block, Weight};
+use crate::kernels::matrix::{add_scaled, dot, root_mean_square, scale, update_ema};
+use crate::optimizer::hyperparameters::{
+    Hyperparameters, NESTEROV_WEIGHT, SECOND_MOMENT_HORIZON, WEIGHT_DECAY,
+};
+use crate::optimizer::muon::orthogonalize;
+use crate::optimizer::preconditioner::Preconditioner;
+
+/// The organiser's factor on the learning rates is held under this. Two already hurts.
+const RATE_SCALE_MAX: f32 = 100.0;
+
+/// A wait between steps counts toward a part's age for at most this many usual waits, so that pausing a run doesn't
+/// use up its learning-rate schedule.
+const PAUSE_RATIO: u32 = 4;
+/// The usual wait is taken to be at least this.
+const USUAL_WAIT_MIN: Duration = Duration::from_secs(15);
+
+/// A checkpoint with any measure of its age at this or above is damaged.
+const AGE_MAX: f64 = 1e15;
+
+/// What a part's owner knows about the timing of a step.
+#[derive(Clone, Copy, Debug)]
+pub struct StepTiming {
+    /// Since the part's last step.
+    pub elapsed: Duration,
+    /// The length of the run, if it has one. Steps shrink toward its end.
+    pub planned: Option<Duration>,
+    /// The organiser's factor on every learning rate; normally 1.
+    pub rate_scale: f32,
+    /// The mean number of steps that the part took between serving these gradients' callers and now.
+    pub staleness: f32,
+}
+
+/// How much training a part has had, which drives its learning-rate schedule. It is saved with the part, so no clock
+/// need be shared.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Age {
+    pub seconds: f64,
+    /// The rows that it has learned from. The experts' rows add up to the swarm's count of tokens.
+    pub rows: f64,
+    pub turnarounds: f64,
+}
+
+impl Age {
+    pub fn is_sane(&self) -> bool {
+        [self.seconds, self.turnarounds, self.rows].iter().all(|age| (0.0..AGE_MAX).contains(age))
+    }
+
+    /// An age is an earlier owner's word, and may be at the limit. The part's checkpoints must stay sane all the same.
+    fn keep_sane(&mut self) {
+        for age in [&mut self.seconds, &mut self.turnarounds, &mut self.rows] {
+            *age = age.min(AGE_MAX.next_down());
+        }
+    }
+}
+
+/// The optimizer's state is not saved. After a restore it warms up again within a few turnarounds.
+pub(crate) struct Optimizer {
+    hyper: Hyperparameters,
+    /// The weights at full precision, so that small steps add up.
+    master: Vec<f32>,
+    matrices: Vec<MatrixState>,
+    /// An EMA of the gradients' staleness, which is the number of steps in a turnaround.
+    staleness: f32,
+    /// Turnarounds since this optimizer was made.
+    own_turnarounds: f32,
+    /// The longest of the recent waits between steps.
+    usual_wait: Duration,
+}
+
+impl Optimizer {
+    pub fn new(hyper: Hyperparameters, blocks: Vec<Block>, weights: &[f32]) -> Self {
+        Self {
+            hyper,
+            master: weights.to_vec(),
+            matrices: blocks.into_iter().map(MatrixState::new).collect(),
+            staleness: hyper.steps_per_turnaround,
+            own_turnarounds: 0.0,
+            usual_wait: USUAL_WAIT_MIN,
+        }
+    }
+
+    /// The newest weights.
+    pub fn master(&self) -> &[f32] {
+        &self.master
+    }
+
+    /// `gradient` is a mean over `rows`.
+    pub fn step(&mut self, gradient: &[f32], rows: f32, timing: StepTiming, age: &mut Age) {
+        self.staleness += 0.2 * (clamp_or_zero(timing.staleness, 32.0) - self.staleness);
+        // The share of a turnaround that this step stands for.
+        let step_share = self.staleness.max(1.0).recip();
+        self.own_turnarounds += step_share;
+        // The wait for the first gradient is not training.
+        if age.turnarounds > 0.0 {
+            let trained = timing.elapsed.min(self.usual_wait * PAUSE_RATIO);
+            self.usual_wait = self.usual_wait.mul_f32(0.9).max(trained).max(USUAL_WAIT_MIN);
+            age.seconds += trained.as_secs_f64();
+        }
+        age.turnarounds += f64::from(step_share);
+        age.rows += f64::from(rows);
+        age.keep_sane();
+        let turnarounds = age.turnarounds as f32;
+
+        let progress = timing.planned.map_or(0.0, |planned| age.seconds / planned.as_secs_f64()) as f32;
+        let warm_up = self.own_turnarounds.min(1.0);
+        // Below the critical batch size, the learning rate falls with the square root of the batch.
+        let noise_factor = (1.0 + self.hyper.critical_batch_rows * step_share / rows).sqrt().recip();
+        let decay = hyperparameters::age_decay(turnarounds, progress);
+        let lr_factor =
+            step_share * warm_up * noise_factor * decay * clamp_or_zero(timing.rate_scale, RATE_SCALE_MAX);
+        // The denominator is Adam's bias correction: a young EMA is a plain mean of what it has seen.
+        let ema_rate =
+            |horizon: f32| (-step_share / horizon).exp_m1() / (-self.own_turnarounds / horizon).exp_m1();
+        let ema_rates = EmaRates {
+            momentum: ema_rate(hyperparameters::momentum_horizon(turnarounds)),
+            second_moment: ema_rate(SECOND_MOMENT_HORIZON),
+        };
+
+        let mut start = 0;
+        for matrix in &mut self.matrices {
+            let range = start..start + matrix.block.len();
+            let learning_rate = lr_factor * self.hyper.learning_rate(&matrix.block, turnarounds);
+            // Adam's steps don't add up to zero, so the head's bias would sink for ever, and its 8 bits grow coarse.
+            if matrix.block.columns > 1 || matches!(matrix.block.weight, Weight::HeadBias) {
+                scale(&mut self.master[range.clone()], 1.0 - lr_factor * WEIGHT_DECAY);
+            }
+            matrix.step(&mut self.master[range.clone()], &gradient[range.clone()], ema_rates, learning_rate);
+            start = range.end;
+        }
+    }
+}
+
+/// `1 - β` of the first and the second moment, for one step.
+#[derive(Clone, Copy)]
+struct EmaRates {
+    momentum: f32,
+    second_moment: f32,
+}
+
+struct MatrixState {
+    block: Block,
+    momentum: Vec<f32>,
+    preconditioner: Preconditioner,
+    /// Adam's second moment, one for each row, if the matrix is not stepped by Muon.
+    second_moments: Option<Vec<f32>>,
+}
+
+impl MatrixState {
+    fn new(block: Block) -> Self {
+        Self {
+            momentum: vec![0.0; block.len()],
+            preconditioner: Preconditioner::new(block.columns),
+            second_moments: hyperparameters::uses_adam(block.weight).then(|| vec![0.0; block.rows.len()]),
+            block,
+        }
+    }
+
+    /// Preconditions the momentum, normalizes it by Muon or Adam, and preconditions it again. That is steepest
+    /// descent in the whitened inputs, so the learning rate bounds the change in the matrix's output.
+    fn step(&mut self, weights: &mut [f32], gradient: &[f32], ema_rates: EmaRates, learning_rate: f32) {
+        update_ema(&mut self.momentum, ema_rates.momentum, gradient);
+        let mut update = self.momentum.clone();
+        update_ema(&mut update, NESTEROV_WEIGHT, gradient);
+        self.preconditioner.update(gradient, ema_rates.second_moment);
+        self.preconditioner.apply(&mut update);
+        match &mut self.second_moments {
+            None => orthogonalize(&mut update, self.block.columns),
+            Some(second_moments) => {
+                let mut gradient = gradient.to_vec();
+                self.preconditioner.apply(&mut gradient);
+                row_wise_adam(&mut update, second_moments, &gradient, ema_rates.second_moment);
+            }
+        }
+        self.preconditioner.apply(&mut update);
+        add_scaled(weights, -learning_rate, &update);
+    }
+}
+
+/// Divides each row of `update` by the root of its second moment, and clips it to a root mean square of 1.
+fn row_wise_adam(update: &mut [f32], second_moments: &mut [f32], gradient: &[f32], ema_rate: f32) {
+    // Adam's epsilon, relative to the mean row. Without it, a row of rounding errors would get a full step.
+    const RELATIVE_EPSILON: f32 = 0.003;
+    let columns = gradient.len() / second_moments.len();
+    update_ema(
+        second_moments,
+        ema_rate,
+        &Vec::from_iter(gradient.chunks(columns).map(|row| dot(row, row) / columns as f32)),
+    );
+    let epsilon =
+        RELATIVE_EPSILON * (second_moments.iter().sum::<f32>() / second_moments.len() as f32).sqrt() + 1e-15;
+    for (row, second_moment) in update.chunks_mut(columns).zip(second_moments) {
+        scale(row, (second_moment.sqrt() + epsilon).max(root_mean_square(row)).recip());
+    }
+}
+
+fn clamp_or_zero(value: f32, most: f32) -> f32 {
+    if value.is_nan() { 0.0 } else { value.clamp(0.0, most) }
+}

@@ -1,0 +1,71 @@
+//! Muon's orthogonalization, by Newton-Schulz iterations (Jordan et al., 2024).
+//!
+//! A swarm takes few steps on huge batches, so each step must make the most of its gradient. Muon steps equally far
+//! along all of the gradient's singular vectors.
+
+use crate::kernels::matrix::{add_matmul, add_scaled, dot, matmul, root_mean_square, scale, view};
+
+/// Jordan's polynomial. Each iteration multiplies small singular values by the first number, and keeps the rest near 1.
+const NEWTON_SCHULZ: [f32; 3] = [3.4445, -4.7750, 2.0315];
+const ITERATIONS: usize = 4;
+
+/// Gives a matrix singular values that are all about equal, and entries with a root mean square of 1.
+///
+/// The iterations work on the Gram matrix of the shorter side, so the long side is met only twice.
+pub(crate) fn orthogonalize(matrix: &mut Vec<f32>, columns: usize) {
+    let squares = dot(matrix, matrix);
+    if !squares.is_normal() {
+        return;
+    }
+    scale(matrix, squares.sqrt().recip());
+    let rows = view(matrix, columns);
+    let is_wide = rows.nrows() <= columns;
+    let wide = if is_wide { rows } else { rows.transpose() };
+    let side = wide.nrows();
+    let root = inverse_square_root(matmul(wide, wide.transpose()), side);
+    *matrix = if is_wide { matmul(view(&root, side), rows) } else { matmul(rows, view(&root, side)) };
+    let size = root_mean_square(matrix);
+    scale(matrix, size.recip());
+}
+
+/// Roughly, and only for a symmetric matrix whose eigenvalues are between 0 and 1.
+fn inverse_square_root(mut gram: Vec<f32>, side: usize) -> Vec<f32> {
+    let times = |left: &[f32], right: &[f32]| matmul(view(left, side), view(right, side));
+    let [constant, linear, square] = NEWTON_SCHULZ;
+    let factor_for = |gram: &[f32]| {
+        let mut factor = vec![0.0; gram.len()];
+        factor.iter_mut().step_by(side + 1).for_each(|entry| *entry = constant);
+        add_scaled(&mut factor, linear, gram);
+        add_matmul(&mut factor, square, view(gram, side), view(gram, side));
+        factor
+    };
+    let mut factor = factor_for(&gram);
+    let mut root = factor.clone();
+    for _ in 1..ITERATIONS {
+        gram = times(&factor, &times(&gram, &factor));
+        factor = factor_for(&gram);
+        root = times(&factor, &root);
+    }
+    root
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faint_directions_get_about_as_large_a_step_as_strong_ones() {
+        for (rows, columns) in [(3, 8), (8, 3)] {
+            let mut matrix = vec![0.0; rows * columns];
+            let diagonal = |index: usize| index * (columns + 1);
+            (0..).zip([50.0, -5.0, 0.5]).for_each(|(index, value)| matrix[diagonal(index)] = value);
+            orthogonalize(&mut matrix, columns);
+            let [strong, negative, faint] = [0, 1, 2].map(|index| matrix[diagonal(index)]);
+            assert!(
+                [-negative, faint].iter().all(|value| (0.5..2.0).contains(&(value / strong))),
+                "{matrix:?}"
+            );
+            assert!(strong > 0.0 && (root_mean_square(&matrix) - 1.0).abs() < 1e-4);
+        }
+    }
+}

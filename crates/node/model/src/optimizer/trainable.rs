@@ -1,0 +1,387 @@
+//! One part, as its owner keeps it.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_ids::{Fingerprint, PartId, PeerId};
+
+use crate::architecture::balance;
+use crate::architecture::expert::{Expert, GradientFactors};
+use crate::codecs::checkpoint::{Checkpoint, CheckpointError};
+use crate::codecs::delta;
+use crate::defences::influence::{Contribution, Influence};
+use crate::defences::outliers::OutlierWeights;
+use crate::kernels::matrix::{add_scaled, root_mean_square, scale};
+use crate::optimizer::hyperparameters::Hyperparameters;
+use crate::optimizer::{Optimizer, StepTiming};
+use crate::stand_in::{charge, charge_shard, pad_delta};
+use crate::{Delta, Kernel, ModelSpec, Quantized};
+
+/// An optimizer step takes about 80 ns a weight, and the part answers nothing meanwhile. This keeps that to an eighth
+/// of its time.
+const STEP_INTERVAL_PER_WEIGHT: Duration = Duration::from_nanos(700);
+/// An optimizer step costs about as much as serving this many rows, so a part waits for them if they come within a
+/// turnaround.
+const STEP_ROWS_WANTED: u32 = 256;
+
+/// The sender of all gradients where there is no swarm.
+const SOLE_TRAINER: PeerId = PeerId([0; 32]);
+
+/// One backward call to an expert: whole rows of its input, and the gradient of their output.
+pub struct RowGradients {
+    pub member: PeerId,
+    pub x: Vec<f32>,
+    pub dy: Vec<f32>,
+}
+
+/// A part's weights, its accumulated gradient and its optimizer.
+///
+/// The weights that are served have 8 bits, so a checkpoint is small and yet restores them exactly. They track the
+/// optimizer's 32-bit master weights, as `delta.rs` describes.
+pub struct TrainablePart {
+    spec: Arc<ModelSpec>,
+    hyper: Hyperparameters,
+    served: Checkpoint,
+    /// `served.weights` dequantized, and their hash.
+    weights: Vec<f32>,
+    fingerprint: Fingerprint,
+    optimizer: Optimizer,
+    /// A sum over the rows or tokens since the last step.
+    gradient: Vec<f32>,
+    /// An expert's latest rows, which that sum still lacks.
+    factors: GradientFactors,
+    gradient_rows: f32,
+    /// How slowly the last step's rows came.
+    time_per_row: Duration,
+    outliers: OutlierWeights,
+    influence: Influence,
+    updates_per_s: f64,
+    /// How many of the served weights the last step was allowed to move.
+    moves_allowed: usize,
+}
+
+impl TrainablePart {
+    pub fn initial(spec: &Arc<ModelSpec>, part: PartId) -> Self {
+        Self::new(spec, Checkpoint::initial(spec, part))
+    }
+
+    pub fn restore(spec: &Arc<ModelSpec>, part: PartId, checkpoint: &[u8]) -> Result<Self, CheckpointError> {
+        Ok(Self::new(spec, Checkpoint::decode(spec, part, checkpoint)?))
+    }
+
+    fn new(spec: &Arc<ModelSpec>, served: Checkpoint) -> Self {
+        let hyper = Hyperparameters::of(spec, served.part);
+        let weights = served.weights.values();
+        Self {
+            spec: spec.clone(),
+            hyper,
+            fingerprint: served.weights.fingerprint(),
+            optimizer: Optimizer::new(hyper, spec.blocks(served.part), &weights),
+            gradient: vec![0.0; weights.len()],
+            factors: GradientFactors::default(),
+            gradient_rows: 0.0,
+            time_per_row: Duration::ZERO,
+            outliers: OutlierWeights::default(),
+            influence: Influence::default(),
+            updates_per_s: f64::INFINITY,
+            moves_allowed: 0,
+            weights,
+            served,
+        }
+    }
+
+    pub fn checkpoint(&self) -> Vec<u8> {
+        self.spec.pad(self.served.part, self.served.encode())
+    }
+
+    /// How many weights it has, or stands for in the simulator's stand-in.
+    pub fn full_len(&self) -> usize {
+        self.spec.full_len(self.served.part, self.weights.len())
+    }
+
+    pub(crate) fn is_expert(&self) -> bool {
+        self.spec.is_expert(self.served.part)
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.fingerprint
+    }
+
+    /// An expert's are its input matrix `[hidden, width]`, then its output matrix `[width, hidden]`.
+    pub fn weights(&self) -> &[f32] {
+        &self.weights
+    }
+
+    /// An expert's output for whole rows of `expert_width`.
+    pub fn forward(&self, x: &[f32]) -> Vec<f32> {
+        charge(Kernel::ExpertForward, (x.len() / self.spec.expert_width) as f64);
+        Expert::new(&self.spec, &self.weights).forward(x)
+    }
+
+    /// Several calls' outputs, from one pass over the weights.
+    pub fn forward_batch<'a>(&self, calls: impl Iterator<Item = &'a [f32]> + Clone) -> Vec<Vec<f32>> {
+        joined(calls.clone()).map_or(Vec::new(), |x| split(self.forward(&x), calls))
+    }
+
+    /// [`TrainablePart::backward_batch`] of one call, for an expert that has only one trainer.
+    pub fn backward(&mut self, x: &[f32], dy: &[f32]) -> Vec<f32> {
+        let row_weights = self.weigh_rows(SOLE_TRAINER, x, dy);
+        self.backward_weighted(x, dy, &row_weights)
+    }
+
+    /// The gradient of each call's input, from one pass over the weights. Keeps as much of the gradient of the
+    /// weights for the next step as each member may contribute. Rows that are zero or enormous add nothing.
+    pub fn backward_batch<'a>(
+        &mut self,
+        calls: impl Iterator<Item = &'a RowGradients> + Clone,
+    ) -> Vec<Vec<f32>> {
+        let row_weights =
+            Vec::from_iter(calls.clone().flat_map(|call| self.weigh_rows(call.member, &call.x, &call.dy)));
+        let (x, dy) = (calls.clone().map(|call| &call.x[..]), calls.map(|call| &call.dy[..]));
+        let rows = joined(x.clone()).zip(joined(dy));
+        rows.map_or(Vec::new(), |(all_x, all_dy)| {
+            split(self.backward_weighted(&all_x, &all_dy, &row_weights), x)
+        })
+    }
+
+    /// How much each of one call's rows counts toward the next step.
+    fn weigh_rows(&mut self, member: PeerId, x: &[f32], dy: &[f32]) -> Vec<f32> {
+        let width = self.spec.expert_width;
+        let (mut row_weights, mut norm, mut dy_sum) = (Vec::new(), 0.0, vec![0.0; width]);
+        for (x, dy) in x.chunks(width).zip(dy.chunks(width)) {
+            let size = root_mean_square(x).powi(2) * root_mean_square(dy);
+            let row_weight = self.outliers.weight(member, size);
+            if row_weight > 0.0 {
+                norm += row_weight * size;
+                add_scaled(&mut dy_sum, row_weight, dy);
+            }
+            row_weights.push(row_weight);
+        }
+        // The weights' gradient is never formed for a single call. That of a bias on the output stands in for it.
+        let contribution = Contribution { norm, tokens: row_weights.iter().sum(), direction: &dy_sum };
+        let share = self.influence.weigh(member, contribution);
+        scale(&mut row_weights, share.weight);
+        self.gradient_rows += share.tokens;
+        row_weights
+    }
+
+    fn backward_weighted(&mut self, x: &[f32], dy: &[f32], row_weights: &[f32]) -> Vec<f32> {
+        charge(Kernel::ExpertBackward, row_weights.len() as f64);
+        let dx = Expert::new(&self.spec, &self.weights).backward(x, dy, row_weights, &mut self.factors);
+        if self.factors.is_full(&self.spec) {
+            self.factors.add_to(&mut self.gradient, &self.spec);
+        }
+        dx
+    }
+
+    /// The same weights at 8 bits, as they are sent and saved.
+    pub fn quantized(&self) -> &Quantized {
+        &self.served.weights
+    }
+
+    /// [`TrainablePart::add_gradient_from`], for a shard that has only one trainer.
+    pub fn add_gradient(&mut self, gradient: &[f32], tokens: u32) {
+        self.add_gradient_from(SOLE_TRAINER, gradient, tokens);
+    }
+
+    /// Keeps as much of a shard's gradient for the next step as `member` may contribute. It must be as long
+    /// as the shard, and is said to be a sum over `tokens`.
+    pub fn add_gradient_from(&mut self, member: PeerId, gradient: &[f32], tokens: u32) {
+        charge_shard(Kernel::ShardAccumulate, 1.0, gradient.len());
+        let (size, tokens) = (root_mean_square(gradient), tokens as f32);
+        let weight = self.outliers.weight(member, size / tokens);
+        let contribution = Contribution { norm: weight * size, tokens: weight * tokens, direction: gradient };
+        let share = self.influence.weigh(member, contribution);
+        if share.weight > 0.0 {
+            add_scaled(&mut self.gradient, weight * share.weight, gradient);
+            self.gradient_rows += share.tokens;
+        }
+    }
+
+    /// Whether this member's gradients are, beyond doubt, the reverse of the others'.
+    pub fn is_reversing(&self, member: PeerId) -> bool {
+        self.influence.is_reversing(member)
+    }
+
+    /// Updates only so many of the served weights each second, so that the deltas are small enough to send.
+    pub fn limit_updates(&mut self, per_s: f64) {
+        self.updates_per_s = per_s;
+    }
+
+    /// How far the served weights are from the master weights, as a share of their size.
+    pub fn lag(&self) -> f32 {
+        let residual: Vec<f32> =
+            self.weights.iter().zip(self.optimizer.master()).map(|(served, own)| served - own).collect();
+        root_mean_square(&residual) / root_mean_square(&self.weights).max(f32::MIN_POSITIVE)
+    }
+
+    /// Applies the gradients kept since the last step. If all were zero, nothing changes. Nor does it if
+    /// the result could not be loaded again, as after a fault of memory: the optimizer then starts afresh.
+    pub fn step(&mut self, timing: StepTiming) {
+        self.factors.add_to(&mut self.gradient, &self.spec);
+        self.influence.note_step();
+        self.outliers.note_step();
+        let rows = std::mem::take(&mut self.gradient_rows);
+        self.moves_allowed = 0;
+        if rows == 0.0 {
+            // A member may have had allowance for norm and none for tokens. Kept, that would count at some later step.
+            return self.gradient.fill(0.0);
+        }
+        match self.is_expert() {
+            true => charge(Kernel::ExpertStep, 1.0),
+            false => charge_shard(Kernel::ShardStep, 1.0, self.weights.len()),
+        }
+        self.time_per_row = timing.elapsed / (rows as u32).max(1);
+        scale(&mut self.gradient, rows.recip());
+        self.optimizer.step(&self.gradient, rows, timing, &mut self.served.age);
+        self.gradient.fill(0.0);
+        self.moves_allowed = (self.updates_per_s * timing.elapsed.as_secs_f64().max(1e-3)).ceil() as usize;
+        let mut stepped = self.served.weights.clone();
+        delta::apply_top_k(&mut stepped, &self.weights, self.optimizer.master(), self.moves_allowed);
+        match stepped.dequantize_row(self.weights.len()) {
+            Ok(weights) => {
+                (self.fingerprint, self.weights) = (stepped.fingerprint(), weights);
+                self.served.weights = stepped;
+            }
+            Err(_) => {
+                self.optimizer = Optimizer::new(self.hyper, self.spec.blocks(self.served.part), &self.weights)
+            }
+        }
+    }
+
+    /// The last step's delta, given the weights `before` it.
+    pub fn delta_since(&self, before: &Quantized) -> Delta {
+        pad_delta(Delta::between(before, self.quantized()), self.moves_allowed)
+    }
+
+    /// How long to gather gradients before each step, if they come back `turnaround` after the
+    /// forward call or the pull that they belong to. A part that gets few rows steps once in that time.
+    pub fn step_interval(&self, turnaround: Duration) -> Duration {
+        let affordable = STEP_INTERVAL_PER_WEIGHT * self.full_len() as u32;
+        let worthwhile = self.time_per_row.saturating_mul(STEP_ROWS_WANTED).min(turnaround);
+        turnaround.div_f32(self.hyper.steps_per_turnaround).max(worthwhile).max(affordable)
+    }
+
+    /// How many rows the part has learned from, under all its owners.
+    pub fn rows_learned(&self) -> f64 {
+        self.served.age.rows
+    }
+
+    /// What the gate should add to this expert's score when it chooses.
+    pub fn bias(&self) -> f32 {
+        self.served.bias
+    }
+
+    /// Steers the bias, given the expert's rows a second over its layer's mean during `elapsed`.
+    pub fn balance(&mut self, load: f32, elapsed: Duration) {
+        self.served.bias =
+            balance::rebalanced(self.served.bias, load, elapsed, self.served.age.seconds as f32);
+    }
+}
+
+/// The calls' rows, one after another, if there are any calls. A lone call's are not copied.
+fn joined<'a>(mut calls: impl Iterator<Item = &'a [f32]>) -> Option<Cow<'a, [f32]>> {
+    let mut rows = Cow::Borrowed(calls.next()?);
+    calls.for_each(|call| rows.to_mut().extend_from_slice(call));
+    Some(rows)
+}
+
+/// Cuts `rows` into spans as long as the calls.
+fn split<'a>(rows: Vec<f32>, calls: impl Iterator<Item = &'a [f32]> + Clone) -> Vec<Vec<f32>> {
+    if calls.clone().count() == 1 {
+        return vec![rows];
+    }
+    let mut rest = rows.into_iter();
+    calls.map(|call| rest.by_ref().take(call.len()).collect()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_small_calls_give_the_same_step_as_one_large_call() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let rows: Vec<f32> = (0..100 * spec.expert_width).map(|at| (at as f32).powi(2).sin()).collect();
+        let [small, large] = [7, 100].map(|count| {
+            let mut expert = TrainablePart::initial(&spec, PartId(0));
+            rows.chunks(count * spec.expert_width).for_each(|rows| _ = expert.backward(rows, rows));
+            expert.step(StepTiming {
+                elapsed: Duration::from_secs(1),
+                planned: None,
+                rate_scale: 1.0,
+                staleness: 0.0,
+            });
+            expert.optimizer.master().to_vec()
+        });
+        let distance = |from: &[f32]| large.iter().zip(from).map(|(a, b)| (a - b).abs()).sum::<f32>();
+        assert!(distance(&small) < 0.01 * distance(TrainablePart::initial(&spec, PartId(0)).weights()));
+    }
+
+    #[test]
+    fn a_batch_gives_the_answers_and_the_gradient_of_its_calls_one_by_one() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let rows = |count: usize, phase: f32| {
+            Vec::from_iter((0..count * spec.expert_width).map(|at| (at as f32 + phase).powi(2).sin()))
+        };
+        let calls = [(1, 3), (2, 8), (3, 1)].map(|(member, count)| RowGradients {
+            member: PeerId([member; 32]),
+            x: rows(count, f32::from(member) / 7.0),
+            dy: rows(count, f32::from(member) / 11.0),
+        });
+        let [together, apart] = [calls.len(), 1].map(|size| {
+            let (mut expert, mut answers) = (TrainablePart::initial(&spec, PartId(0)), Vec::new());
+            calls
+                .chunks(size)
+                .for_each(|batch| answers.extend(expert.forward_batch(batch.iter().map(|call| &call.x[..]))));
+            calls.chunks(size).for_each(|batch| answers.extend(expert.backward_batch(batch.iter())));
+            expert.factors.add_to(&mut expert.gradient, &spec);
+            answers.push(expert.gradient);
+            answers
+        });
+        assert_eq!((together.len(), apart.len()), (7, 7));
+        for (together, apart) in together.iter().zip(&apart) {
+            let residual = Vec::from_iter(together.iter().zip(apart).map(|(a, b)| a - b));
+            assert_eq!(together.len(), apart.len());
+            assert!(root_mean_square(&residual) < 1e-4 * root_mean_square(apart));
+        }
+    }
+
+    #[test]
+    fn an_expert_that_is_seldom_chosen_steps_half_as_often() {
+        let (spec, turnaround) = (Arc::new(ModelSpec::tiny()), Duration::from_secs(2));
+        let interval_after = |count: usize| {
+            let (mut expert, rows) =
+                (TrainablePart::initial(&spec, PartId(0)), vec![0.5; count * spec.expert_width]);
+            expert.backward(&rows, &rows);
+            expert.step(StepTiming {
+                elapsed: turnaround / 2,
+                planned: None,
+                rate_scale: 1.0,
+                staleness: 2.0,
+            });
+            expert.step_interval(turnaround)
+        };
+        assert_eq!([1000, 50, 1].map(interval_after), [turnaround / 2, turnaround, turnaround]);
+    }
+
+    #[test]
+    fn a_step_that_would_spoil_the_weights_is_not_taken_and_the_next_one_is() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let (part, timing) = (
+            PartId(0),
+            StepTiming { elapsed: Duration::ZERO, planned: None, rate_scale: 1.0, staleness: 0.0 },
+        );
+        let (mut expert, rows) = (TrainablePart::initial(&spec, part), vec![0.5; 64 * spec.expert_width]);
+        let good = expert.fingerprint();
+        expert.backward(&rows, &rows);
+        expert.gradient[7] = f32::NAN;
+        expert.step(timing);
+        assert_eq!(spec.verify(part, &expert.checkpoint()), Ok(good));
+
+        expert.backward(&rows, &rows);
+        expert.step(timing);
+        assert_ne!(spec.verify(part, &expert.checkpoint()).unwrap(), good);
+    }
+}
