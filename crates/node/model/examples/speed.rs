@@ -34,6 +34,9 @@ struct Options {
     /// Replaces the models' width, and scales their heads and their experts' width with it
     #[arg(long)]
     width: Option<usize>,
+    /// Takes the presets in this architecture
+    #[arg(long)]
+    nemotron_h: bool,
     /// Leaves the CPU out, and so the comparison too
     #[arg(long)]
     card_only: bool,
@@ -147,7 +150,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let options = Options::parse();
     for name in &options.models {
         let (preset, layers) = name.split_once(':').unwrap_or((name, ""));
-        let mut spec = ModelSpec::preset(preset).ok_or("give tiny or loom, and perhaps :LAYERS")?;
+        let [hivemesh, nemotron_h] =
+            ModelSpec::forms_of_preset(preset).ok_or("give tiny or loom, and perhaps :LAYERS")?;
+        let mut spec = if options.nemotron_h { nemotron_h } else { hivemesh };
         if !layers.is_empty() {
             spec = ModelSpec { vocab: 256, ..spec.with_layers(layers.parse()?) };
         }

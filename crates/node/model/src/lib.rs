@@ -33,10 +33,11 @@ pub mod stand_in;
 
 pub use architecture::balance::bounded_bias;
 pub use architecture::batch::Batch;
+pub use architecture::description::{Architecture, CONVOLUTION_TAPS, Mamba, NemotronH, Sublayer};
 pub use architecture::layout::{SHARD_PARAMS_MAX, SHARD_PARAMS_MIN};
 pub use architecture::moe::ExpertRows;
 pub use architecture::pass::Pass;
-pub use architecture::routes::Routes;
+pub use architecture::routes::{Routes, SIGMOID_BIAS_SCALE};
 pub use architecture::skew::{Skew, SkewLayout};
 pub use architecture::spec::{ModelSpec, SpecError};
 pub use architecture::trunk::Trunk;

@@ -60,7 +60,7 @@ impl Solo {
 
     /// Steps every part, `elapsed` after the last step of a run that is to last `planned`.
     pub fn step(&mut self, elapsed: Duration, planned: Option<Duration>) {
-        for layer in 0..self.spec.layers {
+        for layer in 0..self.spec.expert_layers() {
             let experts = self.spec.experts_in(layer);
             let mean = experts.clone().map(|expert| self.rows[expert as usize]).sum::<usize>() as f32
                 / experts.len() as f32;

@@ -109,15 +109,9 @@ impl RunFile {
             version.map_err(|why| invalid(format!("its format is {tag}, so {why}")))?;
         }
         if let Some(toml::Value::Table(model)) = file.get_mut("model") {
-            let preset = model.remove("preset").and_then(|name| ModelSpec::preset(name.as_str()?));
-            let mut preset = preset.ok_or(invalid("[model] needs preset = \"tiny\" or preset = \"loom\""))?;
-            if let Some(layers) = model.get("layers").and_then(|layers| layers.as_integer()?.try_into().ok())
-            {
-                preset = preset.with_layers(layers);
-            }
-            for (key, value) in toml::Table::try_from(preset).map_err(invalid)? {
-                model.entry(key).or_insert(value);
-            }
+            let spec = crate::model_from_table(std::mem::take(model));
+            *model = toml::Table::try_from(spec.map_err(|error| invalid(format!("[model]: {error}")))?)
+                .map_err(invalid)?;
         }
         let run: Self = file.try_into().map_err(invalid)?;
         run.validate()?;
@@ -213,6 +207,14 @@ mod tests {
             (format!("{GOOD}widht = 3"), "widht"),
             (format!("{GOOD}width = 'wide'"), "width"),
             (format!("{GOOD}layers = 0"), "layers"),
+            (format!("{GOOD}architecture = 'llama'"), "nemotron_h"),
+            (format!("{GOOD}architecture.mixers = ['M-']"), "'-'"),
+            (format!("{GOOD}architecture.mixers = []"), "mixers"),
+            (format!("{GOOD}architecture.mamba.state = 0"), "mamba.state"),
+            (format!("{GOOD}architecture.mamba.stat = 8"), "`stat`"),
+            (format!("{GOOD}architecture.routed_scale = nan"), "routed_scale"),
+            (format!("{GOOD}architecture = 'nemotron_h'\nrounds = 3"), "multiple of 3"),
+            (format!("{GOOD}architecture = 'nemotron_h'\nlagged_embedding = true"), "lagged_embedding"),
             (format!("{GOOD}[snapshots]\ntiers = [{{ every_s = 0, keep_s = 60 }}]"), "every_s"),
             (format!("{GOOD}[snapshots]\ntiers = [{{ every_s = 60, keep_s = 6000 }}]"), "keep_s"),
             (format!("{GOOD}[schedule]\ntokens = 1000"), "leave out train_s"),

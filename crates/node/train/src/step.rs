@@ -118,7 +118,7 @@ type BackwardCalls = (Calls<GradientAck<InputGradient>>, Vec<Option<Ticket>>);
 impl<'a> Step<'a> {
     fn new(trainer: &'a Arc<Shared>, client: Client, batch: &Batch) -> Self {
         let spec = trainer.client.spec();
-        let job_flops = 6.0 * (spec.trunk_params() * batch.tokens()) as f64 / (4 * spec.rounds + 1) as f64;
+        let job_flops = spec.trunk_flops_per_token() * batch.tokens() as f64 / (4 * spec.rounds + 1) as f64;
         Self {
             trainer,
             client,

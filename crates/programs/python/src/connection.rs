@@ -95,9 +95,11 @@ impl Connection {
         self.worker.stop(py);
     }
 
-    /// The run's name, and its model as `config.json` has it.
+    /// The run's name, and its model as `config.json` has it, but counting only the layers that have experts.
     fn describe(&self) -> PyResult<(String, String)> {
-        Ok((self.guest.run.name.clone(), serde_json::to_string(&self.guest.run.model).map_err(bad_value)?))
+        let mut model = serde_json::to_value(&self.guest.run.model).map_err(bad_value)?;
+        model["layers"] = self.guest.run.model.expert_layers().into();
+        Ok((self.guest.run.name.clone(), model.to_string()))
     }
 
     /// Starts following every expert's owner, and names those that a gate may choose now.
@@ -229,7 +231,7 @@ impl Connection {
 
 impl Connection {
     pub fn layer(&self, layer: usize) -> PyResult<usize> {
-        let layers = self.client.spec().layers;
+        let layers = self.client.spec().expert_layers();
         (layer < layers)
             .then_some(layer)
             .ok_or(bad_value(format!("layer must be under {layers}, not {layer}")))

@@ -75,6 +75,6 @@ impl Setup {
     }
 
     pub(crate) fn visits_per_token(&self) -> f64 {
-        self.spec.layers as f64 * self.spec.top_k as f64
+        self.spec.visits_per_token() as f64
     }
 }

@@ -1,4 +1,4 @@
-//! Where each expert sits in the grid, and what parts are called.
+//! Where each expert sits in the grid, and what parts are called. A *layer* here is a layer of experts.
 
 use std::ops::Range;
 
@@ -40,7 +40,7 @@ impl ModelSpec {
     }
 
     pub fn layer_of(&self, expert: PartId) -> usize {
-        (expert.0 / self.stride(0)) as usize * self.layers / usize::from(self.grid[0])
+        (expert.0 / self.stride(0)) as usize * self.expert_layers() / usize::from(self.grid[0])
     }
 
     /// The numbers of a layer's experts.
@@ -88,7 +88,7 @@ impl ModelSpec {
     }
 
     fn first_axis(&self, layer: usize) -> Range<usize> {
-        let start = |layer: usize| (layer * usize::from(self.grid[0])).div_ceil(self.layers);
+        let start = |layer: usize| (layer * usize::from(self.grid[0])).div_ceil(self.expert_layers());
         start(layer)..start(layer + 1)
     }
 

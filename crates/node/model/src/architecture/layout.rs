@@ -3,12 +3,13 @@
 //! Every matrix is `[outputs, inputs]` in row order, as PyTorch keeps it. A shard is a range of whole rows of one
 //! matrix, so that its owner can precondition it as a matrix.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hivemesh_ids::PartId;
 use rand::Rng;
 
-use crate::{Bits, ModelSpec, Quantized};
+use crate::{Bits, ModelSpec, Quantized, Sublayer};
 
 /// A shard of this size is 0.1 s of a 10 Mbps uplink, so it never holds up a call for long.
 pub const SHARD_PARAMS_MAX: usize = 1 << 17;
@@ -19,11 +20,11 @@ const VOCABULARY_SHARDS: usize = 8;
 /// Their shards are not made smaller than this, since one of this size is sent whole at every step anyway.
 const VOCABULARY_SHARD_PARAMS_MIN: usize = 1 << 12;
 /// A vector has no low rank, so it is pushed whole, and one owner couldn't take in all of a large one.
-const HEAD_BIAS_PARAMS_MAX: usize = 2 * SHARD_PARAMS_MIN;
+const VECTOR_SHARD_PARAMS_MAX: usize = 2 * SHARD_PARAMS_MIN;
 const _: () =
     assert!(SHARD_PARAMS_MIN <= VOCABULARY_SHARD_PARAMS_MIN && SHARD_PARAMS_MIN <= SHARD_PARAMS_MAX);
 
-/// Names a matrix. The number is its layer.
+/// Names a matrix. The number is its [`Sublayer`]'s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Weight {
     Embedding,
@@ -31,6 +32,10 @@ pub(crate) enum Weight {
     Key(usize),
     Value(usize),
     Output(usize),
+    MambaInput(usize),
+    /// One column; see [`crate::Mamba::split_vectors`].
+    MambaVectors(usize),
+    MambaOutput(usize),
     Gate(usize),
     Down(usize),
     Up(usize),
@@ -51,6 +56,9 @@ impl Weight {
             Self::Key(layer) => format!("layers.{layer}.key"),
             Self::Value(layer) => format!("layers.{layer}.value"),
             Self::Output(layer) => format!("layers.{layer}.output"),
+            Self::MambaInput(layer) => format!("layers.{layer}.mamba_input"),
+            Self::MambaVectors(layer) => format!("layers.{layer}.mamba_vectors"),
+            Self::MambaOutput(layer) => format!("layers.{layer}.mamba_output"),
             Self::Gate(layer) => format!("layers.{layer}.gate"),
             Self::Down(layer) => format!("layers.{layer}.down"),
             Self::Up(layer) => format!("layers.{layer}.up"),
@@ -68,6 +76,9 @@ impl Weight {
             Self::Embedding | Self::Head => [spec.vocab, spec.width],
             Self::Query(_) | Self::Key(_) | Self::Value(_) => [attention_width, spec.width],
             Self::Output(_) => [spec.width, attention_width],
+            Self::MambaInput(_) => [spec.mamba().projected_width(), spec.width],
+            Self::MambaVectors(_) => [spec.mamba().vectors_len(), 1],
+            Self::MambaOutput(_) => [spec.width, spec.mamba().inner_width()],
             Self::Gate(layer) => [spec.gate_width(layer), spec.width],
             Self::Down(_) => [spec.expert_width, spec.width],
             Self::Up(_) => [spec.width, spec.expert_width],
@@ -78,29 +89,18 @@ impl Weight {
         }
     }
 
-    /// The stage of a pass that uses it: the round whose calls it comes before, or `rounds` after the last.
-    pub fn stage(self, spec: &ModelSpec) -> usize {
-        let round = |layer| (0..spec.rounds).take_while(|&round| spec.layers_in(round).end <= layer).count();
-        match self {
-            Self::Embedding => 0,
-            Self::Query(layer) | Self::Key(layer) | Self::Value(layer) | Self::Output(layer) => round(layer),
-            Self::Gate(layer) | Self::Down(layer) => round(layer),
-            Self::Up(layer) => round(layer) + 1,
-            _ => spec.rounds,
-        }
-    }
-
     /// The standard deviation of its initial entries.
     fn initial_std(self, spec: &ModelSpec) -> f32 {
         let unit = (self.shape(spec)[1] as f32).sqrt().recip();
         match self {
             Self::Embedding => 1.0,
-            Self::Value(_) | Self::Down(_) | Self::Up(_) | Self::ExpertInput => unit,
+            Self::Value(_) | Self::MambaInput(_) | Self::Down(_) | Self::Up(_) | Self::ExpertInput => unit,
+            Self::MambaVectors(_) => 0.5,
             Self::Query(_) | Self::Key(_) | Self::Head => 0.5 * unit,
             // An expert's score has a variance of 1, which the skew and the biases count on.
             Self::Gate(_) => unit / (spec.grid.len() as f32).sqrt(),
             // What adds to the residual stream starts small, so that it doesn't drown the embedding.
-            Self::Output(_) => 0.1 * unit,
+            Self::Output(_) | Self::MambaOutput(_) => 0.1 * unit,
             Self::ExpertOutput => 0.05 * unit,
             Self::HeadBias | Self::Dense => 0.0,
         }
@@ -145,10 +145,11 @@ impl ModelSpec {
 
     /// For each stage of a pass, the shards that it uses.
     pub fn stages(&self) -> Vec<Vec<PartId>> {
-        let mut stages = vec![Vec::new(); self.rounds + 1];
+        let (mut stages, stage_of) =
+            (vec![Vec::new(); self.rounds + 1], BTreeMap::from_iter(self.staged_weights()));
         self.shard_parts()
             .zip(self.shard_blocks())
-            .for_each(|(part, block)| stages[block.weight.stage(self)].push(part));
+            .for_each(|(part, block)| stages[stage_of[&block.weight]].push(part));
         stages
     }
 
@@ -166,19 +167,42 @@ impl ModelSpec {
     }
 
     pub(crate) fn trunk_weights(&self) -> Vec<Weight> {
+        self.staged_weights().into_iter().map(|(weight, _)| weight).collect()
+    }
+
+    /// Each weight of the trunk, with the stage of a pass that uses it: the round whose calls it comes before, or
+    /// `rounds` after the last.
+    fn staged_weights(&self) -> Vec<(Weight, usize)> {
         use Weight::*;
         if self.dense_params.is_some() {
-            return vec![Dense];
+            return vec![(Dense, self.rounds)];
         }
-        let mut weights = vec![Embedding];
-        for layer in 0..self.layers {
-            weights.extend([Query(layer), Key(layer), Value(layer), Output(layer), Gate(layer)]);
-            if self.expert_width != self.width {
-                weights.extend([Down(layer), Up(layer)]);
+        let mut weights = vec![(Embedding, 0)];
+        let mut add = |stage, more: &[Weight]| weights.extend(more.iter().map(|&weight| (weight, stage)));
+        for (round, sublayers) in self.sublayers_by_round().into_iter().enumerate() {
+            for sublayer in sublayers {
+                match sublayer {
+                    Sublayer::Attention(n) => add(round, &[Query(n), Key(n), Value(n), Output(n)]),
+                    Sublayer::Mamba(n) => add(round, &[MambaInput(n), MambaVectors(n), MambaOutput(n)]),
+                    Sublayer::Experts(n) if self.has_latent_projections() => {
+                        add(round, &[Gate(n), Down(n)]);
+                        add(round + 1, &[Up(n)]);
+                    }
+                    Sublayer::Experts(n) => add(round, &[Gate(n)]),
+                }
             }
         }
-        weights.extend([Head, HeadBias]);
+        add(self.rounds, if self.has_head_bias() { &[Head, HeadBias] } else { &[Head] });
         weights
+    }
+
+    /// Whether the trunk projects down to the experts' width, and back up.
+    pub(crate) fn has_latent_projections(&self) -> bool {
+        self.expert_width != self.width
+    }
+
+    pub(crate) fn has_head_bias(&self) -> bool {
+        self.architecture.is_hivemesh()
     }
 
     /// The block that each shard holds, in order.
@@ -209,6 +233,11 @@ impl ModelSpec {
         for block in self.blocks(part) {
             let reach = block.weight.initial_std(self) * 12f32.sqrt();
             weights.extend((0..block.len()).map(|_| (rng.random::<f32>() - 0.5) * reach));
+            if let Weight::MambaVectors(_) = block.weight {
+                for (weight, place) in weights.iter_mut().zip(block.rows) {
+                    *weight = self.mamba().initial_value(place).unwrap_or(*weight);
+                }
+            }
         }
         Quantized::new(&weights, weights.len(), Bits::Eight)
     }
@@ -244,7 +273,7 @@ impl ModelSpec {
             let [_, columns] = weight.shape(self);
             let params_each = match weight {
                 Weight::Embedding | Weight::Head => vocabulary,
-                Weight::HeadBias => usual.min(HEAD_BIAS_PARAMS_MAX),
+                Weight::HeadBias | Weight::MambaVectors(_) => usual.min(VECTOR_SHARD_PARAMS_MAX),
                 _ => usual,
             };
             let rows_that_fit = (params_each / columns).max(1);

@@ -2,11 +2,13 @@
 
 pub mod balance;
 pub mod batch;
+pub mod description;
 pub mod expert;
 pub mod grid;
 pub mod layout;
 pub mod moe;
 pub mod pass;
+pub mod presets;
 pub mod routes;
 pub mod skew;
 pub mod spec;

@@ -63,7 +63,8 @@ impl Pass {
         self.charge(Kernel::TrunkForward);
         self.begin_stage();
         let (spec, mut layers, mut visits) = (&self.transformer.trunk.spec, Vec::new(), Vec::new());
-        for index in spec.layers_in(self.rounds.len()) {
+        for sublayer in spec.sublayers_by_round().swap_remove(self.rounds.len()) {
+            let crate::Sublayer::Experts(index) = sublayer else { continue };
             let (x, scores, activations) = self.transformer.layer(index, &mut self.residual);
             let (moe, asked) = MoeLayer::route(spec, routes, index, &x, scores);
             layers.push(Layer {

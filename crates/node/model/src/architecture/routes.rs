@@ -10,6 +10,10 @@ use crate::architecture::balance::bounded_bias;
 /// Prefixes that the gate's search keeps at each axis, for each expert that it is to choose.
 const BEAM_PER_CHOICE: usize = 4;
 
+/// `nemotron_h` adds an expert's bias to the sigmoid of its score. This factor on the bias is about the sigmoid's slope at
+/// the scores that get chosen, so that a bias moves the load alike in both architectures. It makes the largest bias 1.
+pub const SIGMOID_BIAS_SCALE: f32 = 0.125;
+
 const ABSENT: f32 = f32::NEG_INFINITY;
 
 /// The experts that can be called, as a tree of their prefixes. Making one calibrates the skew, so
@@ -59,7 +63,7 @@ impl Routes {
             }
         };
         Self {
-            layers: (0..spec.layers).map(tree).collect(),
+            layers: (0..spec.expert_layers()).map(tree).collect(),
             skew: spec.skew_biases().into(),
             top_k: spec.top_k,
         }

@@ -62,7 +62,7 @@ impl ModelSpec {
         let Some(skew) = self.skew else { return vec![0.0; self.experts() as usize] };
         let mut favoured = vec![false; self.experts() as usize];
         let mut margins = Vec::new();
-        for layer in 0..self.layers {
+        for layer in 0..self.expert_layers() {
             let first = self.experts_in(layer).start as usize;
             skew.favoured(self, layer).into_iter().for_each(|expert| favoured[first + expert] = true);
             margins.extend(self.margins(layer, &favoured));
@@ -82,7 +82,7 @@ impl ModelSpec {
         let experts: Vec<_> =
             self.experts_in(layer).map(|e| (favoured[e as usize], self.score_columns(PartId(e)))).collect();
         let mut margins = Vec::new();
-        for _ in 0..CALIBRATION_TOKENS.div_ceil(self.layers) {
+        for _ in 0..CALIBRATION_TOKENS.div_ceil(self.expert_layers()) {
             let scores: Vec<f32> =
                 (0..self.gate_width(layer)).map(|_| spread * rng.sample::<f32, _>(StandardNormal)).collect();
             // The best of the plain and of the favoured, each in falling order.

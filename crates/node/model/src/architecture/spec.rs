@@ -1,12 +1,15 @@
-//! The sizes of a model, and its presets.
+//! The sizes of a model.
 
 use serde::{Deserialize, Serialize};
 
 use crate::architecture::layout::SHARD_PARAMS_MIN;
 use crate::architecture::skew::Skew;
+use crate::{Architecture, NemotronH};
 
 /// Sixteen times the largest planned grid.
 const EXPERTS_MAX: usize = 1 << 16;
+/// Messages number a layer in one byte.
+const LAYERS_MAX: usize = 256;
 /// Each axis is one more level of prefix records in the DHT.
 const AXES_MAX: usize = 4;
 /// Attention keeps a number for each head and pair of positions: at this length, 256 MB a head.
@@ -32,12 +35,12 @@ pub struct ModelSpec {
     pub head_width: usize,
     /// The most tokens that attention sees.
     pub context: usize,
-    /// The experts' grid. Its first axis is divided among the layers.
+    /// The experts' grid. Its first axis is divided among the [`expert_layers`](Self::expert_layers).
     pub grid: Vec<u16>,
     /// Of an expert's input and output. If it isn't `width`, the trunk projects down and back up.
     pub expert_width: usize,
     pub expert_hidden: usize,
-    /// Experts that a token visits in each layer.
+    /// Experts that a token visits in each layer that has experts.
     pub top_k: usize,
     /// How often a forward pass waits for experts, from 1 to `layers`. The layers of one round call
     /// their experts together, and the replies join the residual stream after the last of them.
@@ -61,6 +64,8 @@ pub struct ModelSpec {
     /// See [`Self::has_lagged_embedding`].
     #[serde(default)]
     pub lagged_embedding: Option<bool>,
+    #[serde(default, skip_serializing_if = "Architecture::is_hivemesh")]
+    pub architecture: Architecture,
 }
 
 /// Why a [`ModelSpec`] can't be trained.
@@ -76,62 +81,27 @@ pub enum SpecError {
         "each of row_bits must be 1, 2, 3, 4, 8 or 32, with the second at most the first, and the fourth at most the third"
     )]
     RowBits,
+    #[error(
+        "the architecture's mixers have {0:?}; use M for Mamba and * for attention, since experts end each round"
+    )]
+    Mixer(char),
+    #[error("the architecture's routed_scale must be between 0.01 and 100")]
+    RoutedScale,
+    #[error("nemotron_h has no lagged_embedding; leave it out, or set architecture = \"hivemesh\"")]
+    LaggedEmbedding,
+    #[error(
+        "nemotron_h has equally many experts in each round; make the grid's first axis, {axis}, a multiple of {rounds}"
+    )]
+    UnevenRounds { axis: u16, rounds: usize },
 }
 
 impl ModelSpec {
-    /// The small preset, over bytes.
-    pub fn tiny() -> Self {
-        Self {
-            vocab: 256,
-            width: 64,
-            layers: 4,
-            heads: 2,
-            head_width: 32,
-            context: 64,
-            grid: vec![8, 8, 8],
-            expert_width: 64,
-            expert_hidden: 64,
-            top_k: 2,
-            rounds: 1,
-            seed: 0,
-            skew: None,
-            dense_params: None,
-            shard_params: None,
-            vocabulary_shard_params: None,
-            row_bits: None,
-            lagged_embedding: None,
-        }
-    }
-
-    /// The full-size preset. Set `vocab` to 256 to train it on bytes.
-    pub fn loom() -> Self {
-        Self {
-            vocab: 32_768,
-            width: 1024,
-            layers: 16,
-            heads: 12,
-            head_width: 64,
-            context: 1024,
-            grid: vec![16, 16, 16],
-            expert_width: 512,
-            expert_hidden: 2816,
-            rounds: 4,
-            ..Self::tiny()
-        }
-    }
-
-    /// The preset of this name, `tiny` or `loom`.
-    pub fn preset(name: &str) -> Option<Self> {
-        match name {
-            "tiny" => Some(Self::tiny()),
-            "loom" => Some(Self::loom()),
-            _ => None,
-        }
-    }
-
-    /// Changes the depth, and keeps about as many layers in each round.
+    /// Changes the depth, and keeps about as many layers in each round, and as many visits to experts for each layer.
     pub fn with_layers(self, layers: usize) -> Self {
-        Self { layers, rounds: layers.saturating_mul(self.rounds).div_ceil(self.layers.max(1)), ..self }
+        let scaled = |count: usize| layers.saturating_mul(count).div_ceil(self.layers.max(1));
+        let (rounds, visits) = (scaled(self.rounds), scaled(self.visits_per_token()));
+        let resized = Self { layers, rounds, ..self };
+        Self { top_k: visits.div_ceil(resized.expert_layers().max(1)), ..resized }
     }
 
     /// Changes the experts' hidden width, to give each about this many parameters.
@@ -146,7 +116,7 @@ impl ModelSpec {
 
     /// `lagged_embedding`, or else what suits the vocabulary: it helps bytes, and not words (journal/word-tokens.md).
     pub fn has_lagged_embedding(&self) -> bool {
-        self.lagged_embedding.unwrap_or(self.vocab <= 256)
+        self.lagged_embedding.unwrap_or(self.vocab <= 256 && self.architecture.is_hivemesh())
     }
 
     pub fn expert_params(&self) -> usize {
@@ -154,13 +124,9 @@ impl ModelSpec {
     }
 
     pub fn validate(&self) -> Result<(), SpecError> {
-        let within = |name, value, least, most| match (least..=most).contains(&value) {
-            true => Ok(()),
-            false => Err(SpecError::OutOfRange { name, value, least, most }),
-        };
         within("vocab", self.vocab, 2, SIDE_MAX)?;
         within("width", self.width, 8, SIDE_MAX)?;
-        within("layers", self.layers, 1, 256)?;
+        within("layers", self.layers, 1, LAYERS_MAX)?;
         within("heads", self.heads, 1, 256)?;
         within("head_width", self.head_width, 1, 1024)?;
         within("context", self.context, 1, CONTEXT_MAX)?;
@@ -172,9 +138,10 @@ impl ModelSpec {
         within("number of grid axes", self.grid.len(), 1, AXES_MAX)?;
         let experts = self.grid.iter().fold(1, |product: usize, &side| product.saturating_mul(side.into()));
         within("number of experts", experts, 1, EXPERTS_MAX)?;
-        if usize::from(self.grid[0]) < self.layers {
-            return Err(SpecError::FirstAxisTooShort { axis: self.grid[0], layers: self.layers });
+        if usize::from(self.grid[0]) < self.expert_layers() {
+            return Err(SpecError::FirstAxisTooShort { axis: self.grid[0], layers: self.expert_layers() });
         }
+        self.nemotron_h().map_or(Ok(()), |description| self.validate_nemotron_h(description))?;
         within("number of parameters in the trunk", self.trunk_params(), 0, TRUNK_PARAMS_MAX)?;
         let (usual, vocabulary) = self.shard_sizes();
         within("shard_params", usual, SHARD_PARAMS_MIN, EXPERT_PARAMS_MAX)?;
@@ -190,9 +157,31 @@ impl ModelSpec {
         }
     }
 
-    /// The layers that call their experts in `round`.
-    pub(crate) fn layers_in(&self, round: usize) -> std::ops::Range<usize> {
-        round * self.layers / self.rounds..(round + 1) * self.layers / self.rounds
+    fn validate_nemotron_h(
+        &self,
+        NemotronH { mixers, mamba, routed_scale }: &NemotronH,
+    ) -> Result<(), SpecError> {
+        within("number of mixers", mixers.len(), 1, LAYERS_MAX)?;
+        if let Some(letter) =
+            mixers.iter().flat_map(|layer| layer.chars()).find(|&letter| !"M*".contains(letter))
+        {
+            return Err(SpecError::Mixer(letter));
+        }
+        let blocks = mixers.iter().cycle().take(self.layers).map(String::len).sum();
+        within("number of Mamba and attention blocks", blocks, 1, LAYERS_MAX)?;
+        within("mamba.heads", mamba.heads, 1, 256)?;
+        within("mamba.head_width", mamba.head_width, 1, 256)?;
+        within("mamba.state", mamba.state, 1, 256)?;
+        if !(0.01..=100.0).contains(routed_scale) {
+            return Err(SpecError::RoutedScale);
+        }
+        if self.has_lagged_embedding() {
+            return Err(SpecError::LaggedEmbedding);
+        }
+        match usize::from(self.grid[0]).is_multiple_of(self.rounds) {
+            true => Ok(()),
+            false => Err(SpecError::UnevenRounds { axis: self.grid[0], rounds: self.rounds }),
+        }
     }
 
     /// A random generator that depends only on the seed, the purpose and the index.
@@ -200,5 +189,12 @@ impl ModelSpec {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.seed.to_le_bytes()).update(&index.to_le_bytes()).update(purpose.as_bytes());
         rand::SeedableRng::from_seed(hasher.finalize().into())
+    }
+}
+
+fn within(name: &'static str, value: usize, least: usize, most: usize) -> Result<(), SpecError> {
+    match (least..=most).contains(&value) {
+        true => Ok(()),
+        false => Err(SpecError::OutOfRange { name, value, least, most }),
     }
 }

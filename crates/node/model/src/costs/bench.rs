@@ -87,7 +87,7 @@ impl Bench {
             + spec.trunk_params() as f64 / costs.shard_len as f64 * ms(Kernel::ShardStep, 1.0);
         let each = TokenCost {
             trunk: (rounds + ms(Kernel::TrunkLoss, 1.0)) / spec.context as f64,
-            experts: (spec.layers * spec.top_k) as f64 * call / USUAL_ROWS,
+            experts: spec.visits_per_token() as f64 * call / USUAL_ROWS,
             optimizers: steps / TOKENS_PER_OPTIMIZER_STEP,
         };
         let cpu =

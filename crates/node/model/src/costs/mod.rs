@@ -3,3 +3,4 @@
 pub mod bench;
 pub mod footprint;
 pub mod kernel;
+pub mod per_token;

@@ -59,6 +59,8 @@ impl Hyperparameters {
             Weight::Embedding => 0.03 * self.vocabulary_factor,
             Weight::Query(_) | Weight::Key(_) => 0.08 * unit,
             Weight::Value(_) | Weight::Output(_) => 0.04 * unit,
+            Weight::MambaInput(_) | Weight::MambaOutput(_) => 0.04 * unit,
+            Weight::MambaVectors(_) => 0.02,
             Weight::Gate(_) => 0.008 * unit,
             Weight::Down(_) | Weight::Up(_) => 0.012 * unit,
             Weight::ExpertInput | Weight::ExpertOutput => 0.07 * unit,
@@ -72,7 +74,10 @@ impl Hyperparameters {
 
 /// The rows of these matrices are separate tokens or single numbers, which learn better by Adam than by Muon.
 pub fn uses_adam(weight: Weight) -> bool {
-    matches!(weight, Weight::Embedding | Weight::Head | Weight::HeadBias | Weight::Dense)
+    matches!(
+        weight,
+        Weight::Embedding | Weight::Head | Weight::HeadBias | Weight::MambaVectors(_) | Weight::Dense
+    )
 }
 
 /// The factor on all learning rates: inverse square root decay with the part's age, and linear decay with its

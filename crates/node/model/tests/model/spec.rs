@@ -1,6 +1,6 @@
 use hivemesh_ids::PartId;
 use hivemesh_model::SHARD_PARAMS_MAX;
-use hivemesh_model::{ModelSpec, SpecError};
+use hivemesh_model::{Architecture, ModelSpec, SpecError};
 
 #[test]
 fn presets_have_their_fixed_sizes() {
@@ -17,6 +17,37 @@ fn presets_have_their_fixed_sizes() {
     assert!(ModelSpec { grid: vec![16, 16, 16], ..tiny }.trunk_params() <= 130_000);
     assert!(loom.trunk_params() <= 150_000_000);
     assert!(loom.shard_parts().all(|shard| loom.shard_len(shard) <= SHARD_PARAMS_MAX));
+}
+
+#[test]
+fn no_form_of_a_preset_is_a_thinner_model() {
+    for loom in ModelSpec::forms_of_preset("loom").unwrap() {
+        assert_eq!((loom.validate(), &loom.grid[..], loom.context), (Ok(()), &[16; 3][..], 1024));
+        assert_eq!(loom.expert_params(), 2 * 512 * 2816);
+        assert!(loom.params() > 11_900_000_000 && loom.active_params() >= 227_000_000);
+        assert!(loom.trunk_params() <= 150_000_000);
+    }
+    for name in ["tiny", "loom"] {
+        let [old, new] = ModelSpec::forms_of_preset(name).unwrap();
+        for layers in [2, old.layers] {
+            let [old, new] = [&old, &new].map(|form| form.clone().with_layers(layers));
+            assert_eq!((new.experts(), new.expert_params()), (old.experts(), old.expert_params()));
+            assert_eq!((new.visits_per_token(), new.context), (old.visits_per_token(), old.context));
+            let ratio = new.trunk_params() as f64 / old.trunk_params() as f64;
+            assert!((1.0..1.05).contains(&ratio), "{name} with {layers} layers: {ratio}");
+        }
+    }
+}
+
+#[test]
+fn mixers_repeat_over_the_layers_and_experts_end_each_round() {
+    let mut spec = ModelSpec { layers: 5, rounds: 2, ..ModelSpec::tiny_nemotron_h() };
+    let Architecture::NemotronH(description) = &mut spec.architecture else { unreachable!() };
+    description.mixers = vec!["M".into(), "M*".into(), "*".into()];
+    assert_eq!((spec.validate(), spec.pattern().as_str()), (Ok(()), "MM*E*MM*E"));
+    assert_eq!((spec.expert_layers(), spec.visits_per_token(), spec.experts_in(1)), (2, 16, 256..512));
+    assert_eq!(spec.stages().concat().len(), spec.shards() as usize);
+    assert_eq!(ModelSpec::tiny().pattern(), "*E*E*E*E");
 }
 
 #[test]

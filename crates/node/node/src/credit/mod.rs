@@ -72,7 +72,7 @@ impl CreditCounter {
         let (net, model) = (self.node.net(), &self.node.run().model);
         let (mut table, before) = self.settled.lock().clone();
         let tokens = self.node.counted_tokens().zip(before).map_or(0, |(now, then)| now.saturating_sub(then));
-        let rows = tokens.saturating_mul((model.layers * model.top_k) as u64);
+        let rows = tokens.saturating_mul(model.visits_per_token() as u64);
         table.share_out(Work::Training, tokens, &seen[Work::Training as usize]);
         table.share_out(Work::Hosting, rows, &seen[Work::Hosting as usize]);
         table.0.retain(|&member, _| !net.is_banned(member));

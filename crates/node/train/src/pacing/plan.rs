@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hivemesh_ids::stand_in::scaled;
-use hivemesh_model::{ModelSpec, Quantized};
+use hivemesh_model::ModelSpec;
 
 use super::STAGGER_MIN;
 use super::link_budget::LinkBudget;
@@ -92,7 +92,7 @@ pub struct StepPlanner {
 impl StepPlanner {
     pub fn new(spec: &ModelSpec, tokens_max: Option<usize>) -> Self {
         let precision = spec.precision();
-        let bytes = |bits| Quantized::bytes_for(spec.layers * spec.top_k, spec.expert_width, bits) as f64;
+        let bytes = |bits| spec.row_bytes_per_token(bits) as f64;
         Self {
             context: spec.context,
             rounds: spec.rounds,

@@ -326,7 +326,7 @@ impl TrunkExchange {
         tokens: usize,
     ) {
         let (exchange, spec) = (self.clone(), self.client.spec());
-        let numbers = tokens * spec.layers * spec.top_k * spec.expert_width;
+        let numbers = tokens * spec.visits_per_token() * spec.expert_width;
         let bytes = (numbers / NUMBERS_PER_PUSHED_BYTE).max(scaled(PUSHED_BYTES_MIN));
         let compress = move |(part, gradient): (PartId, Vec<f32>)| {
             let (ticket, shard) = (tickets.remove(&part)?, &exchange.shards[&part]);

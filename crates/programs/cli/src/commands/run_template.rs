@@ -5,17 +5,22 @@ use std::fmt::Write;
 use anyhow::Result;
 use hivemesh_run::{Data, RUN_FILE_FORMAT, RunFile, Schedule, Validation};
 
+const ARCHITECTURES: &str = "\
+# \"hivemesh\" has attention and experts in every layer. \"nemotron_h\", which transformers and llama.cpp load, has experts
+# at the end of each round, and its layers take their blocks from `mixers` in turn: M is Mamba-2, and * is attention.
+";
+
 const MODEL_KEYS: &[(&str, &str)] = &[
     ("vocab", "How many different tokens there are."),
     ("width", "The width of the residual stream."),
-    ("layers", "Each layer is attention, then a mixture of experts."),
+    ("layers", "The depth. What a layer holds depends on the architecture."),
     ("heads", "Attention heads a layer."),
     ("head_width", "The width of each head."),
     ("context", "The most tokens that attention sees."),
-    ("grid", "The experts, whose number is the product. The first axis is divided among the layers."),
+    ("grid", "The experts, whose number is the product. The first axis is divided among their layers."),
     ("expert_width", "An expert's input and output. Traffic grows in step with it."),
     ("expert_hidden", "An expert's hidden layer. It costs memory, processor time and saves, but no calls."),
-    ("top_k", "How many experts a token visits in each layer."),
+    ("top_k", "How many experts a token visits in each layer that has experts."),
     ("rounds", "How often a forward pass waits for experts, from 1 to `layers`. Fewer is faster."),
     ("seed", "Gives the initial weights."),
     ("dense_params", "For PyTorch trainers: share this many parameters of their own, and no built-in trunk."),
@@ -56,6 +61,8 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
         "\n[model]\n# Supplies any key that is left out: \"tiny\" or \"loom\".\npreset = {preset:?}"
     )?;
     let mut model = toml::Table::try_from(&run.model)?;
+    let architecture = model.remove("architecture").unwrap_or(run.model.architecture.kind().into());
+    writeln!(text, "{ARCHITECTURES}architecture = {architecture}")?;
     for (key, meaning) in MODEL_KEYS {
         match model.remove(*key) {
             Some(value) => writeln!(text, "# {meaning}\n{key} = {value}")?,
@@ -136,7 +143,7 @@ mod tests {
             data: Some(data),
             ..RunFile::new("full", model)
         };
-        for run in [plain, full] {
+        for run in [plain, full, RunFile::new("stock", ModelSpec::loom_nemotron_h())] {
             assert_eq!(RunFile::from_toml(&write(&run, "tiny").unwrap()).unwrap(), run);
         }
     }

@@ -94,7 +94,7 @@ impl DemoDisplay {
             Some(_) => style("✗").red().bold().to_string(),
             None => style("·").dim().to_string(),
         };
-        let layers = (0..setup.spec.layers).map(|layer| {
+        let layers = (0..setup.spec.expert_layers()).map(|layer| {
             let cells: Vec<_> = setup.spec.experts_in(layer).map(cell).collect();
             format!("{} {}", style(format!("layer {layer} ")).dim(), cells.join(" "))
         });

@@ -1,5 +1,6 @@
 use hivemesh_history::Setup;
 use hivemesh_model::ModelSpec;
+use hivemesh_run::model_from_table;
 use toml::{Table, Value};
 
 use super::Scenario;
@@ -31,20 +32,11 @@ impl Scenario {
 
     pub(super) fn resolve_model(&self) -> Result<ModelSpec, String> {
         let mut overrides = self.model.clone();
-        let name = overrides.remove("preset").unwrap_or_else(|| "tiny".into());
-        let mut preset = (name.as_str().and_then(ModelSpec::preset))
-            .ok_or_else(|| format!("model.preset is {name}; make it `tiny` or `loom`"))?;
-        if let Some(layers) = take_count(&mut overrides, "layers")? {
-            preset = preset.with_layers(layers);
-        }
+        overrides.entry("preset").or_insert("tiny".into());
         let is_stand_in = overrides.remove("ballast").is_some();
         let expert_params = take_count(&mut overrides, "expert_params")?;
 
-        let mut fields = Table::try_from(preset).map_err(|error| error.to_string())?;
-        fields.extend(overrides);
-        let mut spec: ModelSpec = Value::Table(fields)
-            .try_into()
-            .map_err(|error| format!("model: {}", one_line(&format!("{error}"))))?;
+        let mut spec = model_from_table(overrides).map_err(|error| format!("model: {}", one_line(&error)))?;
         if let Some(params) = expert_params {
             spec = spec.with_expert_params(params);
         }

@@ -1,0 +1,148 @@
+//! Which sublayers a model has, and in what order. The rest of the crate reads this list, so that one transformer
+//! serves both architectures.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ModelSpec;
+
+/// The positions that a Mamba block's convolution spans.
+pub const CONVOLUTION_TAPS: usize = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Architecture {
+    /// Every layer is attention with ALiBi, and then experts. Only Hivemesh's own code loads it.
+    #[default]
+    Hivemesh,
+    /// What `transformers` and llama.cpp load under this name.
+    NemotronH(NemotronH),
+}
+
+/// Mamba-2 blocks and attention without positions, with one block of experts at the end of each round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NemotronH {
+    /// The blocks of each layer in turn, where `M` is Mamba-2 and `*` is attention. The list repeats.
+    pub mixers: Vec<String>,
+    pub mamba: Mamba,
+    /// What the weights of a token's experts add up to.
+    pub routed_scale: f32,
+}
+
+/// The sizes of a Mamba-2 block (Dao and Gu, 2024), whose heads all share one `B` and one `C`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Mamba {
+    pub heads: usize,
+    pub head_width: usize,
+    /// The numbers of state that each channel has.
+    pub state: usize,
+}
+
+/// One addition to the residual stream. The number counts those of its kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sublayer {
+    Mamba(usize),
+    Attention(usize),
+    Experts(usize),
+}
+
+impl Architecture {
+    pub fn is_hivemesh(&self) -> bool {
+        *self == Self::Hivemesh
+    }
+
+    /// As a run file names it.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Hivemesh => "hivemesh",
+            Self::NemotronH(_) => "nemotron_h",
+        }
+    }
+}
+
+impl Mamba {
+    /// Of `x`, of its gate and of the output.
+    pub fn inner_width(&self) -> usize {
+        self.heads * self.head_width
+    }
+
+    /// Of what is convolved: `x`, `B` and `C`.
+    pub fn convolved_width(&self) -> usize {
+        self.inner_width() + 2 * self.state
+    }
+
+    /// Of the input's projection: the gate, what is convolved, and each head's time step.
+    pub fn projected_width(&self) -> usize {
+        self.inner_width() + self.convolved_width() + self.heads
+    }
+
+    /// The length of the block's small vectors together. They are one weight, so that they take few shards.
+    pub fn vectors_len(&self) -> usize {
+        CONVOLUTION_TAPS * self.convolved_width() + 3 * self.heads
+    }
+
+    /// The convolution's taps `[convolved width, 4]`, and each head's `dt_bias`, `A_log` and `D`.
+    pub fn split_vectors<'a>(&self, vectors: &'a [f32]) -> [&'a [f32]; 4] {
+        let (taps, rest) = vectors.split_at(CONVOLUTION_TAPS * self.convolved_width());
+        [taps, &rest[..self.heads], &rest[self.heads..2 * self.heads], &rest[2 * self.heads..]]
+    }
+
+    /// The initial value at this place in the vectors; `None` for a tap, which is random. The heads begin by forgetting
+    /// at the rates of ALiBi's slopes.
+    pub(crate) fn initial_value(&self, place: usize) -> Option<f32> {
+        let place = place.checked_sub(CONVOLUTION_TAPS * self.convolved_width())?;
+        let a_log = -6.0 * std::f32::consts::LN_2 * (place % self.heads) as f32 / self.heads as f32;
+        Some([0.0, a_log, 1.0][place / self.heads])
+    }
+}
+
+impl ModelSpec {
+    pub fn nemotron_h(&self) -> Option<&NemotronH> {
+        match &self.architecture {
+            Architecture::Hivemesh => None,
+            Architecture::NemotronH(description) => Some(description),
+        }
+    }
+
+    /// The sizes of its Mamba blocks, which are zero if it can have none.
+    pub fn mamba(&self) -> Mamba {
+        self.nemotron_h().map_or(Mamba { heads: 0, head_width: 0, state: 0 }, |description| description.mamba)
+    }
+
+    /// How many sublayers call experts. The grid and the gate call each of them a *layer*.
+    pub fn expert_layers(&self) -> usize {
+        if self.architecture.is_hivemesh() { self.layers } else { self.rounds }
+    }
+
+    pub fn sublayers(&self) -> Vec<Sublayer> {
+        self.sublayers_by_round().concat()
+    }
+
+    /// The sublayers as `nemotron_h` writes them, such as `M*M*E`.
+    pub fn pattern(&self) -> String {
+        let letter = |sublayer| match sublayer {
+            Sublayer::Mamba(_) => 'M',
+            Sublayer::Attention(_) => '*',
+            Sublayer::Experts(_) => 'E',
+        };
+        self.sublayers().into_iter().map(letter).collect()
+    }
+
+    pub(crate) fn sublayers_by_round(&self) -> Vec<Vec<Sublayer>> {
+        let (mut mambas, mut attentions) = ((0..).map(Sublayer::Mamba), (0..).map(Sublayer::Attention));
+        let of_round = |round: usize| {
+            let layers = round * self.layers / self.rounds..(round + 1) * self.layers / self.rounds;
+            let Some(NemotronH { mixers, .. }) = self.nemotron_h() else {
+                return layers
+                    .flat_map(|layer| [Sublayer::Attention(layer), Sublayer::Experts(layer)])
+                    .collect();
+            };
+            (layers.flat_map(|layer| mixers[layer % mixers.len()].chars()))
+                .filter_map(|letter| if letter == 'M' { mambas.next() } else { attentions.next() })
+                .chain([Sublayer::Experts(round)])
+                .collect()
+        };
+        (0..self.rounds).map(of_round).collect()
+    }
+}

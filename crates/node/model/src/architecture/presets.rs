@@ -1,0 +1,73 @@
+//! The two sizes of model, each in both architectures.
+
+use crate::{Architecture, Mamba, ModelSpec, NemotronH};
+
+impl ModelSpec {
+    /// The small preset, over bytes.
+    pub fn tiny() -> Self {
+        Self {
+            vocab: 256,
+            width: 64,
+            layers: 4,
+            heads: 2,
+            head_width: 32,
+            context: 64,
+            grid: vec![8, 8, 8],
+            expert_width: 64,
+            expert_hidden: 64,
+            top_k: 2,
+            rounds: 1,
+            seed: 0,
+            skew: None,
+            dense_params: None,
+            shard_params: None,
+            vocabulary_shard_params: None,
+            row_bits: None,
+            lagged_embedding: None,
+            architecture: Architecture::Hivemesh,
+        }
+    }
+
+    /// The full-size preset. Set `vocab` to 256 to train it on bytes.
+    pub fn loom() -> Self {
+        Self {
+            vocab: 32_768,
+            width: 1024,
+            layers: 16,
+            heads: 12,
+            head_width: 64,
+            context: 1024,
+            grid: vec![16, 16, 16],
+            expert_width: 512,
+            expert_hidden: 2816,
+            rounds: 4,
+            ..Self::tiny()
+        }
+    }
+
+    /// [`Self::tiny`] as `nemotron_h`, with the same experts and as many visits to them.
+    pub fn tiny_nemotron_h() -> Self {
+        let mamba = Mamba { heads: 6, head_width: 16, state: 8 };
+        Self { top_k: 8, architecture: nemotron_h(&["M", "*"], mamba), ..Self::tiny() }
+    }
+
+    /// [`Self::loom`] as `nemotron_h`. Its experts are as large, but half as wide, which halves the calls' bytes.
+    pub fn loom_nemotron_h() -> Self {
+        let architecture = nemotron_h(&["M", "*"], Mamba { heads: 26, head_width: 64, state: 16 });
+        Self { expert_width: 256, expert_hidden: 5632, top_k: 8, architecture, ..Self::loom() }
+    }
+
+    /// The preset of this name, `tiny` or `loom`, as `hivemesh` and as `nemotron_h`.
+    pub fn forms_of_preset(name: &str) -> Option<[Self; 2]> {
+        match name {
+            "tiny" => Some([Self::tiny(), Self::tiny_nemotron_h()]),
+            "loom" => Some([Self::loom(), Self::loom_nemotron_h()]),
+            _ => None,
+        }
+    }
+}
+
+fn nemotron_h(mixers: &[&str], mamba: Mamba) -> Architecture {
+    let mixers = mixers.iter().map(|&layer| layer.into()).collect();
+    Architecture::NemotronH(NemotronH { mixers, mamba, routed_scale: 4.0 })
+}

@@ -1,0 +1,59 @@
+//! The `[model]` of a run file or a scenario, which is a preset and what differs from it.
+
+use hivemesh_model::ModelSpec;
+use toml::{Table, Value};
+
+/// The spec is not validated yet. `architecture` may be a name, or a table of what differs from the preset's.
+/// Without it the architecture is `hivemesh`, as in every file from before there was a choice.
+pub fn model_from_table(mut table: Table) -> Result<ModelSpec, String> {
+    let name = table.remove("preset").ok_or("preset is missing; make it `tiny` or `loom`")?;
+    let forms = (name.as_str().and_then(ModelSpec::forms_of_preset))
+        .ok_or_else(|| format!("preset is {name}; make it `tiny` or `loom`"))?;
+    let kind = match table.get("architecture") {
+        Some(Value::Table(description)) => description.get("kind").cloned().unwrap_or("nemotron_h".into()),
+        _ => table.remove("architecture").unwrap_or("hivemesh".into()),
+    };
+    let mut preset = (forms.into_iter().find(|form| Some(form.architecture.kind()) == kind.as_str()))
+        .ok_or_else(|| format!("architecture is {kind}; make it \"nemotron_h\" or \"hivemesh\""))?;
+    if let Some(layers) = table.get("layers").and_then(|layers| layers.as_integer()?.try_into().ok()) {
+        preset = preset.with_layers(layers);
+    }
+    fill_in(&mut table, Table::try_from(preset).map_err(|error| error.to_string())?);
+    table.try_into().map_err(|error: toml::de::Error| error.to_string())
+}
+
+fn fill_in(table: &mut Table, defaults: Table) {
+    for (key, default) in defaults {
+        match (table.get_mut(&key), default) {
+            (Some(Value::Table(inner)), Value::Table(defaults)) => fill_in(inner, defaults),
+            (Some(_), _) => {}
+            (None, default) => _ = table.insert(key, default),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn loom_with(keys: &str) -> ModelSpec {
+        model_from_table(format!("preset = 'loom'\n{keys}").parse().unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_file_that_names_no_architecture_means_what_it_always_did() {
+        assert_eq!(loom_with(""), ModelSpec::loom());
+        assert_eq!(loom_with("architecture = 'hivemesh'"), ModelSpec::loom());
+        assert!(!serde_json::to_string(&ModelSpec::loom()).unwrap().contains("architecture"));
+    }
+
+    #[test]
+    fn an_architecture_brings_its_own_sizes_and_any_of_them_can_be_changed() {
+        let preset = ModelSpec::loom_nemotron_h();
+        assert_eq!(loom_with("architecture = 'nemotron_h'"), preset);
+        let changed =
+            loom_with("layers = 2\narchitecture.mamba.state = 5\narchitecture.mixers = ['MM', '*']");
+        assert_eq!((changed.mamba().state, changed.mamba().heads), (5, preset.mamba().heads));
+        assert_eq!((changed.pattern().as_str(), changed.visits_per_token()), ("MM*E", 4));
+    }
+}
