@@ -1,7 +1,7 @@
-//! What the model's arithmetic costs on this machine's cores and on its graphics card, and whether they agree.
+//! What the model's arithmetic costs on this machine's cores.
 //!
 //! ```sh
-//! cargo run --release -p hivemesh-model --example speed [--features gpu] -- tiny loom:2 loom
+//! cargo run --release -p hivemesh-model --example speed -- tiny loom:2 loom
 //! ```
 
 #![allow(clippy::disallowed_methods, reason = "it measures real time")]
@@ -13,13 +13,10 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use hivemesh_ids::PartId;
 use hivemesh_model::{
-    Batch, Bits, Device, ExpertRows, ModelSpec, Pass, Quantized, Routes, StepTiming, TrainablePart, Trunk,
+    Batch, Bits, ExpertRows, ModelSpec, Pass, Quantized, Routes, StepTiming, TrainablePart, Trunk,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-
-/// A gradient travels at 4 bits, which changes it a hundred times more than this.
-const DIFFERENCE_MAX: f64 = 1e-3;
 
 #[derive(Parser)]
 struct Options {
@@ -37,15 +34,6 @@ struct Options {
     /// Takes the presets in this architecture
     #[arg(long)]
     nemotron_h: bool,
-    /// Leaves the CPU out, and so the comparison too
-    #[arg(long)]
-    card_only: bool,
-}
-
-struct Step {
-    nats: f32,
-    gradients: Vec<Vec<f32>>,
-    forward_s: f64,
 }
 
 /// The mean time of a job.
@@ -59,7 +47,8 @@ fn seconds(mut job: impl FnMut()) -> f64 {
 }
 
 /// One step, with experts that only scale what they are sent. They differ, so that the gates get a gradient.
-fn step(spec: &ModelSpec, trunk: &Trunk, routes: &Routes, batch: &Batch) -> Step {
+/// Returns the seconds of its way forward.
+fn step(spec: &ModelSpec, trunk: &Trunk, routes: &Routes, batch: &Batch) -> f64 {
     let scaled = |part: PartId, mut rows: Vec<f32>| {
         rows.iter_mut().for_each(|value| *value *= 1.0 + 0.002 * (part.0 % 7) as f32);
         rows
@@ -72,17 +61,18 @@ fn step(spec: &ModelSpec, trunk: &Trunk, routes: &Routes, batch: &Batch) -> Step
         pass.combine(outputs);
     }
     let forward_s = start.elapsed().as_secs_f64();
-    let nats = pass.loss();
+    pass.loss();
     for parts in visited.into_iter().rev() {
         let sent = parts.into_iter().zip(pass.output_gradients());
         pass.backward(sent.map(|(part, rows)| Some(scaled(part, rows?))).collect());
     }
-    Step { nats, gradients: pass.take_gradients().map(|(_, gradient)| gradient).collect(), forward_s }
+    pass.take_gradients().for_each(drop);
+    forward_s
 }
 
 /// Every weight is noise. Some initial ones are zero, which would hide errors in whatever leads to them.
-fn noisy_trunk(device: Device, spec: &ModelSpec) -> Result<Trunk, Box<dyn Error>> {
-    let (mut trunk, mut rng) = (Trunk::initial_on(device, spec), ChaCha8Rng::seed_from_u64(0));
+fn noisy_trunk(spec: &ModelSpec) -> Result<Trunk, Box<dyn Error>> {
+    let (mut trunk, mut rng) = (Trunk::initial(spec), ChaCha8Rng::seed_from_u64(0));
     let size = (spec.width as f32).sqrt().recip();
     for part in spec.shard_parts() {
         let noise: Vec<f32> = (0..spec.shard_len(part)).map(|_| rng.random_range(-size..size)).collect();
@@ -91,40 +81,21 @@ fn noisy_trunk(device: Device, spec: &ModelSpec) -> Result<Trunk, Box<dyn Error>
     Ok(trunk)
 }
 
-/// Returns the first step, which is timed apart because it may compile kernels.
-fn time_trunk(spec: &ModelSpec, trunk: &Trunk, batch: &Batch, threads: &[usize]) -> Step {
-    let (routes, name, start) = (Routes::full(spec), trunk.device().name(), Instant::now());
-    let first = step(spec, trunk, &routes, batch);
-    println!(
-        "  {} tokens on {name}: the first step took {:.2} s",
-        batch.tokens(),
-        start.elapsed().as_secs_f64()
-    );
+fn time_trunk(spec: &ModelSpec, trunk: &Trunk, batch: &Batch, threads: &[usize]) {
+    let routes = Routes::full(spec);
+    println!("  {} tokens", batch.tokens());
     for &threads in threads {
         let mut forward_s = 0.0;
         let each = seconds(|| {
             std::thread::scope(|scope| {
-                (1..threads).for_each(|_| _ = scope.spawn(|| step(spec, trunk, &routes, batch).nats));
-                forward_s = step(spec, trunk, &routes, batch).forward_s;
+                (1..threads).for_each(|_| _ = scope.spawn(|| step(spec, trunk, &routes, batch)));
+                forward_s = step(spec, trunk, &routes, batch);
             })
         });
         let rate = (threads * batch.tokens()) as f64 / each;
         println!(
             "    {threads} at once: {rate:.0} tokens/s; {each:.3} s a step, {forward_s:.3} s of it forward"
         );
-    }
-    first
-}
-
-fn compare(cpu: &Step, gpu: &Step) -> Result<(), Box<dyn Error>> {
-    let pairs = || cpu.gradients.iter().flatten().zip(gpu.gradients.iter().flatten());
-    let apart: f64 = pairs().map(|(cpu, gpu)| f64::from(cpu - gpu).powi(2)).sum();
-    let whole: f64 = pairs().map(|(&cpu, _)| f64::from(cpu).powi(2)).sum();
-    let (loss, gradient) = (f64::from(gpu.nats / cpu.nats - 1.0).abs(), (apart / whole).sqrt());
-    println!("  the card differs by {loss:.1e} of the loss and {gradient:.1e} of the gradient");
-    match loss <= DIFFERENCE_MAX && gradient <= DIFFERENCE_MAX {
-        true => Ok(()),
-        false => Err("the card's results are wrong; build without the gpu feature".into()),
     }
 }
 
@@ -172,20 +143,14 @@ fn main() -> Result<(), Box<dyn Error>> {
             spec.trunk_params(),
             spec.shards()
         );
-        let devices = (!options.card_only).then(Device::cpu).into_iter().chain(Device::gpu());
-        let trunks = devices.map(|device| noisy_trunk(device, &spec)).collect::<Result<Vec<_>, _>>()?;
+        let trunk = noisy_trunk(&spec)?;
         for tokens in &options.tokens {
             let text =
                 (0..tokens.div_ceil(spec.context) * (spec.context + 1)).map(|at| (at * at % 251) as u32);
             let batch = Batch::new(text.collect(), spec.context);
-            let time = |trunk| time_trunk(&spec, trunk, &batch, &options.threads);
-            if let [cpu, gpu] = &trunks.iter().map(time).collect::<Vec<_>>()[..] {
-                compare(cpu, gpu)?;
-            }
+            time_trunk(&spec, &trunk, &batch, &options.threads);
         }
-        if !options.card_only {
-            time_expert(&Arc::new(spec));
-        }
+        time_expert(&Arc::new(spec));
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 
 use crate::architecture::expert::Expert;
-use crate::{Batch, Device, ExpertRows, ModelSpec, Pass, Routes, Trunk};
+use crate::{Batch, ExpertRows, ModelSpec, Pass, Routes, Trunk};
 
 /// Tokens in one batch: few enough to stay in cache.
 const BATCH_TOKENS: usize = 1024;
@@ -31,7 +31,7 @@ pub(crate) struct Inference {
 
 impl Inference {
     pub fn initial(spec: &ModelSpec) -> Self {
-        Self { trunk: Trunk::initial_on(Device::cpu(), spec), routes: Routes::full(spec) }
+        Self { trunk: Trunk::initial(spec), routes: Routes::full(spec) }
     }
 
     /// The mean loss on every token but each text's first.

@@ -12,6 +12,8 @@
 //!
 //! | for | in | read |
 //! | --- | --- | --- |
+//! | the two architectures | `architecture/` | `description.rs`, `presets.rs`, `layout.rs` |
+//! | the arithmetic | `kernels/` | `device.rs`, `cpu/` |
 //! | top-k routing and load balancing | `architecture/` | `routes.rs`, `moe.rs`, `balance.rs` |
 //! | the optimizer | `optimizer/` | `mod.rs`, `hyperparameters.rs`, `muon.rs`, `preconditioner.rs` |
 //! | quantization | `codecs/` | `quantized.rs` at 8 bits, `eden.rs` at 1 to 4 |
@@ -33,10 +35,12 @@ pub mod stand_in;
 
 pub use architecture::balance::bounded_bias;
 pub use architecture::batch::Batch;
-pub use architecture::description::{Architecture, CONVOLUTION_TAPS, Mamba, NemotronH, Sublayer};
+pub use architecture::description::{
+    Architecture, CONVOLUTION_TAPS, FOLDED_BIAS_GAIN, Mamba, NemotronH, Sublayer,
+};
 pub use architecture::layout::{SHARD_PARAMS_MAX, SHARD_PARAMS_MIN};
 pub use architecture::moe::ExpertRows;
-pub use architecture::pass::Pass;
+pub use architecture::pass::{Context, LazyGradient, Pass};
 pub use architecture::routes::{Routes, SIGMOID_BIAS_SCALE};
 pub use architecture::skew::{Skew, SkewLayout};
 pub use architecture::spec::{ModelSpec, SpecError};
@@ -51,7 +55,8 @@ pub use costs::footprint::Footprint;
 pub use costs::kernel::{Costs, Kernel};
 pub use defences::clipping::OutputFilter;
 pub use defences::plausibility::{Served, SizeMark};
-pub use kernels::device::Device;
+pub use kernels::cpu::Cpu;
+pub use kernels::device;
 pub use model::Model;
 pub use optimizer::StepTiming;
 pub use optimizer::trainable::{RowGradients, TrainablePart};

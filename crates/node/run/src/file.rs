@@ -210,7 +210,7 @@ mod tests {
             (format!("{GOOD}architecture = 'llama'"), "nemotron_h"),
             (format!("{GOOD}architecture.mixers = ['M-']"), "'-'"),
             (format!("{GOOD}architecture.mixers = []"), "mixers"),
-            (format!("{GOOD}architecture.mamba.state = 0"), "mamba.state"),
+            (format!("{GOOD}architecture.mamba.state = 999"), "mamba.state"),
             (format!("{GOOD}architecture.mamba.stat = 8"), "`stat`"),
             (format!("{GOOD}architecture.routed_scale = nan"), "routed_scale"),
             (format!("{GOOD}architecture = 'nemotron_h'\nrounds = 3"), "multiple of 3"),

@@ -50,8 +50,7 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Ba
     exchange.push(pass.take_gradients(), first_tickets, tokens);
 
     let Step { cpu_time, elapsed, missed_share, .. } = step;
-    let stalled_share =
-        if exchange.computes_on_cpu() { (1.0 - cpu_time.div_duration_f64(elapsed)).max(0.0) } else { 0.0 };
+    let stalled_share = (1.0 - cpu_time.div_duration_f64(elapsed)).max(0.0);
     world.meter().observe("stalled_share", stalled_share);
     world.meter().observe("step_cpu_s", cpu_time.as_secs_f64());
     let cores = *trainer.cores.lock();

@@ -110,8 +110,6 @@ enum Command {
     #[command(hide = !cfg!(feature = "lab"))]
     Lab(hivemesh_lab::Args),
     #[command(hide = true)]
-    TryCard,
-    #[command(hide = true)]
     Background(join::Args),
     #[command(hide = true)]
     Watch(home::Home),
@@ -139,7 +137,6 @@ fn main() -> ExitCode {
         Command::Demo(args) => return hivemesh_lab::demo::main(args),
         #[cfg(feature = "demo")]
         Command::Lab(args) => return hivemesh_lab::main(args, commands::export::for_lab::export),
-        Command::TryCard => return graphics::try_card(),
         Command::Open(args) => open::main(args),
         Command::Watch(home) => open::watch(&home),
         Command::Background(args) => join::in_background(args),
@@ -193,9 +190,6 @@ fn abort_on_panic() {
             std::process::exit(141);
         }
         report(panic);
-        let is_ours = panic.location().is_some_and(|place| place.file().starts_with("crates"));
-        if is_ours || !hivemesh_model::Device::is_in_driver() {
-            std::process::abort();
-        }
+        std::process::abort();
     }));
 }

@@ -8,6 +8,10 @@ use crate::ModelSpec;
 /// The positions that a Mamba block's convolution spans.
 pub const CONVOLUTION_TAPS: usize = 4;
 
+/// `nemotron_h` has no bias in its head, and learns far more slowly for it. So its bias is multiplied by the mean of the
+/// head's input and by this, which an export can fold into the head exactly. The product is near 1 at first.
+pub const FOLDED_BIAS_GAIN: f32 = 2.0;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Architecture {
@@ -35,7 +39,7 @@ pub struct NemotronH {
 pub struct Mamba {
     pub heads: usize,
     pub head_width: usize,
-    /// The numbers of state that each channel has.
+    /// The numbers of state that each channel has. With none, the block is a short gated convolution.
     pub state: usize,
 }
 
@@ -74,26 +78,23 @@ impl Mamba {
 
     /// Of the input's projection: the gate, what is convolved, and each head's time step.
     pub fn projected_width(&self) -> usize {
-        self.inner_width() + self.convolved_width() + self.heads
+        self.inner_width() + self.convolved_width() + self.heads_with_state()
     }
 
     /// The length of the block's small vectors together. They are one weight, so that they take few shards.
     pub fn vectors_len(&self) -> usize {
-        CONVOLUTION_TAPS * self.convolved_width() + 3 * self.heads
+        CONVOLUTION_TAPS * self.convolved_width() + 3 * self.heads_with_state()
     }
 
     /// The convolution's taps `[convolved width, 4]`, and each head's `dt_bias`, `A_log` and `D`.
     pub fn split_vectors<'a>(&self, vectors: &'a [f32]) -> [&'a [f32]; 4] {
         let (taps, rest) = vectors.split_at(CONVOLUTION_TAPS * self.convolved_width());
-        [taps, &rest[..self.heads], &rest[self.heads..2 * self.heads], &rest[2 * self.heads..]]
+        let heads = self.heads_with_state();
+        [taps, &rest[..heads], &rest[heads..2 * heads], &rest[2 * heads..]]
     }
 
-    /// The initial value at this place in the vectors; `None` for a tap, which is random. The heads begin by forgetting
-    /// at the rates of ALiBi's slopes.
-    pub(crate) fn initial_value(&self, place: usize) -> Option<f32> {
-        let place = place.checked_sub(CONVOLUTION_TAPS * self.convolved_width())?;
-        let a_log = -6.0 * std::f32::consts::LN_2 * (place % self.heads) as f32 / self.heads as f32;
-        Some([0.0, a_log, 1.0][place / self.heads])
+    fn heads_with_state(&self) -> usize {
+        if self.state == 0 { 0 } else { self.heads }
     }
 }
 

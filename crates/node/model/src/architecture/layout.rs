@@ -1,4 +1,4 @@
-//! The weight matrices, their initialization, and how the trunk's are cut into shards.
+//! The weight matrices, and how the trunk's are cut into shards.
 //!
 //! Every matrix is `[outputs, inputs]` in row order, as PyTorch keeps it. A shard is a range of whole rows of one
 //! matrix, so that its owner can precondition it as a matrix.
@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hivemesh_ids::PartId;
-use rand::Rng;
 
-use crate::{Bits, ModelSpec, Quantized, Sublayer};
+use crate::{ModelSpec, Sublayer};
 
 /// A shard of this size is 0.1 s of a 10 Mbps uplink, so it never holds up a call for long.
 pub const SHARD_PARAMS_MAX: usize = 1 << 17;
@@ -86,23 +85,6 @@ impl Weight {
             Self::Dense => [spec.dense_params.unwrap_or(0), 1],
             Self::ExpertInput => [spec.expert_hidden, spec.expert_width],
             Self::ExpertOutput => [spec.expert_width, spec.expert_hidden],
-        }
-    }
-
-    /// The standard deviation of its initial entries.
-    fn initial_std(self, spec: &ModelSpec) -> f32 {
-        let unit = (self.shape(spec)[1] as f32).sqrt().recip();
-        match self {
-            Self::Embedding => 1.0,
-            Self::Value(_) | Self::MambaInput(_) | Self::Down(_) | Self::Up(_) | Self::ExpertInput => unit,
-            Self::MambaVectors(_) => 0.5,
-            Self::Query(_) | Self::Key(_) | Self::Head => 0.5 * unit,
-            // An expert's score has a variance of 1, which the skew and the biases count on.
-            Self::Gate(_) => unit / (spec.grid.len() as f32).sqrt(),
-            // What adds to the residual stream starts small, so that it doesn't drown the embedding.
-            Self::Output(_) | Self::MambaOutput(_) => 0.1 * unit,
-            Self::ExpertOutput => 0.05 * unit,
-            Self::HeadBias | Self::Dense => 0.0,
         }
     }
 }
@@ -192,17 +174,13 @@ impl ModelSpec {
                 }
             }
         }
-        add(self.rounds, if self.has_head_bias() { &[Head, HeadBias] } else { &[Head] });
+        add(self.rounds, &[Head, HeadBias]);
         weights
     }
 
     /// Whether the trunk projects down to the experts' width, and back up.
     pub(crate) fn has_latent_projections(&self) -> bool {
         self.expert_width != self.width
-    }
-
-    pub(crate) fn has_head_bias(&self) -> bool {
-        self.architecture.is_hivemesh()
     }
 
     /// The block that each shard holds, in order.
@@ -225,21 +203,6 @@ impl ModelSpec {
             Some(shard) => self.shard_blocks().nth(shard as usize).into_iter().collect(),
             None => vec![whole(Weight::ExpertInput), whole(Weight::ExpertOutput)],
         }
-    }
-
-    pub(crate) fn initial_weights(&self, part: PartId) -> Quantized {
-        let mut rng = self.rng("weights", part.0.into());
-        let mut weights = Vec::new();
-        for block in self.blocks(part) {
-            let reach = block.weight.initial_std(self) * 12f32.sqrt();
-            weights.extend((0..block.len()).map(|_| (rng.random::<f32>() - 0.5) * reach));
-            if let Weight::MambaVectors(_) = block.weight {
-                for (weight, place) in weights.iter_mut().zip(block.rows) {
-                    *weight = self.mamba().initial_value(place).unwrap_or(*weight);
-                }
-            }
-        }
-        Quantized::new(&weights, weights.len(), Bits::Eight)
     }
 
     /// The spec with its defaults filled in, so that builds with other defaults still agree on the shards and the

@@ -1,7 +1,7 @@
 //! One mixture-of-experts layer: top-k routing, and the combination of the experts' outputs.
 //!
-//! A token's output is the sum of its experts' outputs, weighted by a softmax of their gate scores. Biases affect
-//! which experts are chosen but not their weights, and the softmax is over those that answered.
+//! A token's output is the sum of its experts' outputs, weighted by their gate scores. Biases affect which experts are
+//! chosen but not their weights, and the weights are normalized over those that answered.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +9,7 @@ use hivemesh_ids::PartId;
 
 use crate::defences::clipping::{clip, penalty_share, upper_quartile};
 use crate::kernels::matrix::{add_scaled, dot, root_mean_square};
+use crate::kernels::simd::{sigmoid, softplus};
 use crate::{ModelSpec, Routes};
 
 /// The rows that one expert is asked to compute.
@@ -19,7 +20,35 @@ pub struct ExpertRows {
     pub rows: Vec<f32>,
 }
 
+/// How a token's experts are weighted.
+#[derive(Clone, Copy)]
+enum Weighting {
+    Softmax,
+    /// By the sigmoids of their scores, scaled to this sum.
+    Sigmoid {
+        sum: f32,
+    },
+}
+
+impl Weighting {
+    fn sum(self) -> f32 {
+        match self {
+            Self::Softmax => 1.0,
+            Self::Sigmoid { sum } => sum,
+        }
+    }
+
+    /// The logarithm of a weight before it is normalized, and its derivative by the score.
+    fn log_weight(self, score: f32) -> (f32, f32) {
+        match self {
+            Self::Softmax => (score, 1.0),
+            Self::Sigmoid { .. } => (-softplus(-score), sigmoid(-score)),
+        }
+    }
+}
+
 pub(crate) struct MoeLayer {
+    weighting: Weighting,
     width: usize,
     gate_width: usize,
     /// `[tokens, gate_width]`
@@ -39,6 +68,11 @@ struct ExpertCall {
     left_out: Option<Vec<f32>>,
     /// The size of the gradient that was sent for the reply.
     sent_norm: f32,
+}
+
+/// An expert's score, from its `columns` of the gate's. `scores` begins with a token's.
+fn expert_score(columns: &[usize], scores: &[f32]) -> f32 {
+    columns.iter().map(|&column| scores[column]).sum()
 }
 
 impl MoeLayer {
@@ -73,7 +107,10 @@ impl MoeLayer {
             )
         };
         let (calls, visits) = chosen.into_iter().map(call).unzip();
-        (Self { width, gate_width, scores, calls, mixed: vec![0.0; x.len()] }, visits)
+        let weighting = spec
+            .nemotron_h()
+            .map_or(Weighting::Softmax, |description| Weighting::Sigmoid { sum: description.routed_scale });
+        (Self { weighting, width, gate_width, scores, calls, mixed: vec![0.0; x.len()] }, visits)
     }
 
     /// Takes one reply for each visit, and makes the layer's output. A reply of the wrong size
@@ -83,7 +120,7 @@ impl MoeLayer {
         for call in &mut self.calls {
             call.reply = replies.next().flatten().filter(|reply| reply.len() == call.rows.len() * width);
         }
-        self.softmax_over_answers();
+        self.weigh_answers();
         for call in &self.calls {
             for (&(token, weight), reply) in
                 call.rows.iter().zip(call.reply.iter().flat_map(|reply| reply.chunks(width)))
@@ -106,19 +143,23 @@ impl MoeLayer {
         &self.mixed
     }
 
-    /// Each token's softmax over the experts that answered it.
-    fn softmax_over_answers(&mut self) {
+    /// Normalizes each token's weights over the experts that answered it.
+    fn weigh_answers(&mut self) {
         let mut log_sum_exps = vec![f32::NEG_INFINITY; self.scores.len() / self.gate_width];
         for call in self.calls.iter_mut().filter(|call| call.reply.is_some()) {
             for (token, weight) in &mut call.rows {
-                *weight =
-                    call.columns.iter().map(|column| self.scores[*token * self.gate_width + column]).sum();
+                *weight = self
+                    .weighting
+                    .log_weight(expert_score(&call.columns, &self.scores[*token * self.gate_width..]))
+                    .0;
                 let total = &mut log_sum_exps[*token];
                 *total = total.max(*weight) + (-(*total - *weight).abs()).exp().ln_1p();
             }
         }
         for call in self.calls.iter_mut().filter(|call| call.reply.is_some()) {
-            call.rows.iter_mut().for_each(|(token, weight)| *weight = (*weight - log_sum_exps[*token]).exp());
+            for (token, weight) in &mut call.rows {
+                *weight = self.weighting.sum() * (*weight - log_sum_exps[*token]).exp();
+            }
         }
     }
 
@@ -154,8 +195,11 @@ impl MoeLayer {
             let replies = call.reply.iter().flat_map(|reply| reply.chunks(self.width));
             for (&(token, weight), reply) in call.rows.iter().zip(replies) {
                 let row = token * self.width..(token + 1) * self.width;
-                let advantage =
-                    dot(&d_mixed[row.clone()], reply) - dot(&d_mixed[row.clone()], &self.mixed[row]);
+                let mean = dot(&d_mixed[row.clone()], &self.mixed[row.clone()]) / self.weighting.sum();
+                let (_, slope) = self
+                    .weighting
+                    .log_weight(expert_score(&call.columns, &self.scores[token * self.gate_width..]));
+                let advantage = slope * (dot(&d_mixed[row], reply) - mean);
                 call.columns
                     .iter()
                     .for_each(|column| d_scores[token * self.gate_width + column] += weight * advantage);

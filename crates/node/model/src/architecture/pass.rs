@@ -1,12 +1,15 @@
 //! One batch's forward and backward pass, in stages that end wherever experts are needed.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use hivemesh_ids::PartId;
 
 use crate::architecture::moe::MoeLayer;
-use crate::architecture::transformer::{Activations, RmsNorm, Transformer};
-use crate::{Batch, DequantizeError, ExpertRows, Kernel, Quantized, Routes, Trunk, stand_in};
+use crate::architecture::stages::{OnDevice, Question, Stages};
+use crate::architecture::transformer::Work;
+use crate::kernels::device::{Device, WeightGradient};
+use crate::{Batch, Cpu, DequantizeError, ExpertRows, Kernel, Quantized, Routes, Trunk, stand_in};
 
 /// A training step in progress. Call, in this order:
 ///
@@ -18,34 +21,94 @@ use crate::{Batch, DequantizeError, ExpertRows, Kernel, Quantized, Routes, Trunk
 /// shards. `loss`, and each `backward`, ends one, whose gradients can then be taken. All gradients are sums
 /// over the batch's tokens.
 pub struct Pass {
-    transformer: Transformer,
+    work: Work,
+    stages: Box<dyn Stages>,
     requires_grad: bool,
     penalizes: bool,
-    /// The layers of each round that has gone forward and not yet come back.
+    /// The tokens of the [`Context`] that it resumed.
+    tokens_before: usize,
+    /// The layers of experts in each round that has gone forward and not yet come back.
     rounds: Vec<Vec<Layer>>,
-    /// The residual stream on the way forward, and its gradient on the way back.
-    residual: Vec<f32>,
 }
 
 struct Layer {
     index: usize,
-    /// `None` in a forward-only pass.
-    activations: Option<Activations>,
     moe: MoeLayer,
     /// The gradient of the mixture's output, once the backward pass has come that far.
     d_mixed: Vec<f32>,
 }
 
+/// What a model keeps of a text that it has read, so that the next token doesn't cost the whole text again.
+pub struct Context {
+    stages: Box<dyn Stages>,
+    tokens: usize,
+}
+
+impl Default for Context {
+    fn default() -> Self {
+        Self { stages: Box::new(OnDevice::with_cache(Cpu)), tokens: 0 }
+    }
+}
+
+impl Context {
+    /// How many it has read.
+    pub fn tokens(&self) -> usize {
+        self.tokens
+    }
+}
+
+/// A shard's gradient, which its device may not have formed yet.
+pub struct LazyGradient {
+    pub of_matrix: Arc<dyn WeightGradient>,
+    pub rows: Range<usize>,
+}
+
+impl LazyGradient {
+    pub fn values(&self) -> Vec<f32> {
+        self.of_matrix.rows(self.rows.clone())
+    }
+}
+
 impl Pass {
     /// Computes nothing yet. Shards that the trunk loads later don't reach this pass.
     pub fn begin(trunk: &Trunk, batch: Batch) -> Self {
-        Self { requires_grad: true, ..Self::forward_only(trunk, batch) }
+        Self::new(trunk, batch, true)
     }
 
-    /// For a pass that ends at `loss`, and so keeps no activations.
+    /// For a pass that ends at `loss` or `next_logits`, and so keeps no activations.
     pub fn forward_only(trunk: &Trunk, batch: Batch) -> Self {
-        let transformer = Transformer { trunk: trunk.clone(), batch, gradients: Default::default() };
-        Self { transformer, requires_grad: false, penalizes: true, rounds: Vec::new(), residual: Vec::new() }
+        Self::new(trunk, batch, false)
+    }
+
+    /// A forward-only pass over one sequence, which follows the text that `context` has read.
+    pub fn resume(trunk: &Trunk, batch: Batch, context: Context) -> Self {
+        assert_eq!(batch.sequences(), 1, "a context is of one sequence");
+        Self { stages: context.stages, tokens_before: context.tokens, ..Self::forward_only(trunk, batch) }
+    }
+
+    /// The context that it resumed, which has now read this batch too. Call it after `next_logits` or `loss`.
+    pub fn into_context(self) -> Context {
+        Context { stages: self.stages, tokens: self.tokens_before + self.work.batch.tokens() }
+    }
+
+    fn new(trunk: &Trunk, batch: Batch, requires_grad: bool) -> Self {
+        Self {
+            work: Work { trunk: trunk.clone(), batch, gradients: Default::default() },
+            stages: Box::new(OnDevice::new(Cpu, requires_grad)),
+            requires_grad,
+            penalizes: true,
+            tokens_before: 0,
+            rounds: Vec::new(),
+        }
+    }
+
+    /// Moves a pass that has read nothing yet from the processor to another device.
+    pub fn on(self, device: impl Device) -> Self {
+        assert!(
+            self.rounds.is_empty() && self.tokens_before == 0,
+            "a pass stays on the device that it began on"
+        );
+        Self { stages: Box::new(OnDevice::new(device, self.requires_grad)), ..self }
     }
 
     /// Makes the gradients those of the loss alone, with no penalty on experts' large outputs.
@@ -55,24 +118,20 @@ impl Pass {
 
     /// Takes in newer weights for a stage that has not begun.
     pub fn load_shard(&mut self, part: PartId, weights: Arc<Quantized>) -> Result<(), DequantizeError> {
-        self.transformer.trunk.load_shard(part, weights)
+        self.work.trunk.load_shard(part, weights)
     }
 
     /// Runs the next round's layers, and returns what to ask of the experts: one visit for each, in order.
     pub fn dispatch(&mut self, routes: &Routes) -> Vec<ExpertRows> {
         self.charge(Kernel::TrunkForward);
-        self.begin_stage();
-        let (spec, mut layers, mut visits) = (&self.transformer.trunk.spec, Vec::new(), Vec::new());
-        for sublayer in spec.sublayers_by_round().swap_remove(self.rounds.len()) {
-            let crate::Sublayer::Experts(index) = sublayer else { continue };
-            let (x, scores, activations) = self.transformer.layer(index, &mut self.residual);
-            let (moe, asked) = MoeLayer::route(spec, routes, index, &x, scores);
-            layers.push(Layer {
-                index,
-                activations: self.requires_grad.then_some(activations),
-                moe,
-                d_mixed: Vec::new(),
-            });
+        let questions = self.stages.forward(&mut self.work, &last_replies(&self.rounds), self.rounds.len());
+        if !self.requires_grad {
+            self.rounds.iter_mut().for_each(Vec::clear);
+        }
+        let (mut layers, mut visits) = (Vec::new(), Vec::new());
+        for Question { layer, input, scores } in questions {
+            let (moe, asked) = MoeLayer::route(&self.work.trunk.spec, routes, layer, &input, scores);
+            layers.push(Layer { index: layer, moe, d_mixed: Vec::new() });
             visits.extend(asked);
         }
         self.rounds.push(layers);
@@ -98,14 +157,10 @@ impl Pass {
     /// The mean loss, in nats a token.
     pub fn loss(&mut self) -> f32 {
         self.charge(Kernel::TrunkLoss);
-        let h = self.final_norm(0);
-        let mut logits = self.transformer.lm_head(&h);
-        let nats = self.transformer.cross_entropy(&mut logits);
-        if self.requires_grad {
-            self.residual = self.transformer.lm_head_backward(&h, &logits);
-            self.end_stage();
-        }
-        nats / self.transformer.batch.tokens() as f32
+        assert_eq!(self.rounds.len(), self.work.trunk.spec.rounds, "the loss follows the last round");
+        let (nats, d_replies) = self.stages.loss(&mut self.work, &last_replies(&self.rounds));
+        self.keep_for_last_round(d_replies);
+        nats / self.work.batch.tokens() as f32
     }
 
     /// What to send back to each expert of the latest round that is left, in the order of its
@@ -121,69 +176,50 @@ impl Pass {
         self.charge(Kernel::TrunkBackward);
         let mut input_gradients = input_gradients.into_iter();
         let round = self.rounds.pop().expect("a round is left to go back through");
-        let d_inputs: Vec<_> =
-            round.iter().map(|layer| layer.moe.input_gradient(&mut input_gradients)).collect();
-        for (layer, d_x) in round.into_iter().zip(d_inputs).rev() {
-            let (activations, d_scores) = (
-                layer.activations.expect("the pass is for learning"),
-                layer.moe.score_gradient(&layer.d_mixed),
-            );
-            self.transformer.layer_backward(layer.index, activations, &d_x, &d_scores, &mut self.residual);
-        }
-        self.end_stage();
+        let gradient = |Layer { index, moe, d_mixed }| Question {
+            layer: index,
+            input: moe.input_gradient(&mut input_gradients),
+            scores: moe.score_gradient(&d_mixed),
+        };
+        let d_replies = self.stages.backward(&mut self.work, round.into_iter().map(gradient).collect());
+        self.keep_for_last_round(d_replies);
     }
 
-    /// The gradients of the shards whose stages have ended since this was last called, in order. Each is
-    /// copied out only when the iterator comes to it.
-    pub fn take_gradients(&mut self) -> impl Iterator<Item = (PartId, Vec<f32>)> + Send + use<> {
-        let Transformer { gradients, trunk, .. } = &mut self.transformer;
+    /// The gradients of the shards whose stages have ended since they were last taken, in order.
+    pub fn take_lazy_gradients(&mut self) -> impl Iterator<Item = (PartId, LazyGradient)> + Send + use<> {
+        let Work { gradients, trunk, .. } = &mut self.work;
         let (gradients, blocks, first) =
             (std::mem::take(gradients), trunk.blocks.clone(), trunk.spec.experts());
         (0..blocks.len()).filter_map(move |shard| {
-            let block = &blocks[shard];
-            let gradient = &gradients.get(&block.weight)?[block.rows.start * block.columns..][..block.len()];
-            Some((PartId(first + shard as u32), gradient.to_vec()))
+            let (of_matrix, rows) =
+                (gradients.get(&blocks[shard].weight)?.clone(), blocks[shard].rows.clone());
+            Some((PartId(first + shard as u32), LazyGradient { of_matrix, rows }))
         })
     }
 
-    /// The logits of the token after the batch's last input.
-    pub(crate) fn next_logits(&mut self) -> Vec<f32> {
-        let h = self.final_norm(self.transformer.batch.tokens() - 1);
-        self.transformer.lm_head(&h)
+    /// The same as plain numbers. Each is copied out only when the iterator comes to it.
+    pub fn take_gradients(&mut self) -> impl Iterator<Item = (PartId, Vec<f32>)> + Send + use<> {
+        self.take_lazy_gradients().map(|(part, gradient)| (part, gradient.values()))
+    }
+
+    /// In place of `loss`: the logits of the token after the batch's last input.
+    pub fn next_logits(&mut self) -> Vec<f32> {
+        assert_eq!(self.rounds.len(), self.work.trunk.spec.rounds, "the logits follow the last round");
+        self.stages.next_logits(&mut self.work, &last_replies(&self.rounds))
     }
 
     fn charge(&self, kernel: Kernel) {
-        let Transformer { batch, trunk, .. } = &self.transformer;
+        let Work { batch, trunk, .. } = &self.work;
         stand_in::charge(kernel, batch.tokens() as f64 / trunk.spec.context as f64);
     }
 
-    /// What the head reads, for the positions from `first` on.
-    fn final_norm(&mut self, first: usize) -> RmsNorm {
-        assert_eq!(self.rounds.len(), self.transformer.trunk.spec.rounds, "the loss follows the last round");
-        self.begin_stage();
-        let width = self.transformer.trunk.spec.width;
-        RmsNorm::of(&self.residual[first * width..], width)
-    }
-
-    /// A stage begins with the replies of the round before it, or with the embedding.
-    fn begin_stage(&mut self) {
-        let Some(round) = self.rounds.last_mut() else { return self.residual = self.transformer.embed() };
-        round.iter().for_each(|layer| {
-            self.transformer.add_experts(layer.index, layer.moe.mixed(), &mut self.residual)
-        });
-        if !self.requires_grad {
-            round.clear();
+    fn keep_for_last_round(&mut self, d_replies: Vec<Vec<f32>>) {
+        for (layer, d_mixed) in self.rounds.last_mut().into_iter().flatten().zip(d_replies) {
+            layer.d_mixed = d_mixed;
         }
     }
+}
 
-    /// Goes back through what `begin_stage` did.
-    fn end_stage(&mut self) {
-        let Some(round) = self.rounds.last_mut() else {
-            return self.transformer.embed_backward(&self.residual);
-        };
-        for layer in round {
-            layer.d_mixed =
-                self.transformer.add_experts_backward(layer.index, layer.moe.mixed(), &self.residual);
-        }
-    }
+fn last_replies(rounds: &[Vec<Layer>]) -> Vec<(usize, &[f32])> {
+    rounds.last().into_iter().flatten().map(|layer| (layer.index, layer.moe.mixed())).collect()
 }

@@ -1,4 +1,7 @@
-//! Top-k routing among the experts that are reachable, by beam search over the grid (Ryabinin and Gusev, 2020).
+//! Top-k routing among the experts that are reachable, by a search over the grid's prefixes.
+//!
+//! The `hivemesh` architecture takes what a beam search finds (Ryabinin and Gusev, 2020). Stock programs score every expert
+//! of a `nemotron_h`, so its search must be exact, and is by branch and bound.
 
 use std::sync::Arc;
 
@@ -6,6 +9,7 @@ use hivemesh_ids::PartId;
 
 use crate::ModelSpec;
 use crate::architecture::balance::bounded_bias;
+use crate::kernels::simd::sigmoid;
 
 /// Prefixes that the gate's search keeps at each axis, for each expert that it is to choose.
 const BEAM_PER_CHOICE: usize = 4;
@@ -23,6 +27,7 @@ pub struct Routes {
     layers: Vec<LayerTree>,
     skew: Arc<[f32]>,
     top_k: usize,
+    ranks_by_sigmoid: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +71,7 @@ impl Routes {
             layers: (0..spec.expert_layers()).map(tree).collect(),
             skew: spec.skew_biases().into(),
             top_k: spec.top_k,
+            ranks_by_sigmoid: spec.nemotron_h().is_some(),
         }
     }
 
@@ -104,7 +110,10 @@ impl Routes {
     /// One token's `top_k` experts, best first, or all that are present if there are fewer.
     /// `scores` has the layer's [`gate_width`](ModelSpec::gate_width).
     pub fn top_k(&self, layer: usize, scores: &[f32]) -> Vec<PartId> {
-        self.beam_search(layer, scores, self.top_k, BEAM_PER_CHOICE * self.top_k)
+        match self.ranks_by_sigmoid {
+            true => self.layers[layer].exact_search(scores, self.top_k),
+            false => self.beam_search(layer, scores, self.top_k, BEAM_PER_CHOICE * self.top_k),
+        }
     }
 
     /// The best `count` experts, found by keeping `beam_width` prefixes at each axis.
@@ -130,22 +139,77 @@ impl Routes {
 impl Level {
     /// The `keep` best children of the beam that have an expert under them, best first.
     fn extend(&self, beam: &[Candidate], scores: &[f32], keep: usize) -> Vec<Candidate> {
-        let mut kept: Vec<Candidate> = Vec::with_capacity(keep + 1);
-        let mut threshold = ABSENT;
+        let mut best = Best::new(keep);
         for parent in beam {
             let first = parent.prefix * self.side;
             for (index, (score, bias)) in scores.iter().zip(&self.best_bias[first..]).enumerate() {
                 let score = parent.score + score;
-                let biased_score = score + bias;
-                if biased_score > threshold {
-                    let place = kept.partition_point(|better| better.biased_score >= biased_score);
-                    kept.insert(place, Candidate { prefix: first + index, score, biased_score });
-                    kept.truncate(keep);
-                    threshold =
-                        kept.last().filter(|_| kept.len() == keep).map_or(ABSENT, |last| last.biased_score);
-                }
+                best.offer(Candidate { prefix: first + index, score, biased_score: score + bias });
             }
         }
-        kept
+        best.kept
+    }
+}
+
+impl LayerTree {
+    /// The `count` experts with the highest `sigmoid(score) + bias · SIGMOID_BIAS_SCALE`, best first.
+    fn exact_search(&self, scores: &[f32], count: usize) -> Vec<PartId> {
+        let mut ranked = Vec::with_capacity(scores.len());
+        for level in &self.levels {
+            let start = ranked.len();
+            ranked.extend(scores[start..][..level.side].iter().copied().zip(0..));
+            ranked[start..].sort_unstable_by(|one: &(f32, usize), other| other.0.total_cmp(&one.0));
+        }
+        let mut best = Best::new(count);
+        descend(&self.levels, &ranked, (0, 0.0), &mut best);
+        best.kept.iter().map(|found| PartId(self.first_expert + found.prefix as u32)).collect()
+    }
+}
+
+/// Searches under a prefix that has this score so far. `ranked` has the scores and indices of each axis that is left,
+/// from the highest down. A child is passed over if it falls short even with the best scores and the best bias under it.
+fn descend(levels: &[Level], ranked: &[(f32, usize)], (prefix, score): (usize, f32), best: &mut Best) {
+    let Some((level, below)) = levels.split_first() else { return };
+    let (children, later) = ranked.split_at(level.side);
+    let (most_to_come, _) =
+        below.iter().fold((0.0, 0), |(sum, start), level| (sum + later[start].0, start + level.side));
+    // The last sigmoid bounds all that follow it, which spares computing most of them.
+    let mut share = 1.0;
+    for &(own, index) in children {
+        let (prefix, score) = (prefix * level.side + index, score + own);
+        let bias = SIGMOID_BIAS_SCALE * level.best_bias[prefix];
+        if share + bias > best.threshold {
+            share = sigmoid(score + most_to_come);
+            if below.is_empty() {
+                best.offer(Candidate { prefix, score, biased_score: share + bias });
+            } else if share + bias > best.threshold {
+                descend(below, later, (prefix, score), best);
+            }
+        }
+    }
+}
+
+/// The best few candidates so far, best first.
+struct Best {
+    count: usize,
+    kept: Vec<Candidate>,
+    /// What another must beat.
+    threshold: f32,
+}
+
+impl Best {
+    fn new(count: usize) -> Self {
+        Self { count, kept: Vec::with_capacity(count + 1), threshold: ABSENT }
+    }
+
+    #[inline]
+    fn offer(&mut self, candidate: Candidate) {
+        if candidate.biased_score > self.threshold {
+            let place = self.kept.partition_point(|better| better.biased_score >= candidate.biased_score);
+            self.kept.insert(place, candidate);
+            self.kept.truncate(self.count);
+            let last = self.kept.last().filter(|_| self.kept.len() == self.count);
+            self.threshold = last.map_or(ABSENT, |last| last.biased_score);
+        }
     }
 }

@@ -171,7 +171,7 @@ impl ModelSpec {
         within("number of Mamba and attention blocks", blocks, 1, LAYERS_MAX)?;
         within("mamba.heads", mamba.heads, 1, 256)?;
         within("mamba.head_width", mamba.head_width, 1, 256)?;
-        within("mamba.state", mamba.state, 1, 256)?;
+        within("mamba.state", mamba.state, 0, 256)?;
         if !(0.01..=100.0).contains(routed_scale) {
             return Err(SpecError::RoutedScale);
         }

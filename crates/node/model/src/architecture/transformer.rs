@@ -3,228 +3,251 @@
 //! ```text
 //! h = embed(tokens)
 //! for each round:
-//!     for each layer of the round:
-//!         h += attention(norm(h))
-//!         x = down(norm(h))              sent to the top-k experts of gate(norm(h))
-//!     for each layer of the round:       ... once their replies are in
-//!         h += up(mix(replies))          see moe.rs
-//! logits = lm_head(norm(h))
+//!     for each sublayer of the round, as description.rs lists them:
+//!         attention:  h += output(attention(query, key and value of norm(h)))
+//!         Mamba:      h += output(norm(mixer(input(norm(h)))))
+//!         experts:    down(norm(h)) is sent to the top-k experts of gate(norm(h))
+//!     for each of its layers of experts:    ... once their replies are in
+//!         h += up(mix(replies))             see moe.rs
+//! logits = head(norm(h))
 //! ```
 //!
 //! Each operation is followed by its own backward pass, which is written out by hand, so that a step keeps
 //! only what it needs while it waits for experts (journal/trunk-arithmetic.md). `d_x` is the gradient of `x`.
 //!
-//! In the shapes, `N` is the batch's tokens, `W` the width, `H` heads, `D` the head width and `E` the
-//! experts' width. Every matrix is a slice in row order.
+//! In the shapes, `N` is the batch's tokens, `W` the width and `E` the experts' width.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::sync::Arc;
 
 use crate::architecture::layout::Weight;
-use crate::kernels::attention::{AttentionActivations, CausalAttention};
-use crate::kernels::matrix::{add_scaled, dot, scale, view};
-use crate::kernels::simd::{softmax, with_simd};
+use crate::kernels::device::{Attention, Device, Lookup, Mixer, Normed, WeightGradient};
 use crate::{Batch, Trunk};
-
-const NORM_EPSILON: f32 = 1e-6;
 
 /// Where the channels of the current token, and of each token before it, begin and end, in sixteenths of the width.
 const LAG_EDGES: [usize; 5] = [0, 6, 11, 14, 16];
 
-pub(crate) struct Transformer {
+/// Of the matrices that the backward pass has been through.
+pub(crate) type Gradients = BTreeMap<Weight, Arc<dyn WeightGradient>>;
+
+/// What a pass reads and writes, whatever its device.
+pub(crate) struct Work {
     pub trunk: Trunk,
     pub batch: Batch,
-    /// Of the matrices that the backward pass has been through, each summed over the batch.
-    pub gradients: BTreeMap<Weight, Vec<f32>>,
+    pub gradients: Gradients,
 }
 
-/// What one layer keeps for its backward pass.
-pub(crate) struct Activations {
-    before_attention: RmsNorm,
-    attended: AttentionActivations,
-    before_experts: RmsNorm,
+/// What the earlier tokens of one sequence have left for its next ones.
+pub(crate) struct Cache<D: Device> {
+    pub tokens: Vec<u32>,
+    keys_and_values: BTreeMap<usize, [D::Tensor; 2]>,
+    mamba_states: BTreeMap<usize, D::MambaState>,
 }
 
-impl Transformer {
-    /// `[N, W]`. With a lagged embedding, each position takes its channels from the embeddings of the last four
-    /// tokens. So the first gate and experts see a short context from the first step on, long before attention
-    /// has learned where to look.
-    pub fn embed(&self) -> Vec<f32> {
-        let (table, mut h) =
-            (self.trunk.matrix(Weight::Embedding), vec![0.0; self.batch.tokens() * self.trunk.spec.width]);
-        self.for_each_embedding(|in_h, in_table| h[in_h].copy_from_slice(&table[in_table]));
+impl<D: Device> Default for Cache<D> {
+    fn default() -> Self {
+        Self { tokens: Vec::new(), keys_and_values: BTreeMap::new(), mamba_states: BTreeMap::new() }
+    }
+}
+
+pub(crate) struct Transformer<'a, D: Device> {
+    pub device: &'a D,
+    pub work: &'a mut Work,
+    pub cache: Option<&'a mut Cache<D>>,
+}
+
+pub(crate) struct AttentionActivations<D: Device> {
+    inputs: [D::Tensor; 3],
+    attended: D::Tensor,
+    kept: D::Kept,
+}
+
+pub(crate) struct MambaActivations<D: Device> {
+    projected: D::Tensor,
+    mixed: Normed<D::Tensor>,
+    kept: D::Kept,
+}
+
+/// A sublayer takes `x = norm(h)`, and its backward pass returns the gradient of `x`.
+impl<D: Device> Transformer<'_, D> {
+    /// `[N, W]`
+    pub fn embed(&mut self) -> D::Tensor {
+        let h = self.device.embed(self.work.trunk.matrix(Weight::Embedding), &self.lookups());
+        self.cache.iter_mut().for_each(|cache| cache.tokens.extend(self.work.batch.inputs()));
         h
     }
 
-    pub fn embed_backward(&mut self, d_h: &[f32]) {
-        let mut d_table = vec![0.0; self.trunk.spec.vocab * self.trunk.spec.width];
-        self.for_each_embedding(|in_h, in_table| add_scaled(&mut d_table[in_table], 1.0, &d_h[in_h]));
-        self.gradients.insert(Weight::Embedding, d_table);
+    pub fn embed_backward(&mut self, d_h: &D::Tensor) {
+        let gradient = self.device.embed_backward(self.work.trunk.spec.vocab, &self.lookups(), d_h);
+        self.work.gradients.insert(Weight::Embedding, Arc::new(gradient));
     }
 
-    fn for_each_embedding(&self, mut visit: impl FnMut(Range<usize>, Range<usize>)) {
-        let (width, tokens) = (self.trunk.spec.width, self.within_vocabulary(self.batch.inputs()));
-        let edges: &[usize] = if self.trunk.spec.has_lagged_embedding() { &LAG_EDGES } else { &[0, 16] };
-        for position in 0..tokens.len() {
-            for (lag, edges) in edges.windows(2).enumerate().take(position % self.batch.length() + 1) {
-                let channels =
-                    |row: usize| row * width + edges[0] * width / 16..row * width + edges[1] * width / 16;
-                visit(channels(position), channels(tokens[position - lag]));
-            }
+    /// With a lagged embedding, each position takes its channels from the embeddings of the last four tokens. So the first
+    /// gate and experts see a short context from the first step on, long before attention has learned where to look.
+    fn lookups(&self) -> Vec<Lookup> {
+        let (spec, batch) = (&self.work.trunk.spec, &self.work.batch);
+        let earlier = self.cache.as_ref().map_or(&[][..], |cache| &cache.tokens);
+        let tokens = self.within_vocabulary(earlier.iter().copied().chain(batch.inputs()));
+        let edges: &[usize] = if spec.has_lagged_embedding() { &LAG_EDGES } else { &[0, 16] };
+        let lookup = |(lag, edges): (usize, &[usize])| Lookup {
+            channels: edges[0] * spec.width / 16..edges[1] * spec.width / 16,
+            tokens: (earlier.len()..tokens.len())
+                .map(|at| (at % (earlier.len() + batch.length()) >= lag).then(|| tokens[at - lag]))
+                .collect(),
+        };
+        edges.windows(2).enumerate().map(lookup).collect()
+    }
+
+    pub fn attend(&mut self, layer: usize, x: &D::Tensor, h: &mut D::Tensor) -> AttentionActivations<D> {
+        let query = self.linear(Weight::Query(layer), x);
+        let mut remembered = [Weight::Key(layer), Weight::Value(layer)].map(|weight| self.linear(weight, x));
+        if let Some(cache) = &mut self.cache {
+            let append = |earlier: &mut [D::Tensor; 2]| {
+                earlier
+                    .iter_mut()
+                    .zip(&remembered)
+                    .for_each(|(earlier, new)| self.device.append(earlier, new))
+            };
+            remembered = cache.keys_and_values.entry(layer).and_modify(append).or_insert(remembered).clone();
+        }
+        let [key, value] = remembered;
+        let inputs = [query, key, value];
+        let (attended, kept) = self.device.attention(self.attention_shape(), &inputs);
+        self.device.add(h, &self.linear(Weight::Output(layer), &attended));
+        AttentionActivations { inputs, attended, kept }
+    }
+
+    pub fn attend_backward(
+        &mut self,
+        layer: usize,
+        x: &D::Tensor,
+        AttentionActivations { inputs, attended, kept }: AttentionActivations<D>,
+        d_h: &D::Tensor,
+    ) -> D::Tensor {
+        let (device, d_attended) = (self.device, self.linear_backward(Weight::Output(layer), &attended, d_h));
+        let [d_query, d_key, d_value] =
+            device.attention_backward(self.attention_shape(), &inputs, &attended, kept, &d_attended);
+        let mut d_x = self.linear_backward(Weight::Query(layer), x, &d_query);
+        device.add(&mut d_x, &self.linear_backward(Weight::Key(layer), x, &d_key));
+        device.add(&mut d_x, &self.linear_backward(Weight::Value(layer), x, &d_value));
+        d_x
+    }
+
+    fn attention_shape(&self) -> Attention {
+        let (spec, queries) = (&self.work.trunk.spec, self.work.batch.length());
+        Attention {
+            heads: spec.heads,
+            head_width: spec.head_width,
+            queries,
+            keys: self.cache.as_ref().map_or(queries, |cache| cache.tokens.len()),
+            has_alibi: spec.architecture.is_hivemesh(),
         }
     }
 
-    /// Adds the layer's attention to `h`. Returns the experts' input `[N, E]` and the gate's scores `[N, gate width]`.
-    pub fn layer(&self, layer: usize, h: &mut [f32]) -> (Vec<f32>, Vec<f32>, Activations) {
-        let before_attention = RmsNorm::of(h, self.trunk.spec.width);
-        let project = |weight| self.linear(weight, &before_attention.rows); // [N, H·D]
-        let attended = self
-            .attention()
-            .forward([Weight::Query(layer), Weight::Key(layer), Weight::Value(layer)].map(project));
-        add_scaled(h, 1.0, &self.linear(Weight::Output(layer), &attended.output));
-
-        let before_experts = RmsNorm::of(h, self.trunk.spec.width);
-        let x = self.linear(Weight::Down(layer), &before_experts.rows);
-        let scores = self.linear(Weight::Gate(layer), &before_experts.rows);
-        (x, scores, Activations { before_attention, attended, before_experts })
+    pub fn mamba(&mut self, layer: usize, x: &D::Tensor, h: &mut D::Tensor) -> MambaActivations<D> {
+        let projected = self.linear(Weight::MambaInput(layer), x);
+        let state = self.cache.as_mut().map(|cache| cache.mamba_states.entry(layer).or_default());
+        let (mixed, kept) = self.device.mamba(self.work.mixer(layer), &projected, state);
+        let mixed = self.device.norm(&mixed);
+        self.device.add(h, &self.linear(Weight::MambaOutput(layer), &mixed.rows));
+        MambaActivations { projected, mixed, kept }
     }
 
-    /// `d_h` comes as the gradient of `h` after the layer, and leaves as that of `h` before it.
-    pub fn layer_backward(
+    pub fn mamba_backward(
         &mut self,
         layer: usize,
-        activations: Activations,
-        d_x: &[f32],
-        d_scores: &[f32],
-        d_h: &mut [f32],
-    ) {
-        let Activations { before_attention, attended, before_experts } = activations;
-        let mut d_rows = self.linear_backward(Weight::Down(layer), &before_experts.rows, d_x);
-        add_scaled(
-            &mut d_rows,
-            1.0,
-            &self.linear_backward(Weight::Gate(layer), &before_experts.rows, d_scores),
-        );
-        before_experts.backward(&d_rows, d_h);
+        x: &D::Tensor,
+        MambaActivations { projected, mixed, kept }: MambaActivations<D>,
+        d_h: &D::Tensor,
+    ) -> D::Tensor {
+        let d_rows = self.linear_backward(Weight::MambaOutput(layer), &mixed.rows, d_h);
+        let d_mixed = self.device.norm_backward(&mixed, d_rows);
+        let (d_projected, d_vectors) =
+            self.device.mamba_backward(self.work.mixer(layer), &projected, kept, &d_mixed);
+        self.work.gradients.insert(Weight::MambaVectors(layer), Arc::new(d_vectors));
+        self.linear_backward(Weight::MambaInput(layer), x, &d_projected)
+    }
 
-        let d_output = self.linear_backward(Weight::Output(layer), &attended.output, d_h);
-        let [d_query, d_key, d_value] = self.attention().backward(&attended, &d_output);
-        let mut d_rows = self.linear_backward(Weight::Query(layer), &before_attention.rows, &d_query);
-        add_scaled(
-            &mut d_rows,
-            1.0,
-            &self.linear_backward(Weight::Key(layer), &before_attention.rows, &d_key),
-        );
-        add_scaled(
-            &mut d_rows,
-            1.0,
-            &self.linear_backward(Weight::Value(layer), &before_attention.rows, &d_value),
-        );
-        before_attention.backward(&d_rows, d_h);
+    /// The experts' input `[N, E]`, and the gate's scores `[N, gate width]`.
+    pub fn ask_experts(&self, layer: usize, x: &D::Tensor) -> [D::Tensor; 2] {
+        [Weight::Down(layer), Weight::Gate(layer)].map(|weight| self.linear(weight, x))
+    }
+
+    pub fn ask_experts_backward(
+        &mut self,
+        layer: usize,
+        x: &D::Tensor,
+        [d_input, d_scores]: [D::Tensor; 2],
+    ) -> D::Tensor {
+        let mut d_x = self.linear_backward(Weight::Down(layer), x, &d_input);
+        self.device.add(&mut d_x, &self.linear_backward(Weight::Gate(layer), x, &d_scores));
+        d_x
     }
 
     /// Adds the experts' mixed output `[N, E]` to `h`.
-    pub fn add_experts(&self, layer: usize, mixed: &[f32], h: &mut [f32]) {
-        add_scaled(h, 1.0, &self.linear(Weight::Up(layer), mixed));
+    pub fn add_experts(&self, layer: usize, mixed: &D::Tensor, h: &mut D::Tensor) {
+        self.device.add(h, &self.linear(Weight::Up(layer), mixed));
     }
 
     /// Returns the gradient of `mixed`.
-    pub fn add_experts_backward(&mut self, layer: usize, mixed: &[f32], d_h: &[f32]) -> Vec<f32> {
+    pub fn add_experts_backward(&mut self, layer: usize, mixed: &D::Tensor, d_h: &D::Tensor) -> D::Tensor {
         self.linear_backward(Weight::Up(layer), mixed, d_h)
     }
 
     /// Logits `[N, vocab]`.
-    pub fn lm_head(&self, h: &RmsNorm) -> Vec<f32> {
-        let (mut logits, bias) = (self.linear(Weight::Head, &h.rows), self.trunk.matrix(Weight::HeadBias));
-        logits.chunks_mut(bias.len()).for_each(|row| add_scaled(row, 1.0, &bias));
+    pub fn head(&self, x: &D::Tensor) -> D::Tensor {
+        let (mut logits, bias) = (self.linear(Weight::Head, x), self.work.trunk.matrix(Weight::HeadBias));
+        match self.work.trunk.head_bias_gate() {
+            Some(gate) => self.device.add_linear(&mut logits, bias, &self.device.linear(gate, x)),
+            None => self.device.add_bias(&mut logits, bias),
+        }
         logits
     }
 
-    /// Returns the gradient of the residual stream.
-    pub fn lm_head_backward(&mut self, h: &RmsNorm, d_logits: &[f32]) -> Vec<f32> {
-        let (mut d_bias, mut d_h) = (vec![0.0; self.trunk.spec.vocab], vec![0.0; h.rows.len()]);
-        d_logits.chunks(d_bias.len()).for_each(|row| add_scaled(&mut d_bias, 1.0, row));
-        self.gradients.insert(Weight::HeadBias, d_bias);
-        h.backward(&self.linear_backward(Weight::Head, &h.rows, d_logits), &mut d_h);
-        d_h
+    pub fn head_backward(&mut self, x: &D::Tensor, d_logits: &D::Tensor) -> D::Tensor {
+        let (device, mut d_x) = (self.device, self.linear_backward(Weight::Head, x, d_logits));
+        let d_bias = match self.work.trunk.head_bias_gate() {
+            Some(gate) => {
+                let d_gated = device.input_gradient(self.work.trunk.matrix(Weight::HeadBias), d_logits);
+                device.add(&mut d_x, &device.input_gradient(gate, &d_gated));
+                device.weight_gradient(&device.linear(gate, x), d_logits)
+            }
+            None => device.bias_gradient(d_logits),
+        };
+        self.work.gradients.insert(Weight::HeadBias, Arc::new(d_bias));
+        d_x
     }
 
-    /// The batch's loss in nats. It leaves the loss's gradient in place of the logits.
-    pub fn cross_entropy(&self, logits: &mut [f32]) -> f32 {
-        let targets = self.within_vocabulary(self.batch.targets());
-        let negative_log_likelihood = |(row, target): (&mut [f32], usize)| {
-            let logit = row[target];
-            let log_sum_exp = with_simd(
-                #[inline(always)]
-                || softmax(row),
-            );
-            row[target] -= 1.0;
-            f64::from(log_sum_exp - logit)
-        };
-        logits.chunks_mut(self.trunk.spec.vocab).zip(targets).map(negative_log_likelihood).sum::<f64>() as f32
+    /// The batch's loss in nats, and the gradient of the logits.
+    pub fn cross_entropy(&self, logits: D::Tensor) -> (f32, D::Tensor) {
+        self.device.cross_entropy(logits, &self.within_vocabulary(self.work.batch.targets()))
     }
 
     /// `x · weightᵀ`. The projections around the experts are absent where they are as wide as the trunk.
-    fn linear(&self, weight: Weight, x: &[f32]) -> Vec<f32> {
-        let (matrix, [_, inputs]) = (self.trunk.matrix(weight), weight.shape(&self.trunk.spec));
-        match matrix.is_empty() {
-            true => x.to_vec(),
-            false => self.trunk.device.matmul(view(x, inputs), view(&matrix, inputs).transpose()),
-        }
+    fn linear(&self, weight: Weight, x: &D::Tensor) -> D::Tensor {
+        let matrix = self.work.trunk.matrix(weight);
+        if matrix.shards.is_empty() { x.clone() } else { self.device.linear(matrix, x) }
     }
 
     /// Keeps the weight's gradient, and returns that of `x`.
-    fn linear_backward(&mut self, weight: Weight, x: &[f32], d_y: &[f32]) -> Vec<f32> {
-        let (matrix, [outputs, inputs]) = (self.trunk.matrix(weight), weight.shape(&self.trunk.spec));
-        if matrix.is_empty() {
-            return d_y.to_vec();
+    fn linear_backward(&mut self, weight: Weight, x: &D::Tensor, d_y: &D::Tensor) -> D::Tensor {
+        let matrix = self.work.trunk.matrix(weight);
+        if matrix.shards.is_empty() {
+            return d_y.clone();
         }
-        let (device, d_y) = (&self.trunk.device, view(d_y, outputs));
-        self.gradients.insert(weight, device.matmul(d_y.transpose(), view(x, inputs)));
-        device.matmul(d_y, view(&matrix, inputs))
-    }
-
-    fn attention(&self) -> CausalAttention {
-        CausalAttention {
-            heads: self.trunk.spec.heads,
-            head_width: self.trunk.spec.head_width,
-            length: self.batch.length(),
-        }
+        self.work.gradients.insert(weight, Arc::new(self.device.weight_gradient(x, d_y)));
+        self.device.input_gradient(matrix, d_y)
     }
 
     /// A token outside the vocabulary is taken for its last, rather than read out of bounds.
-    fn within_vocabulary(&self, tokens: impl Iterator<Item = u32>) -> Vec<usize> {
-        tokens.map(|token| (token as usize).min(self.trunk.spec.vocab - 1)).collect()
+    fn within_vocabulary(&self, tokens: impl Iterator<Item = u32>) -> Vec<u32> {
+        tokens.map(|token| token.min(self.work.trunk.spec.vocab as u32 - 1)).collect()
     }
 }
 
-/// Rows scaled to a root mean square of 1 (RMSNorm, with no gain), and what each was scaled by.
-pub(crate) struct RmsNorm {
-    pub rows: Vec<f32>,
-    factors: Vec<f32>,
-}
-
-impl RmsNorm {
-    pub fn of(rows: &[f32], width: usize) -> Self {
-        let mut rows = rows.to_vec();
-        let normalize = |row: &mut [f32]| {
-            let factor = (dot(row, row) / width as f32 + NORM_EPSILON).sqrt().recip();
-            scale(row, factor);
-            factor
-        };
-        let factors = rows.chunks_mut(width).map(normalize).collect();
-        Self { rows, factors }
-    }
-
-    /// Adds to the gradient of the rows as they were before.
-    pub fn backward(&self, d_rows: &[f32], d_before: &mut [f32]) {
-        let width = self.rows.len() / self.factors.len();
-        let rows = self.rows.chunks(width).zip(d_rows.chunks(width)).zip(&self.factors);
-        for (d_before, ((row, d_row), factor)) in d_before.chunks_mut(width).zip(rows) {
-            let along = dot(row, d_row) / width as f32;
-            for (d_before, (value, d_value)) in d_before.iter_mut().zip(row.iter().zip(d_row)) {
-                *d_before += factor * (d_value - along * value);
-            }
-        }
+impl Work {
+    fn mixer(&self, layer: usize) -> Mixer<'_> {
+        let vectors = self.trunk.matrix(Weight::MambaVectors(layer));
+        Mixer { sizes: self.trunk.spec.mamba(), vectors, length: self.batch.length() }
     }
 }

@@ -5,35 +5,31 @@ use std::sync::Arc;
 use hivemesh_ids::PartId;
 
 use crate::architecture::layout::{Block, Weight};
-use crate::{DequantizeError, Device, ModelSpec, Quantized};
+use crate::kernels::device::StoredMatrix;
+use crate::{Bits, DequantizeError, FOLDED_BIAS_GAIN, ModelSpec, Quantized};
 
-/// The trunk's shards, as their owners serve them. A pass dequantizes each matrix when it needs it, so a
-/// clone costs next to nothing, and steps that overlap share all the shards that haven't changed.
+/// The trunk's shards, as their owners serve them. A clone costs next to nothing, and steps that overlap share
+/// all the shards that haven't changed.
 #[derive(Clone)]
 pub struct Trunk {
     pub(crate) spec: Arc<ModelSpec>,
-    pub(crate) device: Device,
     pub(crate) blocks: Arc<[Block]>,
     shards: Vec<Arc<Quantized>>,
+    head_bias_gate: Option<Arc<Quantized>>,
 }
 
 impl Trunk {
-    /// The weights that the shards' owners start from, on the best device for them.
+    /// The weights that the shards' owners start from.
     pub fn initial(spec: &ModelSpec) -> Self {
-        Self::initial_on(Device::best_for(spec), spec)
-    }
-
-    pub fn initial_on(device: Device, spec: &ModelSpec) -> Self {
+        let mean = || {
+            Quantized::new(&vec![FOLDED_BIAS_GAIN / spec.width as f32; spec.width], spec.width, Bits::Full)
+        };
         Self {
             spec: Arc::new(spec.clone()),
             blocks: spec.shard_blocks().collect(),
             shards: spec.shard_parts().map(|part| Arc::new(spec.initial_weights(part))).collect(),
-            device,
+            head_bias_gate: spec.nemotron_h().map(|_| Arc::new(mean())),
         }
-    }
-
-    pub fn device(&self) -> &Device {
-        &self.device
     }
 
     /// Panics unless `part` is a shard.
@@ -52,13 +48,18 @@ impl Trunk {
         Ok(())
     }
 
-    /// One whole matrix, in row order; empty if this model has none of that name.
-    pub(crate) fn matrix(&self, weight: Weight) -> Vec<f32> {
-        let shards = || self.blocks.iter().zip(&self.shards).filter(|(block, _)| block.weight == weight);
-        let mut values = vec![0.0; shards().map(|(block, _)| block.len()).sum()];
-        for (block, shard) in shards() {
-            shard.dequantize_into(&mut values[block.rows.start * block.columns..][..block.len()]);
-        }
-        values
+    /// The constant row whose product with the head's input multiplies the head's bias. See [`FOLDED_BIAS_GAIN`].
+    pub(crate) fn head_bias_gate(&self) -> Option<StoredMatrix<'_>> {
+        Some(StoredMatrix {
+            shape: [1, self.spec.width],
+            shards: std::slice::from_ref(self.head_bias_gate.as_ref()?),
+        })
+    }
+
+    /// It has no shards if this model has no matrix of that name.
+    pub(crate) fn matrix(&self, weight: Weight) -> StoredMatrix<'_> {
+        let first = self.blocks.iter().take_while(|block| block.weight != weight).count();
+        let count = self.blocks[first..].iter().take_while(|block| block.weight == weight).count();
+        StoredMatrix { shape: weight.shape(&self.spec), shards: &self.shards[first..][..count] }
     }
 }

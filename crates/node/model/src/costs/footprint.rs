@@ -2,9 +2,9 @@
 
 use hivemesh_ids::PartId;
 
-use crate::ModelSpec;
 use crate::architecture::expert::ROWS_BUFFERED;
 use crate::optimizer::preconditioner::Preconditioner;
+use crate::{ModelSpec, Sublayer};
 
 const FLOAT: usize = size_of::<f32>();
 
@@ -36,11 +36,17 @@ impl Footprint {
         // matrices of the vocabulary's size: the head, its gradient, and another step's embedding.
         let trunk = spec.trunk_params();
         let trainer = 4 * trunk + spec.vocab * (spec.context + 3 * spec.width) * FLOAT;
-        let attention = 4 * spec.heads * spec.head_width;
-        let layer = (2 * spec.width + attention + (spec.top_k + 2) * spec.expert_width) * FLOAT;
+        // Each sublayer keeps its input, and these beside it.
+        let kept = |sublayer| match sublayer {
+            Sublayer::Mamba(_) => spec.mamba().projected_width() + spec.mamba().inner_width(),
+            Sublayer::Attention(_) => 4 * spec.heads * spec.head_width,
+            Sublayer::Experts(_) => (spec.top_k + 2) * spec.expert_width,
+        };
+        let token =
+            spec.sublayers().into_iter().map(|sublayer| spec.width + kept(sublayer)).sum::<usize>() * FLOAT;
         // A pass also keeps the weights that it used, and has one round's gradients at a time.
         let gradients = trunk.saturating_sub(2 * spec.vocab * spec.width) / spec.rounds * FLOAT;
-        let sequence = spec.context * spec.layers * layer + trunk + gradients;
+        let sequence = spec.context * token + trunk + gradients;
 
         let [expert, shard, trainer, sequence] = [expert, shard, trainer, sequence].map(|bytes| bytes as u64);
         let model = u64::from(spec.experts()) * expert + u64::from(spec.shards()) * shard;

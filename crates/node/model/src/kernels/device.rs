@@ -1,81 +1,146 @@
-//! The device on which the trunk's large matrix products run. They are nearly all of its arithmetic.
+//! What the transformer needs of the hardware that it runs on.
+//!
+//! The operations are coarse, so that a device can fuse each one, and keep weights, activations and gradients in its
+//! own memory. In the shapes, `N` is the batch's tokens, with its sequences one after another. `d_x` is the gradient
+//! of `x`.
 
-use faer::MatRef;
+use std::any::Any;
+use std::ops::Range;
+use std::sync::Arc;
 
-use crate::ModelSpec;
-#[cfg(feature = "gpu")]
-use crate::kernels::gpu::Gpu;
-use crate::kernels::matrix;
+use crate::{Mamba, Quantized};
 
-/// A narrower model spends its time starting the card's kernels, and is faster on the CPU.
-const GPU_WIDTH_MIN: usize = 256;
+/// What a norm adds to the mean square.
+pub const NORM_EPSILON: f32 = 1e-6;
 
-/// The CPU, or a graphics card for as long as there is one that works.
-#[derive(Clone, Default)]
-pub struct Device {
-    #[cfg_attr(not(feature = "gpu"), allow(dead_code))]
-    prefers_gpu: bool,
+/// No operation returns an error. A device that has failed gives NaN for all that is read from it, and a trainer drops
+/// a step that has any.
+pub trait Device: Send + 'static {
+    /// Rows of equal width. A clone is cheap.
+    type Tensor: Clone + Send;
+    /// What the backward pass of attention or of Mamba wants beside the forward pass's inputs and output.
+    type Kept: Send;
+    /// What a Mamba block remembers of a sequence so far.
+    type MambaState: Default + Send;
+    type Gradient: WeightGradient;
+
+    fn upload(&self, values: &[f32], columns: usize) -> Self::Tensor;
+    fn download(&self, tensor: Self::Tensor) -> Vec<f32>;
+    fn add(&self, sum: &mut Self::Tensor, more: &Self::Tensor);
+    fn append(&self, rows: &mut Self::Tensor, more: &Self::Tensor);
+
+    fn embed(&self, table: StoredMatrix, lookups: &[Lookup]) -> Self::Tensor;
+    fn embed_backward(&self, vocab: usize, lookups: &[Lookup], d_h: &Self::Tensor) -> Self::Gradient;
+
+    /// `x · weightsᵀ`
+    fn linear(&self, weights: StoredMatrix, x: &Self::Tensor) -> Self::Tensor;
+    /// `sum += x · weightsᵀ`, which spares the memory of the product.
+    fn add_linear(&self, sum: &mut Self::Tensor, weights: StoredMatrix, x: &Self::Tensor) {
+        self.add(sum, &self.linear(weights, x));
+    }
+    /// `d_y · weights`
+    fn input_gradient(&self, weights: StoredMatrix, d_y: &Self::Tensor) -> Self::Tensor;
+    /// `d_yᵀ · x`, which needn't be formed until it is read.
+    fn weight_gradient(&self, x: &Self::Tensor, d_y: &Self::Tensor) -> Self::Gradient;
+
+    /// Adds a vector to every row.
+    fn add_bias(&self, rows: &mut Self::Tensor, bias: StoredMatrix);
+    fn bias_gradient(&self, d_rows: &Self::Tensor) -> Self::Gradient;
+
+    /// RMSNorm, with no gain.
+    fn norm(&self, x: &Self::Tensor) -> Normed<Self::Tensor>;
+    /// Returns the gradient of `x`.
+    fn norm_backward(&self, normed: &Normed<Self::Tensor>, d_rows: Self::Tensor) -> Self::Tensor;
+
+    /// Causal attention. The query, the key, the value and the output all have `heads · head_width` columns.
+    fn attention(&self, shape: Attention, inputs: &[Self::Tensor; 3]) -> (Self::Tensor, Self::Kept);
+    fn attention_backward(
+        &self,
+        shape: Attention,
+        inputs: &[Self::Tensor; 3],
+        output: &Self::Tensor,
+        kept: Self::Kept,
+        d_output: &Self::Tensor,
+    ) -> [Self::Tensor; 3];
+
+    /// All of a Mamba-2 block between its input's projection and its norm; `cpu/mamba.rs` has the formulas. With a
+    /// `state` there is one sequence, which goes on from that state and updates it.
+    fn mamba(
+        &self,
+        mixer: Mixer,
+        projected: &Self::Tensor,
+        state: Option<&mut Self::MambaState>,
+    ) -> (Self::Tensor, Self::Kept);
+    /// Returns the gradients of `projected` and of the mixer's vectors.
+    fn mamba_backward(
+        &self,
+        mixer: Mixer,
+        projected: &Self::Tensor,
+        kept: Self::Kept,
+        d_output: &Self::Tensor,
+    ) -> (Self::Tensor, Self::Gradient);
+
+    /// The summed loss in nats, and the gradient of the logits.
+    fn cross_entropy(&self, logits: Self::Tensor, targets: &[u32]) -> (f32, Self::Tensor);
 }
 
-impl Device {
-    pub fn cpu() -> Self {
-        Self::default()
-    }
+/// The gradient of one whole matrix, summed over a batch, in whatever form its device keeps it.
+pub trait WeightGradient: Any + Send + Sync {
+    /// These rows of it, as plain numbers.
+    fn rows(&self, rows: Range<usize>) -> Vec<f32>;
+}
 
-    /// Loads the driver, which nothing else does. `None` unless a card gets a small sum right, and always
-    /// without the `gpu` feature.
-    pub fn gpu() -> Option<Self> {
-        #[cfg(feature = "gpu")]
-        return Gpu::find().map(|_| Self { prefers_gpu: true });
-        #[cfg(not(feature = "gpu"))]
-        None
-    }
+/// One of the trunk's matrices, as its owners serve it. A shard never changes behind its `Arc`, so a device may keep a
+/// copy of it for as long as that lives.
+#[derive(Clone, Copy)]
+pub struct StoredMatrix<'a> {
+    /// `[outputs, inputs]`
+    pub shape: [usize; 2],
+    /// Consecutive ranges of whole rows.
+    pub shards: &'a [Arc<Quantized>],
+}
 
-    pub fn suits_a_gpu(spec: &ModelSpec) -> bool {
-        spec.width >= GPU_WIDTH_MIN
-    }
-
-    /// What a trainer of this model uses: a card from when [`Self::gpu`] has found one.
-    pub fn best_for(spec: &ModelSpec) -> Self {
-        Self { prefers_gpu: Self::suits_a_gpu(spec) }
-    }
-
-    /// Whether a library's panic just now is likely to be the driver's. Those are caught, and cost only the card.
-    pub fn is_in_driver() -> bool {
-        #[cfg(feature = "gpu")]
-        return crate::kernels::gpu::is_in_driver();
-        #[cfg(not(feature = "gpu"))]
-        false
-    }
-
-    /// If not, a thread that uses it spends most of its time waiting.
-    pub fn is_cpu(&self) -> bool {
-        #[cfg(feature = "gpu")]
-        return self.working_gpu().is_none();
-        #[cfg(not(feature = "gpu"))]
-        true
-    }
-
-    /// For a person to read.
-    pub fn name(&self) -> &str {
-        #[cfg(feature = "gpu")]
-        if let Some(gpu) = self.working_gpu() {
-            return &gpu.name;
-        }
-        "CPU"
-    }
-
+impl StoredMatrix<'_> {
     /// In row order.
-    pub(crate) fn matmul(&self, left: MatRef<f32>, right: MatRef<f32>) -> Vec<f32> {
-        #[cfg(feature = "gpu")]
-        if let Some(product) = self.working_gpu().and_then(|gpu| gpu.matmul(left, right)) {
-            return product;
+    pub fn values(&self) -> Vec<f32> {
+        let (mut values, mut start) = (vec![0.0; self.shape[0] * self.shape[1]], 0);
+        for shard in self.shards {
+            shard.dequantize_into(&mut values[start..][..shard.width()]);
+            start += shard.width();
         }
-        matrix::matmul(left, right)
+        values
     }
+}
 
-    #[cfg(feature = "gpu")]
-    fn working_gpu(&self) -> Option<&'static Gpu> {
-        Gpu::found().filter(|_| self.prefers_gpu)
-    }
+/// For each of `N` positions, the token whose embedding fills these channels. Without one they are zero.
+pub struct Lookup {
+    pub channels: Range<usize>,
+    pub tokens: Vec<Option<u32>>,
+}
+
+/// Rows that were scaled to a root mean square of 1, and what each was scaled by, `[N, 1]`.
+pub struct Normed<Tensor> {
+    pub rows: Tensor,
+    pub factors: Tensor,
+}
+
+#[derive(Clone, Copy)]
+pub struct Attention {
+    pub heads: usize,
+    pub head_width: usize,
+    /// In each sequence. The queries belong to the last of the keys' positions.
+    pub queries: usize,
+    pub keys: usize,
+    /// Whether head `i` of `H` subtracts `min(30, distance · 2^(-6i/H))` from its scores.
+    pub has_alibi: bool,
+}
+
+/// One Mamba block.
+#[derive(Clone, Copy)]
+pub struct Mixer<'a> {
+    pub sizes: Mamba,
+    /// See [`Mamba::split_vectors`].
+    pub vectors: StoredMatrix<'a>,
+    /// Of each sequence.
+    pub length: usize,
 }

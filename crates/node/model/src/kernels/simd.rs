@@ -50,10 +50,22 @@ fn reduce(values: &[f32], start: f32, join: impl Fn(f32, f32) -> f32) -> f32 {
     rest.iter().fold(lanes[0], |sum, &value| join(sum, value))
 }
 
+#[inline(always)]
+pub(crate) fn sigmoid(x: f32) -> f32 {
+    let small = exp_of_negative(-x.abs());
+    (if x < 0.0 { small } else { 1.0 }) / (1.0 + small)
+}
+
+/// `ln(1 + eˣ)`
+#[inline(always)]
+pub(crate) fn softplus(x: f32) -> f32 {
+    x.max(0.0) + exp_of_negative(-x.abs()).ln_1p()
+}
+
 /// Right to about 3 parts in 10 million. Far below zero it gives zero, since products of smaller numbers
 /// would be denormal, and forty times slower. NaN stays NaN.
 #[inline(always)]
-fn exp_of_negative(x: f32) -> f32 {
+pub(crate) fn exp_of_negative(x: f32) -> f32 {
     const LEAST: f32 = -40.0;
     // Adding 1.5 * 2^23 leaves the nearest integer in a float's low bits.
     const ROUNDER: f32 = 12_582_912.0;

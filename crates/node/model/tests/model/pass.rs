@@ -2,9 +2,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hivemesh_ids::PartId;
-use hivemesh_model::{Batch, Bits, ExpertRows, ModelSpec, Pass, Quantized, Routes, TrainablePart, Trunk};
+use hivemesh_model::{
+    Batch, Bits, Context, ExpertRows, ModelSpec, Pass, Quantized, Routes, TrainablePart, Trunk,
+};
 
-use crate::{dot, moved, noise, rng, small, tokens};
+use crate::{dot, moved, noise, rng, small, small_nemotron_h, tokens};
 
 /// A model with random weights throughout, so that no path's gradient is too small to matter.
 struct Bench {
@@ -50,13 +52,20 @@ impl Bench {
         reply.into_iter().map(|value| value + offset).collect()
     }
 
-    fn forward(&self, batch: &Batch) -> (Pass, Vec<Vec<ExpertRows>>) {
+    fn trunk(&self) -> Trunk {
         let mut trunk = Trunk::initial(&self.spec);
         for (part, weights) in self.spec.shard_parts().zip(&self.shards) {
             trunk.load_shard(part, Quantized::new(weights, weights.len(), Bits::Full).into()).unwrap();
         }
-        let pass = Pass::begin(&trunk, batch.clone());
-        let mut pass = if self.penalizes { pass } else { pass.without_penalty() };
+        trunk
+    }
+
+    fn forward(&self, batch: &Batch) -> (Pass, Vec<Vec<ExpertRows>>) {
+        let pass = Pass::begin(&self.trunk(), batch.clone());
+        self.through_rounds(if self.penalizes { pass } else { pass.without_penalty() })
+    }
+
+    fn through_rounds(&self, mut pass: Pass) -> (Pass, Vec<Vec<ExpertRows>>) {
         let answer = |visit: &ExpertRows| (Some(visit.part) != self.failing).then(|| self.reply(visit));
         let mut round = |_| {
             let visits = pass.dispatch(&self.routes);
@@ -97,23 +106,36 @@ fn every_shards_gradient_matches_finite_differences() {
         let lagged_embedding = Some(rounds < 3);
         let spec =
             ModelSpec { rounds, expert_width, top_k: 6, lagged_embedding, ..ModelSpec::clone(&small()) };
-        let (mut bench, mut rng) = (Bench { failing, ..Bench::new(spec) }, rng(2));
-        let batch = Batch::new(tokens(&mut rng, &bench.spec, 2 * 8), 7);
-        for (shard, gradient) in bench.gradients(&batch).iter().enumerate() {
-            // Partly along the gradient, which finds what it has wrong, and partly at random, which finds what it lacks.
-            let size = dot(gradient, gradient).sqrt();
-            let direction = moved(&noise(&mut rng, gradient.len()), 3.0 / size, gradient);
-            let (weights, nudge) = (bench.shards[shard].clone(), 2e-3);
-            let [up, down, _] = [nudge, -nudge, 0.0].map(|by| {
-                bench.shards[shard] = moved(&weights, by, &direction);
-                bench.nats(&batch)
-            });
-            let (measured, predicted) = ((up - down) / (2.0 * nudge), dot(gradient, &direction));
-            assert!(
-                (measured - predicted).abs() < 0.02 * size + 0.004,
-                "rounds {rounds}, shard {shard}: {measured} against {predicted}"
-            );
-        }
+        check_gradients(spec, failing, 2e-3);
+    }
+}
+
+#[test]
+fn every_shards_gradient_matches_finite_differences_in_nemotron_h() {
+    for (state, expert_width, failing) in [(0, 6, None), (4, 6, Some(PartId(1))), (2, 16, None)] {
+        // A Mamba block multiplies three activations, so its loss curves more, and needs a smaller nudge.
+        check_gradients(ModelSpec { expert_width, top_k: 6, ..small_nemotron_h(state) }, failing, 5e-4);
+    }
+}
+
+fn check_gradients(spec: ModelSpec, failing: Option<PartId>, nudge: f32) {
+    let rounds = spec.rounds;
+    let (mut bench, mut rng) = (Bench { failing, ..Bench::new(spec) }, rng(2));
+    let batch = Batch::new(tokens(&mut rng, &bench.spec, 2 * 8), 7);
+    for (shard, gradient) in bench.gradients(&batch).iter().enumerate() {
+        // Partly along the gradient, which finds what it has wrong, and partly at random, which finds what it lacks.
+        let size = dot(gradient, gradient).sqrt();
+        let direction = moved(&noise(&mut rng, gradient.len()), 3.0 / size, gradient);
+        let weights = bench.shards[shard].clone();
+        let [up, down, _] = [nudge, -nudge, 0.0].map(|by| {
+            bench.shards[shard] = moved(&weights, by, &direction);
+            bench.nats(&batch)
+        });
+        let (measured, predicted) = ((up - down) / (2.0 * nudge), dot(gradient, &direction));
+        assert!(
+            (measured - predicted).abs() < 0.02 * size + 0.004,
+            "rounds {rounds}, shard {shard}: {measured} against {predicted}"
+        );
     }
 }
 
@@ -172,7 +194,12 @@ fn what_the_penalty_adds_to_every_shards_gradient_matches_finite_differences() {
 
 #[test]
 fn nothing_about_a_token_depends_on_later_tokens_or_other_sequences() {
-    for spec in [ModelSpec::clone(&small()), ModelSpec { grid: vec![4, 2, 2], ..ModelSpec::tiny() }] {
+    for spec in [
+        ModelSpec::clone(&small()),
+        ModelSpec { grid: vec![4, 2, 2], ..ModelSpec::tiny() },
+        small_nemotron_h(0),
+        small_nemotron_h(4),
+    ] {
         let (bench, mut rng) = (Bench::new(spec), rng(3));
         let (width, length) = (bench.spec.expert_width, 12);
         let text = tokens(&mut rng, &bench.spec, length + 1);
@@ -184,7 +211,10 @@ fn nothing_about_a_token_depends_on_later_tokens_or_other_sequences() {
         for seen in 1..length {
             // Rows are in token order, so a prefix of the text must send each expert a prefix of its rows.
             let prefix = asked(Batch::new(text[..=seen].to_vec(), seen));
-            assert_eq!(prefix.values().map(Vec::len).sum::<usize>(), seen * bench.spec.layers * 2 * width);
+            assert_eq!(
+                prefix.values().map(Vec::len).sum::<usize>(),
+                seen * bench.spec.visits_per_token() * width
+            );
             for (part, rows) in prefix {
                 assert!(
                     rows.iter().zip(&whole[&part][..rows.len()]).all(|(a, b)| (a - b).abs() < 1e-3),
@@ -205,6 +235,24 @@ fn a_long_sequence_is_attended_in_tiles_that_join_up() {
         let across_tiles = nats(0, end) - nats(0, end - 5);
         let in_one_tile = nats(end - 120, end) - nats(end - 120, end - 5);
         assert!((across_tiles - in_one_tile).abs() < 0.01, "{across_tiles} against {in_one_tile}");
+    }
+}
+
+#[test]
+fn a_text_that_is_read_in_pieces_gives_the_logits_of_the_whole() {
+    for spec in [ModelSpec::clone(&small()), small_nemotron_h(0), small_nemotron_h(4)] {
+        let bench = Bench::new(ModelSpec { context: 300, top_k: 6, ..spec });
+        let (text, mut context) = (tokens(&mut rng(9), &bench.spec, 301), Context::default());
+        // Pieces that are shorter than the convolution and the lag, and longer than attention's tile.
+        for end in [1, 2, 7, 8, 160, 161, 300] {
+            let batch = |start: usize| Batch::new(text[start..=end].to_vec(), end - start);
+            let (mut pass, _) =
+                bench.through_rounds(Pass::resume(&bench.trunk(), batch(context.tokens()), context));
+            let difference = moved(&pass.next_logits(), -1.0, &bench.forward(&batch(0)).0.next_logits());
+            assert_eq!(difference.len(), bench.spec.vocab);
+            assert!(difference.iter().all(|value| value.abs() < 1e-3), "after {end} tokens: {difference:?}");
+            context = pass.into_context();
+        }
     }
 }
 

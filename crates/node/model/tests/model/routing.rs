@@ -26,13 +26,21 @@ fn exhaustive(
 ) -> Vec<PartId> {
     let first = spec.coordinates(PartId(spec.experts_in(layer).start))[0];
     let score = |expert: PartId| {
-        let (mut end, mut sum) = (scores.len(), 0.0);
+        let (mut end, mut sum) = (scores.len(), 0.0f32);
         let at = spec.coordinates(expert);
         for axis in (1..at.len()).rev() {
             end -= usize::from(spec.grid[axis]);
             sum += scores[end + usize::from(at[axis])];
         }
-        Some((sum + scores[usize::from(at[0] - first)] + biases[expert.0 as usize]?, expert))
+        let (score, bias) = (sum + scores[usize::from(at[0] - first)], biases[expert.0 as usize]?);
+        Some((
+            if spec.nemotron_h().is_some() {
+                1.0 / (1.0 + (-score).exp()) + bias / 8.0
+            } else {
+                score + bias
+            },
+            expert,
+        ))
     };
     let mut ranked: Vec<(f32, PartId)> = spec.experts_in(layer).map(PartId).filter_map(score).collect();
     ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -103,6 +111,28 @@ fn favoured_experts_draw_the_share_that_the_skew_asks_for() {
             });
             let share = calls.filter(favoured).count() as f64 / 8000.0;
             assert!((share - 0.4).abs() < 0.04, "{grid:?} {layout:?}: {share}");
+        }
+    }
+}
+
+#[test]
+fn nemotron_h_chooses_exactly_the_best_of_all_experts() {
+    for (seed, grid) in (0..).zip([vec![16, 16, 16], vec![4, 5, 6], vec![12], vec![8, 1, 2, 3]]) {
+        let (spec, mut rng) = (ModelSpec { grid, ..ModelSpec::loom_nemotron_h() }, rng(seed));
+        for (present_share, spread) in [(1.0, 1.0), (0.7, 0.1), (0.5, 3.0), (0.02, 1.0)] {
+            let (routes, biases) = ragged(&spec, seed, present_share);
+            for layer in (0..spec.expert_layers()).cycle().take(40) {
+                let scores =
+                    Vec::from_iter(noise(&mut rng, spec.gate_width(layer)).iter().map(|x| spread * x));
+                assert_eq!(
+                    routes.top_k(layer, &scores),
+                    exhaustive(&spec, &biases, layer, &scores, spec.top_k)
+                );
+            }
+            for wild in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY] {
+                let chosen = routes.top_k(0, &vec![wild; spec.gate_width(0)]);
+                assert!(chosen.iter().all(|part| biases[part.0 as usize].is_some()));
+            }
         }
     }
 }

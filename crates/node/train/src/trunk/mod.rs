@@ -136,10 +136,6 @@ impl TrunkExchange {
         self.shards.values().filter(|shard| shard.copy.lock().version().is_some()).count()
     }
 
-    pub fn computes_on_cpu(&self) -> bool {
-        self.template.lock().device().is_cpu()
-    }
-
     pub fn begin(&self, batch: Batch) -> Pass {
         Pass::begin(&self.template.lock(), batch)
     }

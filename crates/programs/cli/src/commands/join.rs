@@ -17,7 +17,7 @@ use crate::limits::DEFAULT_PORT;
 use crate::organiser_folder::{CORPUS, KEY, OrganiserFolder, WEIGHTS};
 use crate::page::welcome::{self, Choice};
 use crate::volunteer::{self, LimitFlags, NodePlan, Volunteer};
-use crate::{autostart, graphics, guest, in_one_line, mirror, page};
+use crate::{autostart, guest, in_one_line, mirror, page};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -124,7 +124,6 @@ fn choose(args: &Args) -> Result<Choices> {
 fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &TcpListener) -> Result<()> {
     let (identity, invite) = choose_identity(invite, folder.as_ref(), &args.home)?;
     remember(&settings, &invite, &args.home).unwrap_or_else(|error| tracing::warn!("{error:#}"));
-    graphics::start_card_check();
     let outcome = guest::block_on(async {
         let is_unfounded =
             folder.as_ref().map_or(Ok(false), |folder| folder.may_found(&invite, identity.id()))?;

@@ -209,7 +209,7 @@ impl Volunteer {
             memory_bytes: memory::used_bytes(),
             memory_limit_bytes: state.settings.limits.memory_bytes(),
             next_share_in_s: state.usage.until_tomorrow_s(OffsetDateTime::now_utc()),
-            arithmetic: state.node.as_ref().map(|node| graphics::in_words(&node.run().model)),
+            arithmetic: state.node.as_ref().map(|_| graphics::in_words()),
             troubles: state.usage.troubles(),
             node: state.node.as_ref().map(Node::status),
             ..Status::default()

@@ -1,4 +1,4 @@
-//! Causal self-attention with ALiBi, a tile of queries at a time.
+//! Causal self-attention with or without ALiBi, a tile of queries at a time.
 //!
 //! As in FlashAttention, the backward pass recomputes the attention probabilities, which would otherwise be most of a
 //! step's memory. Tiles also skip most of what the causal mask hides.
@@ -8,6 +8,7 @@ use std::ops::Range;
 use faer::linalg::matmul::matmul;
 use faer::{Accum, MatMut, MatRef, Par};
 
+use crate::kernels::device::Attention;
 use crate::kernels::matrix::{add_scaled, dot, view};
 use crate::kernels::simd::{softmax, with_simd};
 
@@ -15,21 +16,6 @@ const TILE: usize = 128;
 
 /// At this penalty a probability is already negligible.
 const ALIBI_PENALTY_MAX: f32 = 30.0;
-
-pub(crate) struct CausalAttention {
-    pub heads: usize,
-    pub head_width: usize,
-    /// Of each sequence.
-    pub length: usize,
-}
-
-/// All are `[N, H·D]`.
-pub(crate) struct AttentionActivations {
-    query: Vec<f32>,
-    key: Vec<f32>,
-    value: Vec<f32>,
-    pub output: Vec<f32>,
-}
 
 /// Consecutive queries of one sequence, for one head.
 struct Tile<'a> {
@@ -41,13 +27,13 @@ struct Tile<'a> {
     alibi: &'a [f32],
 }
 
-impl CausalAttention {
-    pub fn forward(&self, [query, key, value]: [Vec<f32>; 3]) -> AttentionActivations {
+impl Attention {
+    pub(super) fn forward(&self, [query, key, value]: [&[f32]; 3]) -> Vec<f32> {
         let (mut output, mut probs) = (vec![0.0; query.len()], Vec::new());
         self.for_each_tile(query.len(), |tile| {
-            self.probabilities(tile, &query, &key, &mut probs);
+            self.probabilities(tile, query, key, &mut probs);
             let (probs, values) =
-                (view(&probs, tile.key_rows.len()), self.head_block(&value, tile, &tile.key_rows));
+                (view(&probs, tile.key_rows.len()), self.head_block(value, tile, &tile.key_rows));
             matmul(
                 self.head_block_mut(&mut output, tile, &tile.query_rows),
                 Accum::Replace,
@@ -57,13 +43,14 @@ impl CausalAttention {
                 Par::Seq,
             );
         });
-        AttentionActivations { query, key, value, output }
+        output
     }
 
     /// The gradients of the query, the key and the value.
-    pub fn backward(
+    pub(super) fn backward(
         &self,
-        AttentionActivations { query, key, value, output }: &AttentionActivations,
+        [query, key, value]: [&[f32]; 3],
+        output: &[f32],
         d_output: &[f32],
     ) -> [Vec<f32>; 3] {
         let [mut d_query, mut d_key, mut d_value] = [(); 3].map(|()| vec![0.0; query.len()]);
@@ -129,12 +116,12 @@ impl CausalAttention {
             #[inline(always)]
             || {
                 for (position, row) in
-                    (query_rows.start - key_rows.start..).zip(probs.chunks_mut(key_rows.len()))
+                    (key_rows.len() - query_rows.len()..).zip(probs.chunks_mut(key_rows.len()))
                 {
                     // Whole vectors are quicker than a ragged end, so the mask is applied to a few more.
                     let (near, far) =
                         row.split_at_mut((position + 1).next_multiple_of(16).min(key_rows.len()));
-                    add_scaled(near, 1.0, &alibi[self.length - 1 - position..]);
+                    add_scaled(near, 1.0, &alibi[self.keys - 1 - position..]);
                     near[position + 1..].fill(f32::NEG_INFINITY);
                     softmax(near);
                     far.fill(0.0);
@@ -143,20 +130,24 @@ impl CausalAttention {
         );
     }
 
-    /// ALiBi is the model's only position encoding: head `i` subtracts `2^(-6i/H)` for each token of distance.
+    /// `len` is that of all the queries together.
     fn for_each_tile(&self, len: usize, mut visit: impl FnMut(&Tile)) {
-        let rows = len / (self.heads * self.head_width);
+        let sequences = len / (self.queries * self.heads * self.head_width);
         for head in 0..self.heads {
-            let slope = (-6.0 * head as f32 / self.heads as f32).exp2();
-            let alibi: Vec<f32> = (0..self.length)
+            let slope = if self.has_alibi { (-6.0 * head as f32 / self.heads as f32).exp2() } else { 0.0 };
+            let alibi: Vec<f32> = (0..self.keys)
                 .rev()
                 .map(|distance| -(slope * distance as f32).min(ALIBI_PENALTY_MAX))
                 .collect();
-            for first in (0..rows).step_by(self.length) {
-                for start in (first..first + self.length).step_by(TILE) {
-                    let end = (start + TILE).min(first + self.length);
-                    let channels = head * self.head_width..(head + 1) * self.head_width;
-                    visit(&Tile { channels, query_rows: start..end, key_rows: first..end, alibi: &alibi });
+            for sequence in 0..sequences {
+                for start in (0..self.queries).step_by(TILE) {
+                    let end = (start + TILE).min(self.queries);
+                    visit(&Tile {
+                        channels: head * self.head_width..(head + 1) * self.head_width,
+                        query_rows: sequence * self.queries + start..sequence * self.queries + end,
+                        key_rows: sequence * self.keys..(sequence + 1) * self.keys - (self.queries - end),
+                        alibi: &alibi,
+                    });
                 }
             }
         }
