@@ -1,6 +1,6 @@
 //! Restarts with little to go on: a checkpoint that was never confirmed, and a save that only one log still has.
 
-use hivemesh_custody::ArchiveError;
+use hivemesh_custody::{ArchiveError, SnapshotId, read_checkpoint};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_testbed::{Nat, Testbed, run};
 
@@ -61,6 +61,16 @@ fn no_download_is_of_an_unconfirmed_checkpoint_from_before_an_epoch_that_has_ser
 /// Every replica but one goes back. That one remembers a part's last save, whose other holders are away. Returns the part,
 /// the save and those holders.
 async fn remembered_by_one(bed: Testbed, is_late_voter: bool) -> (Swarm, PartId, Version, Vec<usize>) {
+    remembered_by_one_where(bed, is_late_voter, |_, _| true).await
+}
+
+/// `suits` chooses the part. It gets the members that would be away, and the remaining holders of each part that would
+/// then wait.
+async fn remembered_by_one_where(
+    bed: Testbed,
+    is_late_voter: bool,
+    suits: fn(&[usize], &[Vec<usize>]) -> bool,
+) -> (Swarm, PartId, Version, Vec<usize>) {
     let mut swarm = Swarm::training(bed, 24, 26).await;
     swarm.wait(60).await;
     let (voters, mut stale) = (swarm.voters(), swarm.up());
@@ -74,7 +84,11 @@ async fn remembered_by_one(bed: Testbed, is_late_voter: bool) -> (Swarm, PartId,
 
     let outside = |part| Vec::from_iter(swarm.holders(part).into_iter().filter(|node| !stale.contains(node)));
     let fits = |&part: &PartId| {
-        (1..swarm.holders(part).len()).contains(&outside(part).len()) && !outside(part).contains(&witness)
+        let away = outside(part);
+        let waiting = swarm.parts().map(outside).filter(|left| left.iter().all(|node| away.contains(node)));
+        (1..swarm.holders(part).len()).contains(&away.len())
+            && !away.contains(&witness)
+            && suits(&away, &Vec::from_iter(waiting))
     };
     let part = swarm.parts().find(fits).unwrap();
     let (saved, away) = (swarm.saved(part).unwrap(), outside(part));
@@ -114,31 +128,66 @@ fn a_part_waits_for_a_save_that_only_a_learner_or_a_late_voter_remembers() {
     }
 }
 
-#[test]
-fn no_snapshot_takes_the_recorded_save_of_a_part_that_waits_for_a_later_one() {
-    take_a_snapshot_as_holders_return(usize::MAX);
+fn first_holds_all(away: &[usize], waiting: &[Vec<usize>]) -> bool {
+    waiting.iter().all(|holders| holders.contains(&away[0]))
+}
+
+/// The run's last snapshot is left for longer than a manifest stays open.
+async fn order_snapshot_and_wait(swarm: &mut Swarm, is_last: bool) -> SnapshotId {
+    let list = swarm.snapshots().await;
+    let id = swarm.config.retention.ordered_id(list.now_s);
+    *if is_last { &mut swarm.orders.last } else { &mut swarm.orders.snapshot } = Some(id);
+    swarm.spread_orders();
+    swarm.wait(if is_last { 630 } else { 60 }).await;
+    id
 }
 
 #[test]
-#[should_panic(expected = "after 120 s it is")]
-fn known_bug_a_snapshot_is_completed_when_one_absent_holder_returns() {
-    take_a_snapshot_as_holders_return(1);
-}
-
-fn take_a_snapshot_as_holders_return(returning: usize) {
+fn a_snapshot_is_completed_when_one_absent_holder_returns() {
     for is_last in [false, true] {
         run(241, async |bed| {
-            let (mut swarm, part, saved, away) = remembered_by_one(bed, false).await;
-            let list = swarm.snapshots().await;
-            let id = swarm.config.retention.ordered_id(list.now_s);
-            *if is_last { &mut swarm.orders.last } else { &mut swarm.orders.snapshot } = Some(id);
-            swarm.spread_orders();
-            swarm.wait(if is_last { 630 } else { 60 }).await;
-            for &holder in away.iter().take(returning) {
-                swarm.restart(holder).await;
-            }
+            let (mut swarm, part, saved, away) = remembered_by_one_where(bed, false, |away, waiting| {
+                away.len() > 1 && first_holds_all(away, waiting)
+            })
+            .await;
+            let id = order_snapshot_and_wait(&mut swarm, is_last).await;
+            swarm.restart(away[0]).await;
             swarm.fill_snapshot(id, 120).await;
             assert!(swarm.read_snapshot(id).await[&part].version >= saved, "it has an older save");
+        });
+    }
+}
+
+/// The first holder to return lacks another part's last save, which is then on no running member's disk.
+#[test]
+fn a_snapshot_waits_for_one_holder_of_each_part_and_takes_no_older_save() {
+    for is_last in [false, true] {
+        run(241, async |bed| {
+            let (mut swarm, part, saved, away) =
+                remembered_by_one_where(bed, false, |away, waiting| !first_holds_all(away, waiting)).await;
+            let id = order_snapshot_and_wait(&mut swarm, is_last).await;
+            swarm.restart(away[0]).await;
+            swarm.wait(120).await;
+            assert!(swarm.snapshots().await.get(id).is_none_or(|snapshot| snapshot.name.is_none()));
+
+            let waiting = swarm.life(swarm.voters()[0]).custody.status().waiting;
+            assert!(!waiting.is_empty() && waiting.iter().all(|other| other.part != part));
+            for other in &waiting {
+                for node in swarm.up() {
+                    let copy = read_checkpoint(swarm.machine(node).disk(), other.part, other.saved.unwrap());
+                    assert!(copy.await.is_none(), "it waits for a save that node {node} has");
+                }
+            }
+            for other in &waiting {
+                let holders = Vec::from_iter(other.holders.iter().map(|&holder| swarm.index(holder)));
+                if !holders.iter().any(|holder| swarm.up().contains(holder)) {
+                    swarm.restart(holders[0]).await;
+                }
+            }
+            swarm.fill_snapshot(id, 120).await;
+            let taken = swarm.read_snapshot(id).await;
+            assert!(taken[&part].version >= saved, "it has an older save");
+            assert!(waiting.iter().all(|other| Some(taken[&other.part].version) >= other.saved));
         });
     }
 }
