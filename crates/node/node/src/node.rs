@@ -143,6 +143,7 @@ impl Node {
             custody.import = import::open(&run, config.import.as_ref()).await?;
         }
         let custody = Custody::start(net.clone(), dht.clone(), custody, host.clone()).await?;
+        orders.set_custody(custody.clone());
         if founds {
             loaded.store_and_serve(&net, orders.clone()).await?;
         }

@@ -2,13 +2,14 @@
 //! rest.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::future::join_all;
 use hivemesh_corpus::Digest;
+use hivemesh_custody::Custody;
 use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Class, Net, Purpose, Rpc};
@@ -18,7 +19,7 @@ use hivemesh_world::format::Format;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::state_file::StateFile;
 use crate::{ASK_TIMEOUT, address_book};
@@ -83,14 +84,14 @@ impl Rpc for PushOrders {
     const REPLY_BYTES_MAX: usize = 8;
 }
 
-/// Does this order stand with you, and are there others to ask?
+/// Does this order stand with you, and are there others to ask? The reply waits for the order to be written to disk.
 #[derive(Serialize, Deserialize)]
 struct CheckOrder(Option<SignedOrder>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checked {
     pub stands: bool,
-    /// How many other members it has known, in touch or not, up to [`MET_MAX`].
+    /// How many other members it has known, in touch or not, up to [`MET_MAX`]. Zero only if it is sure to be alone.
     pub others: u8,
 }
 
@@ -108,6 +109,9 @@ pub(crate) struct OrderGossip {
     dht: Dht,
     set: Mutex<OrderSet>,
     news: Notify,
+    /// Whether the set has changed since the last attempt to write it.
+    awaits_write: watch::Sender<bool>,
+    custody: OnceLock<Custody>,
     /// A few of the members that this node has been in touch with.
     met: Mutex<BTreeSet<PeerId>>,
     /// When it last compared its orders with a member's.
@@ -123,6 +127,8 @@ impl OrderGossip {
             dht,
             set,
             news: Notify::new(),
+            awaits_write: watch::Sender::new(false),
+            custody: OnceLock::new(),
             met,
             compared,
             ignores_bans: AtomicBool::new(false),
@@ -138,6 +144,11 @@ impl OrderGossip {
         self.set.lock().set_run(run);
     }
 
+    /// Custody remembers its councils' members across a restart.
+    pub fn set_custody(&self, custody: Custody) {
+        self.custody.get_or_init(|| custody);
+    }
+
     /// Bans and admissions take effect before this returns.
     pub fn merge(&self, orders: Vec<SignedOrder>) {
         let mut set = self.set.lock();
@@ -148,6 +159,7 @@ impl OrderGossip {
         }
         self.net.set_access_policy(policy);
         if has_news {
+            self.awaits_write.send_replace(true);
             self.news.notify_one();
         }
     }
@@ -178,19 +190,32 @@ impl OrderGossip {
         });
         let (gossip, remembered) = (self.clone(), address_book::load(self.net.world()).await.len());
         self.net.serve::<CheckOrder, _, _>(move |_, CheckOrder(order)| {
-            std::future::ready(Checked {
-                stands: order.is_none_or(|order| gossip.read(|set| set.upholds(&order))),
-                others: gossip.count_met().max(remembered).min(MET_MAX) as u8,
-            })
+            let gossip = gossip.clone();
+            async move {
+                let stands = order.as_ref().is_none_or(|order| gossip.read(|set| set.upholds(order)));
+                if order.is_some() {
+                    _ = gossip.awaits_write.subscribe().wait_for(|awaits| !awaits).await;
+                }
+                Checked { stands, others: gossip.count_others().max(remembered).min(MET_MAX) as u8 }
+            }
         });
     }
 
-    /// One that falls silent still counts: it may be this node that is cut off.
-    fn count_met(&self) -> usize {
+    /// Having met nobody doesn't show that a node is alone, since its disk may be empty or an old copy.
+    fn count_others(&self) -> usize {
+        let status = self.custody.get().map(Custody::status).unwrap_or_default();
+        let may_have_forgotten = status.replicas.is_empty() || status.awaits_confirmation;
+        let on_record = status.replicas.into_iter().flat_map(|one| [one.voters, one.witnesses]).flatten();
+        self.note_met(on_record).max(usize::from(may_have_forgotten))
+    }
+
+    /// Adds these and the DHT's members, and returns how many there are now. One that has fallen silent counts too: it may
+    /// be this node that is cut off.
+    fn note_met(&self, members: impl IntoIterator<Item = PeerId>) -> usize {
         let mut met = self.met.lock();
         met.retain(|&peer| !self.net.is_banned(peer));
-        for peer in self.dht.peers() {
-            if met.len() < MET_MAX {
+        for peer in members.into_iter().chain(self.dht.peers()).chain(self.dht.met()) {
+            if met.len() < MET_MAX && peer != self.net.id() && !self.net.is_banned(peer) {
                 met.insert(peer);
             }
         }
@@ -203,7 +228,7 @@ impl OrderGossip {
         let (mut fanout, mut is_written) = (1, true);
         loop {
             let exchange = async {
-                self.count_met();
+                self.note_met([]);
                 self.exchange(fanout).await;
                 world.sleep(ORDERS_COMPARE_EVERY).await;
             };
@@ -217,7 +242,9 @@ impl OrderGossip {
             }
             // A disk that was full must get them later. After a blackout, these files may be all that is left of them.
             if fanout == GOSSIP_FANOUT || !is_written {
-                let written = FILE.write(world, &self.read(OrderSet::signed)).await;
+                let (orders, digest) = self.read(|set| (set.signed(), set.digest()));
+                let written = FILE.write(world, &orders).await;
+                self.read(|set| self.awaits_write.send_replace(set.digest() != digest));
                 is_written =
                     written.inspect_err(|error| tracing::info!(%error, "can't write the orders")).is_ok();
             }

@@ -29,11 +29,11 @@ const OUTCASTS_TOLD_MAX: usize = 48;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OrderError {
     #[error(
-        "too few members answer to tell which orders stand; check your connection, or start another member, and try again"
+        "too few members answer to tell which orders stand; check your connection and `hivemesh status`, or start another member, and try again"
     )]
     OutOfTouch,
     #[error(
-        "too few members confirmed the order, so it may or may not take effect; check your connection and give it again"
+        "too few members confirmed the order, so it may or may not take effect; check your connection and `hivemesh status`, or start another member, and give it again"
     )]
     Unconfirmed,
     #[error(
