@@ -18,15 +18,15 @@ use crate::SavedParts;
 
 /// A save is fetched again after this, if its expert has moved on. Small experts are saved about as often.
 const REFETCH_AFTER: Duration = Duration::from_secs(20);
-/// A full-size fetch takes 5 to 25 s.
-const FETCH_PATIENCE: Duration = Duration::from_secs(30);
+/// A full-size fetch takes 5 to 25 s. A slower one goes on, for later scores and steps.
+const SCORE_PATIENCE: Duration = Duration::from_secs(30);
 /// A step waits about as long for a save as for a call, and only for an expert's first.
 const STEP_PATIENCE: Duration = Duration::from_secs(3);
-/// However many experts a liar has, fetches take at most this share of the downlink...
+/// However many experts a liar has, first fetches take at most this share of the downlink, as do later ones...
 const LINK_SHARE: f64 = 0.03;
 /// ...and ask the councils at most this often...
 const FETCH_EVERY_MIN: Duration = Duration::from_secs(3);
-/// ...though experts' first fetches may run this far ahead of that.
+/// ...though first fetches may run this far ahead of that.
 const FIRST_FETCHES_AHEAD: Duration = Duration::from_secs(120);
 /// Ten of `loom`'s experts. The save that has gone longest unused makes way.
 const KEPT_BYTES_MAX: usize = 32 << 20;
@@ -47,7 +47,7 @@ pub struct SavedExperts {
 
 struct Cache {
     experts: BTreeMap<PartId, Entry>,
-    /// When the fetches so far will have been paid for.
+    /// When the first fetches so far will have been paid for.
     paid_until: Instant,
 }
 
@@ -80,7 +80,7 @@ impl SavedExperts {
         patience: Patience,
     ) -> BTreeMap<PartId, Arc<Quantized>> {
         let fetches = experts.iter().filter_map(|&(part, served)| self.want(part, served, patience));
-        let limit = if patience == Patience::Step { STEP_PATIENCE } else { FETCH_PATIENCE };
+        let limit = if patience == Patience::Step { STEP_PATIENCE } else { SCORE_PATIENCE };
         for Fetch { began, ended } in Vec::from_iter(fetches) {
             self.client.world().before(began + limit, ended.wait()).await;
         }
@@ -100,6 +100,8 @@ impl SavedExperts {
     fn want(&self, part: PartId, served: Version, patience: Patience) -> Option<Fetch> {
         let (world, bytes) = (self.client.world(), self.client.spec().checkpoint_bytes(part));
         let (saves, now, cache) = (self.saves.as_ref()?, world.now(), &mut *self.cache.lock());
+        let bytes_per_s = LINK_SHARE * self.client.net().downlink_bytes_per_s().max(1) as f64;
+        let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_s).max(FETCH_EVERY_MIN);
         if cache.experts.get(&part).is_some_and(|entry| !entry.epoch.same_epoch(served)) {
             cache.experts.remove(&part);
         }
@@ -112,7 +114,8 @@ impl SavedExperts {
                 oldest.inspect(|oldest| _ = cache.experts.remove(oldest));
             }
             let _memory = world.memory().try_reserve(bytes as u64, 0)?;
-            let first_fetch = self.fetch(saves, part, &mut cache.paid_until);
+            cache.paid_until = now.max(cache.paid_until) + cost;
+            let first_fetch = self.fetch(saves, part);
             let last_fetch = first_fetch.clone();
             cache.experts.insert(
                 part,
@@ -120,25 +123,24 @@ impl SavedExperts {
             );
         }
 
+        // Each expert has its own share of the budget. A common one would always go to those that are asked for first.
+        let refetch_after = (cost * cache.experts.len() as u32).max(REFETCH_AFTER);
         let entry = cache.experts.get_mut(&part)?;
         entry.used = now;
         let is_outdated = entry.save.as_ref().is_none_or(|&(saved, _)| saved != served);
-        if is_outdated && now >= cache.paid_until.max(entry.last_fetch.began + REFETCH_AFTER) {
-            entry.last_fetch = self.fetch(saves, part, &mut cache.paid_until);
+        let Fetch { began, ended } = &entry.last_fetch;
+        if is_outdated && ended.initialized() && now >= *began + refetch_after {
+            entry.last_fetch = self.fetch(saves, part);
         }
         Some(if patience == Patience::Step { &entry.first_fetch } else { &entry.last_fetch }.clone())
     }
 
-    fn fetch(&self, SavedParts(fetch): &SavedParts, part: PartId, paid_until: &mut Instant) -> Fetch {
+    fn fetch(&self, SavedParts(fetch): &SavedParts, part: PartId) -> Fetch {
         let (world, cache, ended) =
             (self.client.world().clone(), self.cache.clone(), Arc::new(SetOnce::new()));
-        let bytes_per_s = LINK_SHARE * self.client.net().downlink_bytes_per_s().max(1) as f64;
-        let cost = Duration::from_secs_f64(self.client.spec().checkpoint_bytes(part) as f64 / bytes_per_s);
-        *paid_until = world.now().max(*paid_until) + cost.max(FETCH_EVERY_MIN);
-
         let (fetch, this) = (fetch(part), ended.clone());
         self.client.world().spawn(async move {
-            if let Some((version, weights)) = world.within(FETCH_PATIENCE, fetch).await.flatten()
+            if let Some((version, weights)) = fetch.await
                 && let Some(entry) = cache.lock().experts.get_mut(&part)
                 && entry.save.as_ref().is_none_or(|&(kept, _)| kept < version)
             {
