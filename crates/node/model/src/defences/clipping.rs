@@ -76,7 +76,13 @@ impl OutputFilter {
             }
         }
         for layer in layers.into_values() {
-            let Some(quartile) = upper_quartile(layer.iter().map(|&(_, size, _)| size)) else { continue };
+            // An expert that is already left out would lift the quartile, and so give cover to noise. But if over a
+            // quarter are, it may be the rest that are too small.
+            let is_large = |part| self.means.get(&part).is_some_and(|&mean| mean > MEAN_RATIO_MAX);
+            let are_many = 4 * layer.iter().filter(|&&(part, ..)| is_large(part)).count() > layer.len();
+            let all_count = are_many || layer.len() == ANSWERS_MIN;
+            let counted = layer.iter().filter(|&&(part, ..)| all_count || !is_large(part));
+            let Some(quartile) = upper_quartile(counted.map(|&(_, size, _)| size)) else { continue };
             for (part, size, place) in layer {
                 let mean = self.means.entry(part).or_insert(1.0);
                 *mean += SIZE_EMA_RATE * ((size / quartile).min(SINGLE_RATIO_MAX) - *mean);
@@ -107,6 +113,29 @@ mod tests {
         let mut answers = [1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, -1.0].map(|value| vec![value]);
         clip(answers.iter_mut().map(|answer| (root_mean_square(answer), answer)));
         assert!(answers[7][0] > -0.1, "a reversed gradient is used");
+    }
+
+    /// The experts that are too large after twenty batches with answers of these sizes.
+    fn large_after(filter: &mut OutputFilter, sizes: &[f32]) -> Vec<u32> {
+        let spec = ModelSpec { grid: vec![4, 4], ..ModelSpec::tiny().with_layers(1) };
+        for _ in 0..20 {
+            let outputs = (0..).zip(sizes).map(|(part, &size)| Some((PartId(part), vec![size])));
+            filter.drop_outliers(&spec, &mut Vec::from_iter(outputs));
+        }
+        filter.too_large().iter().map(|part| part.0).collect()
+    }
+
+    /// The sizes are from a swarm, in which the first three were one host's noise.
+    #[test]
+    fn a_large_expert_does_not_lift_the_limit_for_the_others() {
+        let sizes = [16e3, 29.0, 22.7, 3.4, 7.5, 2.2, 4.3, 1.7, 4.3, 2.2, 3.9, 3.4, 7.8, 3.7, 3.7, 3.9];
+        assert_eq!(large_after(&mut OutputFilter::default(), &sizes), [0, 1, 2]);
+    }
+
+    #[test]
+    fn tiny_answers_keep_nobody_out_once_they_are_no_longer_most() {
+        let mut filter = OutputFilter { means: (4..16).map(|part| (PartId(part), 16.0)).collect() };
+        assert_eq!(large_after(&mut filter, &[&[1e-3; 4][..], &[1.0; 12]].concat()), [0; 0]);
     }
 
     #[test]

@@ -95,8 +95,7 @@ fn no_noise_gets_in_under_cover_of_a_large_expert() {
 
 /// Every later fetch of a save then fails.
 #[test]
-#[should_panic(expected = "the export has")]
-fn known_bug_no_noise_gets_in_under_cover_of_a_large_expert_whose_council_has_stopped() {
+fn no_noise_gets_in_under_cover_of_a_large_expert_whose_council_has_stopped() {
     play(&SETS, async |swarm| {
         let trainers = stop_with_a_large_expert(swarm).await;
         notice(swarm, &trainers).await;
