@@ -95,3 +95,33 @@ But a trainer that has the save needn't believe anything. It runs the expert's r
 
 **What it costs, and what is left.** Fetches take at most 3% of the downlink, and the saves 32 MB. Nothing was run at `loom`'s size, where a fetch takes 5 to 25 s and the budget allows one in 80 s at 10 Mbps.
 Steps go without the expert until its save has come, as they do without a straggler. So do scores if the council can't be asked, if memory is full, or if more experts are large than the budget can fetch, as a liar with many can arrange.
+
+## A large expert gave cover to noise
+
+**How it showed.** `no_noise_gets_in_under_cover_of_a_large_expert_whose_council_has_stopped` began to fail when witnesses came in. A trainer scored 4.17 bits, and the export 3.82.
+
+**The cause.** We guessed that the trainer lacked a save, which it could no longer fetch. That was wrong, and the stopped council played no part. We printed each answer's size.
+The liar had three experts of 16, whose noise was 16,000, 30 and 23 in size. The honest answers' upper quartile was 4.3. But two honest ones were near 7.5, and the liar's three
+pushed the quartile up to those. So the two quieter ones stood at just under 4 quartiles and at 3, and were used for as long as the test ran.
+
+**The fix.** An expert that is already left out doesn't count towards the quartile. That makes it 4.3, and all three are left out. If over a quarter of a layer's answers are left out, all count as before.
+Otherwise a liar with tiny answers, once it had pushed the honest ones out, would keep them out for good. The story passes unchanged, on its own seed and on six others.
+
+**Not chosen, by reasoning.** We could judge each host by the other hosts' answers. But the penalty goes by all answers, so a host with many experts could be left out and never shrunk.
+Or we could distrust all the answers of a host that has contradicted one save. That is proof only when the versions are equal, as they seldom are in training.
+
+**What is left.** The filter goes by size alone. Noise within four quartiles is used until a spot check has its host named, as is that of a host with over a quarter of a layer's answers.
+
+## A save that never came
+
+We had taken a step without a large expert's save for a short wait. In two cases it lasted as long as the expert stayed large. Both tests have real hosts and trainers, and a stub for the fetch.
+
+| case | before | fix | after |
+| --- | --- | --- | --- |
+| A fetch takes over 30 s, as one of `loom`'s does under about 1 Mbps. | Each was dropped at 30 s and begun again. Steps saw 3.82 bits, and the export had 4.08. | Only the wait is limited. The fetch goes on, and no other begins for that expert meanwhile. | Within 0.03 bits once a fetch of 25, 45 or 200 s has ended. |
+| More experts are large than the budget can fetch every 20 s. At `loom`'s size and 10 Mbps, two are. | Each turn went to the expert that was asked for first. In 140 s, six of ten were fetched six or seven times, and four only once, so a failed or old save stayed so. | Each expert has its own share of the budget. | Five times each. |
+
+First fetches and later ones now have 3% of the downlink each, where they shared that.
+
+We kept the step's wait of 3 s. If steps waited for every save, one host's noise would stop all training while a council is down. So steps still go without an expert until its save has come,
+and without those for which 32 MB has no room. The penalty needs no save, and shrinks these meanwhile (`an_expert_that_is_far_outside_the_filter_comes_back`).
