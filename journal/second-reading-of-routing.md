@@ -1,6 +1,6 @@
 # Trying to break the rules for slow hosts and large experts
 
-**Decision.** A host takes no report of dropped answers while it is paused or has no experts. Three other faults stay open, each with an expected failure in `races/slow_hosts.rs`. A fourth, an honest member that was named, has none.
+**Decision.** A host takes no report of dropped answers while it is paused or has no experts. Three other faults stay open, each with an expected failure in `races/slow_hosts.rs`. A fourth, an honest member that was named, was [fixed later](bug-slow-trainer-accused.md).
 
 This is a second reading of [the fixes for slow hosts](bug-slow-hosts-experts.md#the-fix) and [for large experts](bug-large-experts.md#the-trainer-computes-it-from-the-save).
 All runs were of whole nodes on virtual time, one run each. Unless a row says otherwise, the swarm was `slow.toml`'s five nodes and 24 experts, all at 50 Mbps until a link was slowed.
@@ -25,7 +25,7 @@ Looked at once a second, through up to 45 moves in a run, no expert's step ever 
 
 **The first run with a slow downlink named an honest member** for false gradients to the trunk, by three accusers, 150 s after host 3's downlink fell. That was seed 4, at the commit "Describe how the export stays the model that was trained", where it repeats.
 We guess that it is the slow trainer, whose steps push the trunk's gradients though they lack most of their experts' answers. We didn't check that, or whether it happened before these fixes.
-Later commits give the seed another history, and there we couldn't make it happen, in four seeds of 180 s and two of 450 s. So it has no test, and nothing has mended it.
+Later commits give the seed another history, and there we couldn't make it happen, in four seeds of 180 s and two of 450 s. We [reproduced and fixed it later](bug-slow-trainer-accused.md).
 
 ## One member had the only word
 

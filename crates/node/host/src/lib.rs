@@ -18,6 +18,7 @@ mod part;
 mod part_host;
 mod reported_tokens;
 mod serve;
+mod staleness;
 mod tickets;
 mod turnaround;
 mod waypoints;

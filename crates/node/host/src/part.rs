@@ -19,6 +19,7 @@ use tokio::sync::{Notify, OwnedMutexGuard};
 use crate::admission::USAGE_HALF_LIFE;
 use crate::batcher::Batcher;
 use crate::delta_log::DeltaLog;
+use crate::staleness::RecentStaleness;
 use crate::tickets::TicketRecord;
 use crate::turnaround::Turnaround;
 use crate::waypoints::Waypoints;
@@ -112,6 +113,7 @@ pub struct TrainingState {
     pending: Vec<(CallId, Version)>,
     pending_visits: u64,
     turnaround: Turnaround,
+    recent_staleness: RecentStaleness,
     stepped_at: Instant,
     size_mark: Option<SizeMark>,
 }
@@ -157,6 +159,7 @@ impl Part {
             pending: Vec::new(),
             pending_visits: 0,
             turnaround: Turnaround::default(),
+            recent_staleness: RecentStaleness::default(),
             stepped_at: now,
         };
         Self {
@@ -342,6 +345,7 @@ impl TrainingState {
             if is_nonzero {
                 let took = now.saturating_duration_since(gradient.ticket.issued);
                 self.turnaround.note_gradient(gradient.member, took, now);
+                self.recent_staleness.note(gradient.member, gradient.staleness);
             }
             self.pending.push((gradient.ticket.call, gradient.ticket.version));
             self.pending_visits += accumulated.visits;
@@ -351,7 +355,7 @@ impl TrainingState {
     }
 
     pub fn is_reversing(&self, member: PeerId) -> bool {
-        self.trainable.is_reversing(member)
+        self.trainable.is_reversing(member) && !self.recent_staleness.is_far_behind(member)
     }
 
     pub fn has_pending(&self) -> bool {
