@@ -1,7 +1,8 @@
 //! A leader abuses its council's chain of certificates.
 
-use hivemesh_testbed::run;
+use hivemesh_testbed::{Links, run};
 use hivemesh_trust::{Endorsement, Signers, SignersCertificate, Statement};
+use hivemesh_world::Offence;
 
 use super::claims::call;
 use super::last_acts::roll_back;
@@ -174,5 +175,39 @@ fn a_recovery_and_a_rollback_follow_a_leader_that_has_made_the_chain_too_long_to
         swarm.recover(founder, &swarm.organiser, 1).await.unwrap();
         swarm.wait(60).await;
         roll_back(&mut swarm, id, &states).await;
+    });
+}
+
+#[test]
+fn an_heir_that_reaches_no_second_signer_for_its_outdated_certificate_keeps_its_work() {
+    run(4, async |bed| {
+        bed.set_links(Links { rtt_ms: 100.0..=100.0, ..Links::HOME });
+        let swarm = Swarm::training(bed, 18, 72).await;
+        swarm.until("it has nine voters", 300, Swarm::has_whole_council).await;
+        swarm.rest().await;
+        swarm.voters()[1..4].iter().for_each(|&voter| swarm.life(voter).custody.set_parts_max(Some(0)));
+        swarm.wait(60).await;
+        let leader = swarm.voters()[0];
+        let has_replica = |node: usize| !swarm.life(node).custody.status().replicas.is_empty();
+        let followers =
+            Vec::from_iter(swarm.up().into_iter().filter(|&node| node != leader && has_replica(node)));
+        let mut heirs = swarm.served();
+        heirs.retain(|&part, (version, node)| swarm.saved(part) < Some(*version) && !has_replica(*node));
+        let (part, (version, heir)) = heirs.pop_first().unwrap();
+        let (saved, before) = (swarm.saved(part), swarm.history(part).steps_dropped());
+
+        swarm.shun(&followers, &[heir]);
+        swarm.life(heir).custody.member().owner.outdate_certificate(part, version);
+        swarm.train(true);
+        // Any longer, and the followers would take it for dead.
+        swarm.wait(90).await;
+        assert_eq!(swarm.history(part).steps_dropped(), before, "the part was given back");
+        assert_eq!(swarm.saved(part), saved, "its certificate still counts");
+
+        swarm.shun(&followers, &[]);
+        swarm.until("it is saved", 60, |swarm| swarm.saved(part) > saved).await;
+        assert_eq!(swarm.history(part).steps_dropped(), before);
+        let charges = swarm.life(heir).net.world().take_suspicions();
+        assert!(charges.iter().all(|charge| charge.offence != Offence::SavesIgnored), "{charges:?}");
     });
 }

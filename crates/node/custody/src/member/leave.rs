@@ -52,7 +52,7 @@ struct Progress {
 impl Member {
     pub async fn leave(&self) -> LeftBehind {
         self.preferences.lock().is_leaving = true;
-        let dropped_before = self.owner.dropped_unsaved();
+        self.owner.begin_departure();
         let progress = &mut Progress::default();
         let is_confirmed = tokio::select! {
                     biased;
@@ -65,10 +65,7 @@ impl Member {
             // Its leaders may be keeping it for the sake of a part of which it has nothing.
             None => self.confirm_at_last(progress).await,
         };
-        LeftBehind {
-            needs_folder: !is_confirmed,
-            unsaved_parts: self.owner.dropped_unsaved() - dropped_before + self.owner.unsaved_parts(),
-        }
+        LeftBehind { needs_folder: !is_confirmed, unsaved_parts: self.owner.end_departure().await }
     }
 
     /// Asks the holders once at the start, so that they read their disks while this node's parts and duties are handed over.

@@ -8,8 +8,9 @@ use hivemesh_trust::{Endorsement, OwnershipCertificate, Signers, Statement};
 use hivemesh_world::history::Event;
 
 use super::PartOwner;
+use super::draft::Draft;
 use super::part::{OwnedPart, OwnershipProof};
-use crate::limits::{CONFIRMATION_AWAITED, MEMBER_TICK, RESTORE_RETRY};
+use crate::limits::{CALL_TIME, CONFIRMATION_AWAITED, MEMBER_TICK, RESTORE_RETRY};
 use crate::wire::{ConfirmOwner, Confirmed, Countersign};
 
 /// A replica's signature that an epoch is this node's, and where it says that the part's present branch begins.
@@ -119,6 +120,27 @@ impl PartOwner {
         }
     }
 
+    /// The questions of those whose certificates are being renewed.
+    pub(super) fn renewals_among(&self, drafts: &[Draft]) -> Vec<ConfirmOwner> {
+        let renewal = |draft: &Draft| {
+            self.with_part(draft.part(), draft.version(), |owned| {
+                owned.proof.renewal.is_some().then(|| self.ownership_question(draft.part(), owned))
+            })?
+        };
+        drafts.iter().filter_map(renewal).collect()
+    }
+
+    /// Whether any of them may only be waiting to reach a second signer. One that the leader won't sign waits in vain.
+    pub(super) async fn may_renew_any(&self, leader: PeerId, renewals: Vec<ConfirmOwner>) -> bool {
+        for question in renewals {
+            let reply = self.context.directory.call(leader, &Countersign(question), CALL_TIME).await;
+            if !matches!(reply, Ok(None)) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// It asks two at once, so that one that has just died costs no time.
     async fn ask_replicas(&self, question: &ConfirmOwner, except: &[PeerId]) -> Option<Confirmation> {
         let directory = &self.context.directory;
@@ -145,6 +167,15 @@ impl PartOwner {
 
 #[cfg(test)]
 impl PartOwner {
+    /// Leaves the part as it is once its council has forgotten those who signed, which takes 48 more changes of signers.
+    pub(crate) fn outdate_certificate(&self, part: PartId, version: Version) {
+        let layout = self.context.layout;
+        let scope = layout.scope(layout.council_of(part), version.generation);
+        let owns = Statement::Owns { part, owner: self.context.id(), epoch: version.epoch };
+        let endorse = |seed| scope.endorse(&hivemesh_net::Identity::from_seed([seed; 32]), owns);
+        self.with_part(part, version, |owned| owned.proof.endorsements = vec![endorse(1), endorse(2)]);
+    }
+
     /// Goes through a start again, for a part that runs. `meanwhile` comes between the leader's signature and the rest.
     pub(crate) async fn certify_again(&self, part: PartId, meanwhile: impl Future) -> OwnershipCertificate {
         let council = self.context.layout.council_of(part);

@@ -11,11 +11,11 @@ use super::ignored_save::IgnoredSave;
 use crate::limits::{MEMBER_TICK, SAVE_RETRY};
 use crate::receipt::{CLOCK_SLACK, CREDIT_MAX, RECEIPTS_MIN, StorageReceipt};
 use crate::state_machine::{Command, Origin, Owner, Save, SaveBatch};
-use crate::wire::{CheckSaves, Commit, CommitReply, SaveToCheck};
+use crate::wire::{CheckSaves, Commit, CommitReply};
 
-/// After this many refusals by one leader, which take about a minute, the owner gives the part back. An honest refusal
-/// ends much sooner, when the owner has a new certificate. Refusals on account of holders are not counted, since the owner
-/// can find others. Nor are those of a leader whose clock may have yet to catch up with the time that the save claims.
+/// After this many refusals by one leader, which take about a minute, the owner gives the part back. Those that waiting
+/// can cure are not counted: while the owner looks for other holders or for a new certificate's signatures, and while the
+/// leader's clock may have yet to catch up with the time that the save claims.
 const REFUSALS_MAX: usize = 24;
 
 pub enum CommitOutcome {
@@ -39,11 +39,11 @@ impl PartOwner {
         let (directory, generation) =
             (&self.context.directory, jobs.first().map_or(0, |job| job.epoch_start.generation));
         for draft in &*drafts {
-            self.with_part(draft.part(), draft.version(), |owned| owned.submitted = Some(draft.version()));
+            self.with_part(draft.part(), draft.version(), |owned| owned.submitted = Some(draft.submission()));
         }
         let claimed = drafts.iter().map(Draft::claimed).max().unwrap_or_default();
         let (mut rank, mut led_before) = (directory.rank(council), self.led_for(council));
-        let (mut refusals, mut lacks_holders) = (0, false);
+        let (mut refusals, mut lacks_peers) = (0, false);
         self.council(council).ignored_saves[size as usize].begin_save();
         while jobs.iter().any(|job| self.owns(job.part, job.epoch_start))
             && directory.generation(council) == generation
@@ -57,7 +57,7 @@ impl PartOwner {
             let believed = self.led_for(council).saturating_sub(led_before) * CLOCK_SLACK;
             let may_be_doubted = believed < claimed;
             // The owner's patience outlasts the last minute of a doubt.
-            let is_excused = believed + CREDIT_MAX < claimed || lacks_holders;
+            let is_excused = believed + CREDIT_MAX < claimed || lacks_peers;
             let polling = leader.filter(|_| self.membership(council).is_working() && !is_excused);
             let complaint = self.council(council).ignored_saves[size as usize].note_attempt(
                 self.world().now(),
@@ -69,6 +69,7 @@ impl PartOwner {
             {
                 return CommitOutcome::Decided { released: Vec::new() };
             }
+            let renewals = self.renewals_among(drafts);
             let reply = self.context.ask_leader(council, &request).await;
             let Some((leader, CommitReply { refused, strangers })) = leader.zip(reply) else {
                 // `ask_leader` has already paused.
@@ -83,11 +84,13 @@ impl PartOwner {
                 }
                 return CommitOutcome::Decided { released };
             }
-            lacks_holders = false;
+            lacks_peers = false;
             if !refused.is_empty() && !strangers.is_empty() {
                 // A leader that offers as partners those whom it calls strangers has no excuse.
-                lacks_holders = !self.replace_holders(council, drafts, &strangers).await
+                lacks_peers = !self.replace_holders(council, drafts, &strangers).await
                     && !self.membership(council).partners().iter().any(|peer| strangers.contains(peer));
+            } else if !refused.is_empty() && self.may_renew_any(leader, renewals).await {
+                lacks_peers = true;
             } else if !refused.is_empty() && !may_be_doubted {
                 refusals += 1;
                 if refusals >= REFUSALS_MAX {
@@ -170,12 +173,7 @@ impl PartOwner {
 
     /// Asks a replica whether it has the saves of the parts that are still here.
     fn check_of(&self, council: u16, generation: u32, drafts: &[Draft]) -> CheckSaves {
-        let to_check = |draft: &Draft| SaveToCheck {
-            version: None,
-            part: draft.part(),
-            digest: Some(draft.copy.checkpoint.label.digest),
-            reached: (draft.version().epoch, draft.copy.serial),
-        };
+        let to_check = |draft: &Draft| draft.submission().to_check(draft.part());
         let still_owned = drafts.iter().filter(|draft| self.owns(draft.part(), draft.version()));
         CheckSaves { council, generation, saves: still_owned.map(to_check).collect() }
     }

@@ -7,7 +7,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::PartOwner;
 use super::due::SaveJob;
-use super::part::{OwnedPart, PartPhase, SavedCheckpoint, version_in};
+use super::part::{OwnedPart, PartPhase, SavedCheckpoint, Submission, version_in};
 use super::setback::Hindrance;
 use crate::checkpoint::{Checkpoint, hashing};
 use crate::limits::{BUNDLE_PARTS_MAX, COPIES_MIN};
@@ -94,7 +94,7 @@ impl PartOwner {
         let (base, base_taken, submitted, rollback) = self.with_part(part, epoch, |owned| {
             let base = owned.saved.as_ref().map(|saved| saved.checkpoint.bytes.clone());
             let base_taken = owned.saved_taken.filter(|_| owned.to_repeat.is_none())?;
-            Some((base, base_taken, owned.submitted, owned.last_rollback()))
+            Some((base, base_taken, owned.submitted_version(), owned.last_rollback()))
         })??;
         let (host, rollback) = (self.context.host.clone(), self.ordered(rollback));
         let mut waypoints = host.waypoints(part);
@@ -318,6 +318,10 @@ impl Draft {
 
     pub fn version(&self) -> Version {
         self.copy.checkpoint.label.version
+    }
+
+    pub fn submission(&self) -> Submission {
+        Submission { label: self.copy.checkpoint.label, serial: self.copy.serial }
     }
 
     pub fn can_be_committed(&self) -> bool {

@@ -281,7 +281,7 @@ impl PartOwner {
         }
     }
 
-    fn size_of(&self, part: PartId) -> SizeClass {
+    pub(super) fn size_of(&self, part: PartId) -> SizeClass {
         if self.context.config.checkpoint_bytes_of(part) > scaled(BUNDLE_BYTES_MAX) {
             SizeClass::Large
         } else {

@@ -5,6 +5,7 @@ mod attack;
 mod certificate;
 mod challenges;
 mod commit;
+mod departure;
 mod draft;
 mod due;
 mod ignored_save;
@@ -30,6 +31,7 @@ use crate::context::Context;
 use crate::limits::RESTORES_AT_ONCE;
 use crate::membership::{CouncilMembership, Memberships};
 use challenges::FailedChallenges;
+use departure::Departure;
 use due::{SaveQueue, SizeClass};
 use ignored_save::IgnoredSave;
 use lease::Lease;
@@ -45,6 +47,8 @@ pub struct PartOwner {
     /// Bounds the parts that are being fetched and loaded at once.
     loads: Semaphore,
     failed_challenges: Mutex<FailedChallenges>,
+    /// `None` unless this node is leaving.
+    departure: Mutex<Option<Departure>>,
 }
 
 /// The parts that one council has given to this node.
@@ -52,8 +56,6 @@ pub struct PartOwner {
 struct CouncilParts {
     parts: BTreeMap<PartId, OwnedPart>,
     begun: BTreeMap<PartId, start::BegunEpochs>,
-    /// How often a part was taken away with steps that no save has.
-    dropped_unsaved: usize,
     /// When the council first gave this node a part.
     first_given: Option<Instant>,
     lease: Lease,
@@ -75,6 +77,7 @@ impl PartOwner {
             councils: memberships.iter().map(|_| Mutex::default()).collect(),
             loads: Semaphore::new(RESTORES_AT_ONCE),
             failed_challenges: Mutex::default(),
+            departure: Mutex::default(),
             context,
             memberships,
         })
@@ -127,9 +130,8 @@ impl PartOwner {
         self.councils.iter().any(|council| council.lock().parts.values().any(is_held_back))
     }
 
-    /// How often, in this life, a part was taken away with such steps.
-    pub fn dropped_unsaved(&self) -> usize {
-        self.councils.iter().map(|council| council.lock().dropped_unsaved).sum()
+    fn has_submitted_all_steps(&self, part: PartId, owned: &OwnedPart) -> bool {
+        self.context.host.version(part) == owned.submitted_version()
     }
 
     fn would_lose_steps(&self, part: PartId, owned: &OwnedPart) -> bool {

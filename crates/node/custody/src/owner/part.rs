@@ -2,15 +2,16 @@
 
 use std::time::Instant;
 
-use hivemesh_ids::{PeerId, Version};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_trust::Endorsement;
 use hivemesh_world::Task;
 
 use super::draft::{Draft, SaveCost};
 use super::setback::Setback;
-use crate::checkpoint::{Checkpoint, Digest};
+use crate::checkpoint::{Checkpoint, Digest, Label};
 use crate::limits::STEP_BELIEVED_MAX;
 use crate::scheduler::TaskKind;
+use crate::wire::SaveToCheck;
 
 /// It is dropped when the epoch ends, and an epoch that has ended never comes back, whatever a leader says.
 pub struct OwnedPart {
@@ -37,8 +38,8 @@ pub struct OwnedPart {
     /// Attempts to save are numbered from 1 in each epoch. These are the last one committed, and the last one made.
     pub saved_serial: u32,
     pub last_serial: u32,
-    /// The last version that reached three disks, and that the council has been asked to record.
-    pub submitted: Option<Version>,
+    /// The last attempt that the council has been asked to record.
+    pub submitted: Option<Submission>,
     /// What the last save in this epoch cost.
     pub cost: Option<SaveCost>,
     /// When it first stepped after its last save.
@@ -75,6 +76,20 @@ pub enum PartPhase {
 pub struct SavedCheckpoint {
     pub checkpoint: Checkpoint,
     pub holders: Vec<PeerId>,
+}
+
+/// An attempt to save that has reached three disks.
+#[derive(Clone, Copy)]
+pub struct Submission {
+    pub label: Label,
+    pub serial: u32,
+}
+
+impl Submission {
+    pub fn to_check(self, part: PartId) -> SaveToCheck {
+        let reached = (self.label.version.epoch, self.serial);
+        SaveToCheck { part, digest: Some(self.label.digest), reached, version: None }
+    }
 }
 
 /// How the owner shows that the epoch is its own, and that it began from the right save.
@@ -127,6 +142,10 @@ impl OwnedPart {
     /// anew would obey that order again.
     pub fn last_rollback(&self) -> u64 {
         self.rollback.max(self.saved.as_ref().map_or(0, |saved| saved.checkpoint.label.rollback))
+    }
+
+    pub fn submitted_version(&self) -> Option<Version> {
+        self.submitted.map(|submission| submission.label.version)
     }
 
     pub fn has_loaded(&self) -> bool {

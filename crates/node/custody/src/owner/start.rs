@@ -63,17 +63,16 @@ impl PartOwner {
         }
         // The commit of a handover's last save also ends the epoch, and this news may come before its answer.
         let loses_steps = |&(&part, owned): &(&PartId, &OwnedPart)| {
-            self.would_lose_steps(part, owned) && self.context.host.version(part) != owned.submitted
+            self.would_lose_steps(part, owned) && !self.has_submitted_all_steps(part, owned)
         };
-        let dropped = old.iter().filter(loses_steps).count();
         if old.iter().filter(loses_steps).any(|(_, owned)| matches!(owned.phase, PartPhase::Running)) {
             let reign = self.reign(council);
             self.council(council).wasted_work.note_loss(self.world().now(), reign);
         }
+        self.note_taken_away(council, &old);
         old.into_keys().for_each(|part| self.context.host.evict(part));
         let state = &mut *self.council(council);
         state.first_given = state.first_given.or((!parts.is_empty()).then(|| self.world().now()));
-        state.dropped_unsaved += dropped;
         state.parts = parts;
     }
 

@@ -319,3 +319,36 @@ fn holders_read_for_all_of_a_leavers_councils_at_once() {
         assert!(took < seconds(37), "it took {took:?}");
     });
 }
+
+#[test]
+fn a_leaver_that_is_taken_for_dead_before_its_last_save_is_recorded_says_so() {
+    run(7, async |bed| {
+        let swarm = Swarm::training(bed, 14, 14).await;
+        swarm.until("it has nine voters", 300, Swarm::has_whole_council).await;
+        swarm.rest().await;
+        let voters = swarm.voters();
+        let part = swarm.parts().find(|&part| !voters.contains(&swarm.owner(part))).unwrap();
+        let (owner, saved) = (swarm.owner(part), swarm.served()[&part].0);
+        let (owned, dropped) =
+            (swarm.life(owner).custody.status().owned, swarm.history(part).steps_dropped());
+
+        // Its holders take the last step, but its leader hears nothing of that.
+        swarm.shun(&voters[..1], &[owner]);
+        swarm.train(true);
+        while swarm.served()[&part].0 == saved {
+            swarm.bed.sleep(Duration::from_millis(10)).await;
+        }
+        swarm.train(false);
+        let replace_it = async {
+            let has_heir = |swarm: &Swarm| swarm.served().get(&part).is_some_and(|one| one.1 != owner);
+            swarm.until("the part has an heir", 30, has_heir).await;
+            swarm.shun(&voters[..1], &[]);
+            let has_heard = |swarm: &Swarm| swarm.life(owner).custody.status().owned.is_empty();
+            swarm.until("the leaver has heard of that", 30, has_heard).await;
+        };
+        let (left_behind, ()) = join(leave(&swarm, owner), replace_it).await;
+
+        assert_eq!(swarm.history(part).steps_dropped(), dropped + 1);
+        assert_eq!(left_behind.unsaved_parts, owned.len());
+    });
+}
