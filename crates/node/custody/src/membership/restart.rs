@@ -35,8 +35,8 @@ const CANVASS_PAUSE: Duration = Duration::from_secs(1);
 /// If most voters are there and may be sure, Raft is given this long to elect a leader.
 const ELECTION_AWAITED: Duration = Duration::from_secs(8);
 /// A candidate gives way for this long to each that comes before it, and as long again. It must end, or one liar could keep a
-/// council from restarting.
-const DEFERENCE: Duration = Duration::from_secs(5);
+/// council from restarting. It is as long as a canvass can be, or two turns could come at the end of the same one.
+const DEFERENCE: Duration = CANVASS_AHEAD.saturating_add(CANVASS_PAUSE);
 /// Besides witnesses and signers, so many other peers are canvassed. An old state doesn't name those who know better.
 const PEERS_ASKED: usize = 32;
 /// Honest witnesses differ by a few marks, and a liar's costs one search.
@@ -63,8 +63,6 @@ impl CouncilMembership {
         if self.waited() < VETOES_AWAITED {
             return None;
         }
-        let may_elect =
-            self.replica().is_some_and(|replica| replica.is_sure()) && from.has_most_voters(is_able);
         let earlier =
             canvass.candidates_before(self.context.id(), &from.chain().signers().peers, from.offered.place);
         let deference = if earlier == 0 || from.electorate.rests_on_one() {
@@ -72,6 +70,9 @@ impl CouncilMembership {
         } else {
             DEFERENCE * (earlier as u32 + 1)
         };
+        // An earlier candidate may be sure. If only that one waited, both could offer at once and split the promises.
+        let may_be_sure = !deference.is_zero() || self.replica().is_some_and(|replica| replica.is_sure());
+        let may_elect = may_be_sure && from.has_most_voters(is_able);
         Some(deference + if may_elect { ELECTION_AWAITED } else { Duration::ZERO })
     }
 

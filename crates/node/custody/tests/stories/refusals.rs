@@ -64,3 +64,23 @@ fn an_owner_that_runs_on_keeps_its_work_when_all_the_voters_restart() {
         assert_eq!(swarm.history(part).steps_dropped(), before, "a running owner's steps were dropped");
     });
 }
+
+/// It takes all six who are left to restart the council, so two offers at once would both fail.
+#[test]
+fn candidates_with_and_without_their_logs_do_not_split_the_promises() {
+    for seed in 0..8 {
+        run(seed, async |bed| {
+            let mut swarm = Swarm::training(bed, 8, 10).await;
+            swarm.rest().await;
+            let voters = swarm.voters();
+            swarm.kill(&voters[..5]);
+            swarm.wait(20).await;
+            voters[..2].iter().for_each(|&voter| swarm.machine(voter).disk().wipe());
+            for &voter in &voters[..3] {
+                swarm.restart(voter).await;
+            }
+            // Latecomers are awaited for a minute, and a failed offer costs half a minute more.
+            swarm.until("it has a leader", 90, |swarm| !swarm.leaders().is_empty()).await;
+        });
+    }
+}
