@@ -267,6 +267,11 @@ impl Custody {
         self.0.context.life
     }
 
+    /// Whether nothing has been saved for so long, for want of a council, that more training would probably be lost.
+    pub fn is_at_standstill(&self) -> bool {
+        self.0.owner.is_at_standstill()
+    }
+
     pub fn status(&self) -> CustodyStatus {
         let Member { context, memberships, owner, holder, .. } = &*self.0;
         let (store, world) = (&context.store, context.world());
@@ -281,6 +286,7 @@ impl Custody {
             imports_held: context.imports().len(),
             unsaved_age_s: unsaved_since.map_or(0.0, |since| world.since(since).as_secs_f64()),
             awaits_confirmation: self.awaits_confirmation(),
+            is_at_standstill: self.is_at_standstill(),
             ..CustodyStatus::default()
         };
         status.owned.sort();

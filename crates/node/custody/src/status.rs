@@ -38,6 +38,8 @@ pub struct CustodyStatus {
     /// This node has restarted as a council's only voter, and leads again only on the organiser's word.
     #[serde(default)]
     pub awaits_confirmation: bool,
+    /// See [`Custody::is_at_standstill`](crate::Custody::is_at_standstill). The node doesn't train meanwhile.
+    pub is_at_standstill: bool,
     /// What a person should know, in plain words. Empty when all is well.
     pub troubles: Vec<String>,
 }

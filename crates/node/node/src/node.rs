@@ -36,6 +36,7 @@ const SCHEDULE_READ_EVERY: Duration = Duration::from_secs(2);
 const LAST_SAVES_S: u64 = 120;
 /// Between looks at whether the run has started. It takes no I/O.
 const GATHERING_CHECKED_EVERY: Duration = Duration::from_secs(1);
+const STANDSTILL_CHECKED_EVERY: Duration = Duration::from_secs(2);
 
 /// Cheap to clone. It runs until its world ends.
 #[derive(Clone)]
@@ -57,6 +58,8 @@ struct Inner {
     corpus: Option<Arc<CorpusStore>>,
     trainer: Option<Trainer>,
     wants_to_train: Mutex<bool>,
+    /// What custody last said.
+    is_at_standstill: Mutex<bool>,
     room: Mutex<Capacity>,
     profile: Mutex<Profile>,
 }
@@ -180,6 +183,7 @@ impl Node {
             seen,
             corpus,
             trainer,
+            is_at_standstill: Mutex::new(false),
             wants_to_train: Mutex::new(!config.start_paused),
             room: Mutex::new(room),
             profile: Mutex::default(),
@@ -217,6 +221,7 @@ impl Node {
         if self.0.trainer.is_some() {
             let node = self.clone();
             net.world().spawn(async move { node.0.orders.catch_up_to_train(|| node.wants_to_train()).await });
+            net.world().spawn(self.clone().rest_during_standstills());
         }
         net.world().spawn(crate::rollback::recall_orders(
             net.world().clone(),
@@ -232,6 +237,16 @@ impl Node {
         loop {
             self.0.net.world().sleep(SCHEDULE_READ_EVERY).await;
             self.apply_orders();
+        }
+    }
+
+    async fn rest_during_standstills(self) {
+        loop {
+            self.0.net.world().sleep(STANDSTILL_CHECKED_EVERY).await;
+            let is_at_standstill = self.0.custody.is_at_standstill();
+            if std::mem::replace(&mut *self.0.is_at_standstill.lock(), is_at_standstill) != is_at_standstill {
+                self.apply_orders();
+            }
         }
     }
 
@@ -253,7 +268,8 @@ impl Node {
             corpus.set_manifest(manifest);
         }
         if let Some(trainer) = &self.0.trainer {
-            trainer.set_running(self.wants_to_train() && !paused && !progress.has_ended);
+            let is_useful = !paused && !progress.has_ended && !*self.0.is_at_standstill.lock();
+            trainer.set_running(self.wants_to_train() && is_useful);
         }
     }
 

@@ -233,6 +233,9 @@ impl Status {
                 (State::Training, "The organiser has paused training; finishing the last step.".into())
             }
             _ if node.run_paused => (State::Hosting, "The organiser has paused training.".into()),
+            _ if node.custody.is_at_standstill => {
+                (State::Hosting, "Not training until the run can save its work again.".into())
+            }
             _ if node.short_of_memory => {
                 (State::Hosting, "Not training, to stay under the memory limit.".into())
             }

@@ -18,6 +18,8 @@ const FAILING_NAMED_AFTER: Duration = Duration::from_secs(60);
 const WAITING_NAMED_AFTER: Duration = Duration::from_secs(180);
 /// For so long, `status` tells of a part that was handed over without its last steps.
 const DROP_TOLD_FOR: Duration = Duration::from_secs(3600);
+/// Longer than a council takes to restart. Until then the work is worth doing, since owners keep it and will soon save it.
+const STANDSTILL_AFTER: Duration = Duration::from_secs(600);
 const NAMED_MAX: usize = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +76,11 @@ impl OwnedPart {
 }
 
 impl PartOwner {
+    /// Whether every council that this node would hear from has long been unable to record a save.
+    pub fn is_at_standstill(&self) -> bool {
+        self.memberships.iter().all(|one| one.idle_for() >= STANDSTILL_AFTER && !one.is_turned_away())
+    }
+
     /// Why the council's parts can't be saved, in words for a person.
     pub fn save_trouble(&self, council: u16) -> Option<String> {
         let missing = (COPIES_MIN - 1).saturating_sub(self.membership(council).partners().len());

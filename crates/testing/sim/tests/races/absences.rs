@@ -59,3 +59,25 @@ fn work_that_waited_long_for_a_council_is_saved_though_its_leaders_change() {
         }
     });
 }
+
+#[test]
+fn trainers_rest_while_their_council_has_long_been_unable_to_save() {
+    race_in(&["swarm.nodes=6"], async |swarm| {
+        let steps = |host| Some(swarm.node(host)?.status().train?.steps);
+        let trainer = swarm.nodes().into_iter().find(|&host| steps(host) > Some(0)).unwrap();
+        let steps_in = async |seconds| {
+            let before = steps(trainer).unwrap();
+            swarm.wait(seconds).await;
+            steps(trainer).unwrap() - before
+        };
+        let sleepers = Vec::from_iter(swarm.nodes().into_iter().filter(|&host| host != trainer).take(3));
+        sleepers.iter().for_each(|&host| swarm.apply(Action::Pause { host, freeze_clock: false }));
+        swarm.wait(500).await;
+        assert!(steps_in(140).await > 0, "it gave up too soon");
+        assert_eq!(steps_in(60).await, 0);
+
+        sleepers.iter().for_each(|&host| swarm.apply(Action::Resume(host)));
+        assert!(steps_in(90).await > 0, "it didn't resume");
+        swarm.recovers().await;
+    });
+}
