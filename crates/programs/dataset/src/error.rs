@@ -14,6 +14,10 @@ pub enum DatasetError {
     Unreadable(PathBuf, io::Error),
     #[error("{path}, row {row}: {problem}")]
     Row { path: PathBuf, row: u64, problem: Problem },
+    #[error("{path}, row {row}: {problem}. Too many rows are bad to skip them: {bad} of the {rows} read")]
+    BadRows { path: PathBuf, row: u64, problem: Problem, bad: u64, rows: u64 },
+    #[error("{0} is no file or folder, and fails as a glob: {1}")]
+    Glob(PathBuf, &'static str),
     #[error(
         "{0} holds too little text; a source needs {1} bytes, and more tokens than the model's context beside what repeats the held-out text"
     )]
@@ -39,7 +43,7 @@ pub enum DatasetError {
 }
 
 /// What is wrong at one place in a file. In JSONL and text, a row is a line.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Problem {
     #[error("the file is damaged ({0}); fetch it again")]
     Damaged(String),
@@ -69,6 +73,12 @@ pub enum Problem {
     OpenQuote,
     #[error("this is not a JSON object ({0}); JSONL has one on each line")]
     NotJson(String),
+    #[error(
+        "the JSON array can't be read from here on ({0}); mend it, or save it as JSONL, where a bad row is skipped"
+    )]
+    BrokenArray(String),
+    #[error("the text has half of a character, such as an emoji that was cut in two")]
+    LoneSurrogate,
     #[error("the line is longer than {0} MiB; cut that document into several")]
     LineTooLong(u64),
     #[error("this is only Git LFS's pointer to the file; run `git lfs pull`")]

@@ -1,4 +1,4 @@
-//! Which files of a folder are its data.
+//! Which files of a folder or a glob are its data.
 
 use std::borrow::Cow;
 use std::ffi::OsStr;
@@ -8,6 +8,7 @@ use std::time::SystemTime;
 
 use crate::DatasetError;
 use crate::error::Problem;
+use crate::location::Location;
 use crate::read::read;
 
 /// What Hugging Face keeps beside a dataset's rows.
@@ -25,6 +26,8 @@ pub(crate) struct DataFile {
     pub path: PathBuf,
     pub bytes: u64,
     pub modified: SystemTime,
+    /// The one that holds the text, if this is a table.
+    pub column: String,
     /// Prose is then given byte for byte, with no end after it.
     pub is_verbatim: bool,
 }
@@ -33,7 +36,8 @@ pub(crate) struct DataFile {
 pub(crate) enum TableFormat {
     Parquet,
     Arrow,
-    Jsonl,
+    /// Lines, or an array.
+    Json,
     /// CSV or TSV.
     Delimited,
 }
@@ -59,12 +63,14 @@ impl DataFile {
     /// The kind of table that its name promises.
     pub fn table(&self) -> Option<TableFormat> {
         let name = &self.name().to_ascii_lowercase();
-        let name =
-            [".gz", ".zst", ".zstd"].iter().find_map(|ending| name.strip_suffix(ending)).unwrap_or(name);
+        let name = [".gz", ".xz", ".zst", ".zstd"]
+            .iter()
+            .find_map(|ending| name.strip_suffix(ending))
+            .unwrap_or(name);
         match name.rsplit_once('.')?.1 {
             "parquet" => Some(TableFormat::Parquet),
-            "arrow" => Some(TableFormat::Arrow),
-            "jsonl" | "json" | "ndjson" => Some(TableFormat::Jsonl),
+            "arrow" | "arrows" | "feather" | "ipc" => Some(TableFormat::Arrow),
+            "jsonl" | "json" | "ndjson" => Some(TableFormat::Json),
             "csv" | "tsv" | "tab" => Some(TableFormat::Delimited),
             _ => None,
         }
@@ -93,8 +99,8 @@ impl DataFile {
         self.path.strip_prefix(root).unwrap_or(&self.path).iter().rev().map(OsStr::to_string_lossy)
     }
 
-    fn lacks(&self, column: &str) -> bool {
-        let start = read(self, column, &mut |_| false);
+    fn lacks_its_column(&self) -> bool {
+        let start = read(self, &mut |_| false);
         matches!(start, Err(DatasetError::Row { problem: Problem::NoColumn { .. }, .. }))
     }
 }
@@ -105,8 +111,8 @@ fn words_of(name: &str) -> Vec<String> {
 }
 
 /// The files to train on.
-fn list(root: &Path, column: &str) -> Result<FileList, DatasetError> {
-    let Folder { mut files, mut left_out, is_of_tables, is_dataset } = Folder::open(root, column)?;
+fn list(written: &Path, column: &str) -> Result<FileList, DatasetError> {
+    let Folder { root, mut files, mut left_out, is_of_tables, is_dataset } = Folder::open(written, column)?;
     let is_for_training = |file: &DataFile| file.split(root) == Some(Split::Training);
     // A source tree may have a `test/` and a small `train.py`.
     let has_splits =
@@ -123,15 +129,17 @@ fn list(root: &Path, column: &str) -> Result<FileList, DatasetError> {
 }
 
 /// The files to score. Of a dataset with both kinds of split, those are not the training ones.
-pub(crate) fn list_held_out(root: &Path, column: &str) -> Result<Vec<DataFile>, DatasetError> {
-    let Folder { mut files, is_dataset, .. } = Folder::open(root, column)?;
+pub(crate) fn list_held_out(written: &Path, column: &str) -> Result<Vec<DataFile>, DatasetError> {
+    let Folder { root, mut files, is_dataset, .. } = Folder::open(written, column)?;
     if is_dataset && files.iter().any(|file| file.split(root) == Some(Split::Scoring)) {
         files.retain(|file| file.split(root) != Some(Split::Training));
     }
     Ok(files)
 }
 
-struct Folder {
+/// A glob is a folder that has only the files that it matches.
+struct Folder<'a> {
+    root: &'a Path,
     /// Those that hold documents, of any split.
     files: Vec<DataFile>,
     left_out: Vec<DataFile>,
@@ -140,18 +148,24 @@ struct Folder {
     is_dataset: bool,
 }
 
-impl Folder {
-    fn open(root: &Path, column: &str) -> Result<Self, DatasetError> {
-        let mut files = Vec::new();
-        walk(root, &mut files)?;
+impl<'a> Folder<'a> {
+    fn open(written: &'a Path, column: &str) -> Result<Self, DatasetError> {
+        let location = Location::parse(written);
+        let (root, mut files) = (location.root(), Vec::new());
+        for path in location.matches()? {
+            walk(&path, location.column.unwrap_or(column), &mut files)?;
+        }
+        // A glob may match both a folder and its files.
+        files.sort_by(|one, other| one.path.cmp(&other.path));
+        files.dedup_by(|one, other| one.path == other.path);
         let is_metadata = |file: &DataFile| METADATA.contains(&file.name());
         let is_table = |file: &DataFile| file.table().is_some() && !is_metadata(file);
         let is_delimited = |file: &DataFile| file.table() == Some(TableFormat::Delimited);
-        if !root.is_dir() {
-            return Ok(Self { files, left_out: Vec::new(), is_of_tables: false, is_dataset: false });
+        if location.is_one_file() {
+            return Ok(Self { root, files, left_out: Vec::new(), is_of_tables: false, is_dataset: false });
         }
         // Beside other data, a CSV without the text is an index or a fixture. If most is such, the column is wrong.
-        let is_index = |file: &DataFile| is_delimited(file) && file.lacks(column);
+        let is_index = |file: &DataFile| is_delimited(file) && file.lacks_its_column();
         let mut left_out = Vec::new();
         if share(&files, is_index) <= 0.5 {
             left_out.extend(files.extract_if(.., |file| is_index(file)));
@@ -166,7 +180,7 @@ impl Folder {
             true => !is_table(file),
             false => is_dataset && is_metadata(file),
         }));
-        Ok(Self { files, left_out, is_of_tables, is_dataset })
+        Ok(Self { root, files, left_out, is_of_tables, is_dataset })
     }
 }
 
@@ -193,7 +207,7 @@ pub(crate) fn list_without(
     Ok((files, left_out))
 }
 
-fn walk(path: &Path, files: &mut Vec<DataFile>) -> Result<(), DatasetError> {
+fn walk(path: &Path, column: &str, files: &mut Vec<DataFile>) -> Result<(), DatasetError> {
     let unreadable = DatasetError::unreadable(path);
     let metadata = fs::metadata(path).map_err(&unreadable)?;
     if !metadata.is_dir() {
@@ -202,12 +216,18 @@ fn walk(path: &Path, files: &mut Vec<DataFile>) -> Result<(), DatasetError> {
             return Err(DatasetError::Tokens(path.into()));
         }
         let modified = metadata.modified().map_err(unreadable)?;
-        files.push(DataFile { path: path.into(), bytes: metadata.len(), modified, is_verbatim: false });
+        files.push(DataFile {
+            path: path.into(),
+            bytes: metadata.len(),
+            modified,
+            column: column.into(),
+            is_verbatim: false,
+        });
         return Ok(());
     }
     let mut entries =
         fs::read_dir(path).and_then(Iterator::collect::<Result<Vec<_>, _>>).map_err(unreadable)?;
     entries.retain(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
     entries.sort_by_key(fs::DirEntry::file_name);
-    entries.iter().try_for_each(|entry| walk(&entry.path(), files))
+    entries.iter().try_for_each(|entry| walk(&entry.path(), column, files))
 }

@@ -7,7 +7,7 @@ use std::thread::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::files::DataFile;
-use crate::read::{Chunk, read};
+use crate::read::{Chunk, Skipped, read};
 use crate::{DatasetError, END_OF_TEXT};
 
 /// Tables are read this many at once, a chunk from each in turn, since one thread can't unpack them as fast
@@ -24,6 +24,7 @@ pub(crate) struct Cursor {
     pub text_bytes: u64,
     pub documents: u64,
     pub file_bytes: u64,
+    pub skipped: Skipped,
 }
 
 /// A chunk, with which of its lane's files it is from and which of that file's chunks it is.
@@ -44,7 +45,6 @@ impl TextStream {
     pub fn start<'scope>(
         scope: &'scope Scope<'scope, '_>,
         files: &'scope [DataFile],
-        column: &'scope str,
         cursor: Cursor,
         held_out_bytes_max: usize,
     ) -> Self {
@@ -55,7 +55,7 @@ impl TextStream {
             scope.spawn(move || {
                 for (index, file) in files.iter().skip(lane).step_by(count).enumerate().skip(start.0) {
                     let (mut chunks, mut is_wanted) = (0, true);
-                    let outcome = read(file, column, &mut |chunk| {
+                    let outcome = read(file, &mut |chunk| {
                         chunks += 1;
                         is_wanted =
                             (index, chunks) <= start || sender.send(Ok(((index, chunks), chunk))).is_ok();
@@ -105,6 +105,7 @@ impl TextStream {
             cursor.text_bytes += chunk.text.len() as u64 - chunk.documents;
             cursor.documents += chunk.documents;
             cursor.file_bytes += chunk.file_bytes;
+            cursor.skipped.add(chunk.skipped);
             return Ok(Some(chunk.text));
         }
         Ok(None)

@@ -36,6 +36,10 @@ pub struct Learned {
 pub enum TokenizerError {
     #[error("can't read {0}: {1}")]
     Unreadable(PathBuf, io::Error),
+    #[error(
+        "{0} has no {TOKENIZER_FILE}; in Python, `AutoTokenizer.from_pretrained(folder).save_pretrained(folder)` writes one"
+    )]
+    NotInFolder(PathBuf),
     #[error("{0} is not a Hugging Face {TOKENIZER_FILE} ({1})")]
     Invalid(PathBuf, tokenizers::Error),
     #[error("the tokenizer can't read this text: {0}")]
@@ -49,11 +53,20 @@ pub struct Tokenized {
 }
 
 impl Tokenizer {
-    /// Without a file, one token a byte.
+    /// The file that a path means: itself, or the one in a model's or a tokenizer's folder.
+    pub fn file(path: &Path) -> PathBuf {
+        if path.is_dir() { path.join(TOKENIZER_FILE) } else { path.into() }
+    }
+
+    /// Without a file or a folder, one token a byte.
     pub fn read(path: Option<&Path>) -> Result<Self, TokenizerError> {
         let Some(path) = path else { return Ok(Self::Bytes) };
-        let json = std::fs::read(path).map_err(|error| TokenizerError::Unreadable(path.into(), error))?;
-        Self::from_json(json).map_err(|error| TokenizerError::Invalid(path.into(), error))
+        let file = Self::file(path);
+        if path.is_dir() && !file.exists() {
+            return Err(TokenizerError::NotInFolder(path.into()));
+        }
+        let json = std::fs::read(&file).map_err(|error| TokenizerError::Unreadable(file.clone(), error))?;
+        Self::from_json(json).map_err(|error| TokenizerError::Invalid(file, error))
     }
 
     pub fn from_json(json: Vec<u8>) -> tokenizers::Result<Self> {

@@ -9,7 +9,7 @@ use hivemesh_corpus::Text;
 
 use crate::DatasetError;
 use crate::files::{self, DataFile};
-use crate::read::read;
+use crate::read::{Skipped, read};
 use crate::stream::{Cursor, TextStream};
 
 /// Its held-out 2% is then a few of `tiny`'s contexts.
@@ -21,10 +21,11 @@ pub fn load_text(data: &Path, held_out: Option<&Path>, column: &str) -> Result<T
     let files = verbatim(files::list_without(data, held_out, column)?.0);
     let mut all = Vec::new();
     thread::scope(|scope| {
-        let mut stream = TextStream::start(scope, &files, column, Cursor::default(), 0);
+        let mut stream = TextStream::start(scope, &files, Cursor::default(), 0);
         while let Some((_, text)) = stream.next()? {
             all.extend(text);
         }
+        warn_of(&stream.cursor.skipped);
         Ok::<_, DatasetError>(())
     })?;
     let all = unless_empty(data, all)?;
@@ -39,12 +40,12 @@ pub fn load_text(data: &Path, held_out: Option<&Path>, column: &str) -> Result<T
 
 /// Text to score.
 pub fn read_text(path: &Path, column: &str) -> Result<Vec<u8>, DatasetError> {
-    unless_empty(path, join(path, verbatim(files::list_held_out(path, column)?), column, usize::MAX)?)
+    unless_empty(path, join(path, verbatim(files::list_held_out(path, column)?), usize::MAX)?)
 }
 
 /// The same for a corpus, in which every document has an end.
 pub(crate) fn read_documents(path: &Path, column: &str, bytes_max: usize) -> Result<Vec<u8>, DatasetError> {
-    join(path, files::list_held_out(path, column)?, column, bytes_max)
+    join(path, files::list_held_out(path, column)?, bytes_max)
 }
 
 fn verbatim(files: Vec<DataFile>) -> Vec<DataFile> {
@@ -55,10 +56,11 @@ fn unless_empty(path: &Path, text: Vec<u8>) -> Result<Vec<u8>, DatasetError> {
     if text.is_empty() { Err(DatasetError::Empty(path.into())) } else { Ok(text) }
 }
 
-fn join(path: &Path, files: Vec<DataFile>, column: &str, bytes_max: usize) -> Result<Vec<u8>, DatasetError> {
-    let mut text = Vec::new();
+fn join(path: &Path, files: Vec<DataFile>, bytes_max: usize) -> Result<Vec<u8>, DatasetError> {
+    let (mut text, mut skipped) = (Vec::new(), Skipped::default());
     for file in files {
-        read(&file, column, &mut |chunk| {
+        read(&file, &mut |chunk| {
+            skipped.add(chunk.skipped);
             text.extend(chunk.text);
             text.len() <= bytes_max
         })?;
@@ -66,5 +68,13 @@ fn join(path: &Path, files: Vec<DataFile>, column: &str, bytes_max: usize) -> Re
             return Err(DatasetError::HeldOutTooLong(path.into(), bytes_max >> 20));
         }
     }
+    warn_of(&skipped);
     Ok(text)
+}
+
+/// Here, so that no command can skip rows in silence. Not all of them keep a log.
+fn warn_of(skipped: &Skipped) {
+    if skipped.rows > 0 {
+        eprintln!("warning: {skipped}");
+    }
 }

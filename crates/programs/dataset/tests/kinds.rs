@@ -1,25 +1,12 @@
 //! Files as people save them give exactly their documents, or an error that names the cause.
 #![allow(clippy::unwrap_used)]
 
-use std::fs;
+mod common;
+
 use std::io::Write;
 
+use common::{folder_of, read};
 use hivemesh_dataset::{DatasetError, load_text, read_text};
-
-fn folder_of(files: &[(&str, &[u8])]) -> tempfile::TempDir {
-    let folder = tempfile::tempdir().unwrap();
-    for (name, bytes) in files {
-        let path = folder.path().join(name);
-        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, bytes)).unwrap();
-    }
-    folder
-}
-
-/// The documents, each ended with `¶`, or the error.
-fn read(name: &str, bytes: &[u8]) -> Result<String, String> {
-    let text = read_text(&folder_of(&[(name, bytes)]).path().join(name), "text");
-    text.map(|text| String::from_utf8_lossy(&text).replace('\x03', "¶")).map_err(|error| error.to_string())
-}
 
 fn gzip(bytes: &[u8]) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
@@ -81,7 +68,7 @@ fn what_would_be_misread_is_refused_by_name() {
         ("shard.tar", tar.clone(), "this is a tar file"),
         ("shard.tgz", gzip(&tar), "this is a tar file"),
         ("a.csv", b"PK\x03\x04\x0a\0\0\0 stored text".into(), "this is a zip file"),
-        ("a.jsonl.xz", b"\xfd7zXZ\0\0".into(), "this is a xz file"),
+        ("a.jsonl.xz", b"\xfd7zXZ\0\0".into(), "the file is damaged"),
         ("a.pdf", b"%PDF-1.4\n1 0 obj".into(), "this is a pdf file"),
         ("a.txt", utf16("no mark"), "UTF-16 with no byte order mark"),
         ("a.txt", latin1(&format!("one\ntwo\ncafé{}", " and on".repeat(9000))), "row 3: this is not UTF-8"),

@@ -177,6 +177,8 @@ impl Inputs {
     fn export_tokenizer(&self, model: Option<PathBuf>) -> Result<(), LabError> {
         let model = model.unwrap_or_else(|| self.out.join(MODEL));
         let Some(tokenizer) = self.tokenizer.as_ref().filter(|_| model.exists()) else { return Ok(()) };
-        std::fs::copy(tokenizer, model.join(TOKENIZER_FILE)).map(drop).map_err(LabError::folder(model))
+        std::fs::copy(Tokenizer::file(tokenizer), model.join(TOKENIZER_FILE))
+            .map(drop)
+            .map_err(LabError::folder(model))
     }
 }

@@ -14,7 +14,7 @@ const PREVIEW_CHARS: usize = 200;
 
 #[derive(clap::Args)]
 pub struct Flags {
-    /// The column of parquet, Arrow, JSONL or CSV that holds the text
+    /// The column of parquet, Arrow, JSON or CSV that holds the text. A source may name its own: PATH#COLUMN[:WEIGHT]
     #[arg(long, default_value = TEXT_COLUMN)]
     pub column: String,
     /// If the run has a mirror: how many megabytes of tokens the swarm also keeps copies of
@@ -77,6 +77,9 @@ pub fn explain(built: &Built, mix: Mix, corpus: &Path, urls: &[String]) {
         println!("    from {documents} in {files}, {} of text", words::bytes(report.text_bytes));
         if !report.left_out.is_empty() {
             println!("    left out: {}", words::list(&report.left_out));
+        }
+        if report.skipped.rows > 0 {
+            report.skipped.to_string().lines().for_each(|line| println!("    {line}"));
         }
         let preview = report.preview.replace(char::from(END_OF_TEXT), "<end of text>");
         println!("    it begins {:?}", String::from_iter(preview.chars().take(PREVIEW_CHARS)));

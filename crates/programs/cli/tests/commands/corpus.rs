@@ -138,6 +138,22 @@ fn eval_reads_a_table_as_init_does() {
     workspace.refuses("eval model --held-out rows.jsonl", "there is no column \"text\"");
 }
 
+#[test]
+fn each_source_names_its_column_and_init_shows_the_rows_that_it_skips() {
+    let workspace = Workspace::new();
+    write_jsonl(&workspace, "yak-1.jsonl", "yak");
+    write_jsonl(&workspace, "yak-2.jsonl", "gnu");
+    let rows = String::from_iter((0..2000).map(|n| format!("{n},elk number {}\n", n * n)));
+    fs::write(workspace.path("elk.csv"), format!("n,content\n{rows}7,one,too many\n")).unwrap();
+    let said = workspace
+        .run("init run --address 127.0.0.1 --data yak-*.jsonl:3 --data elk.csv#content:1 --column body");
+    for words in
+        ["in 2 files", "  elk.csv: ", "25.0%", "skipped 1 bad row:", "elk.csv, row 2002: the header has 2"]
+    {
+        assert!(said.contains(words), "{words}: {said}");
+    }
+}
+
 fn write_jsonl(workspace: &Workspace, name: &str, animal: &str) {
     let row =
         |n: usize| format!("{}\n", json!({ "id": n, "body": format!("the {animal} saw {n} {animal}s") }));

@@ -11,7 +11,8 @@ use hivemesh_world::format::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, FileList};
-use crate::read::read;
+use crate::location::Location;
+use crate::read::{Skipped, read};
 use crate::staging::Staging;
 use crate::stream::Cursor;
 use crate::whole::{TEXT_BYTES_MIN, read_documents};
@@ -23,9 +24,10 @@ const HELD_OUT_BYTES: usize = 1 << 20;
 /// For text that the organiser chose.
 const HELD_OUT_BYTES_MAX: usize = 16 << 20;
 
-/// A file or folder, written `PATH` or `PATH:WEIGHT`.
+/// A file, a folder or a glob, written `PATH[#COLUMN][:WEIGHT]`.
 #[derive(Clone, Debug)]
 pub struct Input {
+    /// With its `#COLUMN`, if it has one.
     pub path: PathBuf,
     /// Relative to the other inputs, and to the whole of an earlier corpus as 1. Without one, by its size.
     pub weight: Option<f64>,
@@ -33,7 +35,7 @@ pub struct Input {
 
 pub struct BuildJob<'a> {
     pub inputs: &'a [Input],
-    /// Of the tables among them.
+    /// Of the tables among them that name none.
     pub column: &'a str,
     pub tokenizer: &'a Tokenizer,
     /// The model's. A source must be longer.
@@ -75,6 +77,7 @@ pub struct SourceReport {
     pub files: usize,
     /// A dataset's card, its other splits and the like.
     pub left_out: Vec<String>,
+    pub skipped: Skipped,
     pub documents: u64,
     pub text_bytes: u64,
     /// The first tokens, turned back into text.
@@ -97,7 +100,7 @@ struct BuildState {
 impl Input {
     /// What the source that is made from this path is called.
     pub fn name_of(path: &Path) -> String {
-        path.file_name().unwrap_or_default().to_string_lossy().chars().take(40).collect()
+        Location::parse(path).name().chars().take(40).collect()
     }
 }
 
@@ -125,7 +128,7 @@ pub fn build(job: &BuildJob, progress: &(dyn Fn(BuildProgress) + Sync)) -> Resul
     let file_lists = job.inputs.iter().map(list).collect::<Result<Vec<_>, _>>()?;
     // So that a missing column or a truncated download is found now, and not after hours.
     for table in file_lists.iter().flat_map(|(files, _)| files).filter(|file| file.table().is_some()) {
-        read(table, job.column, &mut |_| false)?;
+        read(table, &mut |_| false)?;
     }
     let held_out = job.held_out.map(|path| read_documents(path, job.column, HELD_OUT_BYTES_MAX));
     let held_out = held_out.transpose()?.unwrap_or_default();
@@ -153,7 +156,7 @@ impl BuildJob<'_> {
             .collect();
         // Earlier releases read some files otherwise, so their work is not gone on with.
         let end = self.tokenizer.end_of_text();
-        let words = format!("by columns {inputs:?} {column} {end:?} {base:?} {replicated_bytes:?} {files:?}");
+        let words = format!("by rows {inputs:?} {column} {end:?} {base:?} {replicated_bytes:?} {files:?}");
         let fingerprint = Digest::of(&[words.as_bytes(), self.tokenizer.json(), &held_out].concat());
         let saved = staging.progress().and_then(|progress| FORMAT.decode(&progress).ok());
         if let Some(state) = saved.filter(|state| state.fingerprint == fingerprint) {

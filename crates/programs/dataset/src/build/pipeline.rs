@@ -42,7 +42,7 @@ pub(super) fn run(
     let scored = [job.base_held_out, &state.held_out].concat();
     let scored = HeldOut::new(&scored);
     let end = thread::scope(|scope| {
-        let mut stream = TextStream::start(scope, files, job.column, cursor, job.held_out_bytes());
+        let mut stream = TextStream::start(scope, files, cursor, job.held_out_bytes());
         for _ in 0..threads {
             scope.spawn(|| encode(job.tokenizer, &scored, &texts));
         }
@@ -65,7 +65,7 @@ pub(super) fn run(
         Ok::<_, DatasetError>(reader.join().expect("reading doesn't panic"))
     })?;
     let report = state.reports.last_mut().expect("the source has a report");
-    (report.documents, report.text_bytes) = (end.documents, end.text_bytes);
+    (report.documents, report.text_bytes, report.skipped) = (end.documents, end.text_bytes, end.skipped);
     Ok(())
 }
 
@@ -76,7 +76,7 @@ pub(super) fn find_end(
     progress: &dyn Fn(u64),
 ) -> Result<Vec<u8>, DatasetError> {
     thread::scope(|scope| {
-        let mut stream = TextStream::start(scope, files, job.column, Cursor::default(), job.held_out_bytes());
+        let mut stream = TextStream::start(scope, files, Cursor::default(), job.held_out_bytes());
         while let Some((before, _)) = stream.next()? {
             progress(before.file_bytes);
         }

@@ -1,7 +1,7 @@
 //! One column of CSV or TSV, as spreadsheets save them: with any usual separator, and perhaps a title on top.
 
 use std::fs::File;
-use std::io::{BufRead, Seek};
+use std::io::BufRead;
 
 use csv_core::{ReadFieldResult, ReaderBuilder};
 
@@ -27,7 +27,7 @@ struct Header {
 }
 
 pub(super) fn read(
-    mut file: &File,
+    file: &File,
     start: &[u8],
     reader: impl BufRead,
     column: &str,
@@ -40,16 +40,14 @@ pub(super) fn read(
     let (index, width) = (header.index_of(column)?, header.names.len());
     let mut rows = Rows::new(reader, header.separator);
     while let Some(row) = rows.next()? {
-        if chunker.chunk.text.is_empty() {
-            chunker.position = file.stream_position().map_err(Problem::damaged)?;
-        }
+        chunker.note_position(file)?;
         // Tables that were joined end to end repeat their header.
         if chunker.rows <= header.place as u64 || filled(&row) == 0 || row == header.names {
             chunker.row(None)?;
         } else if row.len() <= index || row.get(width..).is_some_and(|beyond| filled(beyond) > 0) {
-            return Err(Problem::Ragged { expected: width, found: row.len() });
+            chunker.skip(Problem::Ragged { expected: width, found: row.len() })?;
         } else {
-            chunker.row(Some(str::from_utf8(&row[index]).map_err(|_| Problem::NotUtf8)?))?;
+            chunker.row_unless_bad(str::from_utf8(&row[index]).map(Some).map_err(|_| Problem::NotUtf8))?;
         }
     }
     Ok(())

@@ -1,11 +1,9 @@
-//! JSONL and plain text.
+//! Plain text.
 
 use std::fs::File;
-use std::io::{BufRead, Read, Seek};
+use std::io::{Read, Seek};
 
-use serde_json::{Map, Value};
-
-use super::{CHUNK_BYTES, Chunker, ROW_BYTES_MAX};
+use super::{CHUNK_BYTES, Chunker};
 use crate::cut::cut_before;
 use crate::error::Problem;
 
@@ -16,53 +14,6 @@ const BYTES_PER_STRAY: usize = 100_000;
 const LETTERS_PER_STRAY: usize = 100;
 /// The allowance is the whole file's, but one that is so far over it is not read to its end.
 const STRAYS_AHEAD_MAX: usize = 1000;
-
-pub(super) fn begins_as_jsonl(start: &[u8]) -> bool {
-    let first_line = start.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
-    start.starts_with(b"{\"")
-        || serde_json::from_slice::<Map<_, _>>(first_line).is_ok_and(|row| !row.is_empty())
-}
-
-pub(super) fn jsonl(
-    mut file: &File,
-    mut reader: impl BufRead,
-    column: &str,
-    chunker: &mut Chunker,
-) -> Result<(), Problem> {
-    let mut line = Vec::new();
-    loop {
-        line.clear();
-        if reader.by_ref().take(ROW_BYTES_MAX).read_until(b'\n', &mut line).map_err(Problem::damaged)? == 0 {
-            return Ok(());
-        }
-        if line.len() as u64 == ROW_BYTES_MAX {
-            return Err(Problem::LineTooLong(ROW_BYTES_MAX >> 20));
-        }
-        if chunker.chunk.text.is_empty() {
-            chunker.position = file.stream_position().map_err(Problem::damaged)?;
-        }
-        if line.trim_ascii().is_empty() {
-            chunker.row(None)?;
-            continue;
-        }
-        let line = str::from_utf8(&line).map_err(|_| Problem::NotUtf8)?;
-        let row: Map<_, _> = serde_json::from_str(line).map_err(|error| {
-            // Its own count of lines is always 1, and would mislead.
-            Problem::NotJson(error.to_string().replace("line 1 column", "byte"))
-        })?;
-        match row.get(column) {
-            Some(Value::String(text)) => chunker.row(Some(text))?,
-            Some(Value::Null) => chunker.row(None)?,
-            Some(_) => return Err(Problem::ColumnNotText(column.into())),
-            None => {
-                return Err(Problem::NoColumn {
-                    wanted: column.into(),
-                    found: row.keys().cloned().collect(),
-                });
-            }
-        }
-    }
-}
 
 /// The whole file is one document.
 pub(super) fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker) -> Result<(), Problem> {
@@ -91,13 +42,13 @@ pub(super) fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker
         if has_many_controls(&text) {
             return Err(Problem::NotText);
         }
-        match chunker.is_verbatim {
+        match chunker.data.is_verbatim {
             true => chunker.chunk.text.extend(&text),
             false => chunker.append(&text),
         }
         chunker.rows += count_lines(&text);
         if is_last {
-            if bytes > 0 && !chunker.is_verbatim {
+            if bytes > 0 && !chunker.data.is_verbatim {
                 chunker.end_document();
             }
             return Ok(());

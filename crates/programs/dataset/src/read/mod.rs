@@ -1,6 +1,8 @@
 //! One file, of any kind, as chunks of text in which each document ends with [`END_OF_TEXT`].
 
+mod bad_rows;
 mod delimited;
+mod json;
 mod lines;
 mod tables;
 mod unpack;
@@ -8,6 +10,8 @@ mod unpack;
 use std::fs::File;
 use std::io::{BufReader, Read, Seek};
 
+use self::bad_rows::BadRows;
+pub use self::bad_rows::Skipped;
 use crate::error::Problem;
 use crate::files::{DataFile, TableFormat};
 use crate::{DatasetError, END_OF_TEXT};
@@ -26,13 +30,15 @@ pub(crate) struct Chunk {
     pub documents: u64,
     /// About how much of the file it took.
     pub file_bytes: u64,
+    pub skipped: Skipped,
 }
 
 /// Gathers rows into chunks, and counts them so that an error can name its row.
 struct Chunker<'a> {
     chunk: Chunk,
     rows: u64,
-    is_verbatim: bool,
+    bad_rows: BadRows,
+    data: &'a DataFile,
     /// How far into the file the reader is, and was when the last chunk went.
     position: u64,
     reported: u64,
@@ -40,11 +46,7 @@ struct Chunker<'a> {
 }
 
 /// Gives `take` each chunk, until it returns false. The same file always gives the same chunks.
-pub(crate) fn read(
-    data: &DataFile,
-    column: &str,
-    take: &mut dyn FnMut(Chunk) -> bool,
-) -> Result<(), DatasetError> {
+pub(crate) fn read(data: &DataFile, take: &mut dyn FnMut(Chunk) -> bool) -> Result<(), DatasetError> {
     let mut head = Vec::new();
     let open = |head: &mut Vec<u8>| {
         let mut file = File::open(&data.path)?;
@@ -55,21 +57,33 @@ pub(crate) fn read(
     let mut chunker = Chunker {
         chunk: Chunk::default(),
         rows: 0,
-        is_verbatim: data.is_verbatim,
+        bad_rows: BadRows::default(),
+        data,
         position: 0,
         reported: 0,
         take,
     };
+    let column = &data.column;
     let outcome = match data.table() {
         _ if head.starts_with(b"version https://git-lfs") => Err(Problem::LfsPointer),
         _ if head.starts_with(b"PAR1") => tables::parquet(file, column, &mut chunker),
+        _ if head.starts_with(b"ARROW1\0") => tables::arrow_file(&file, column, &mut chunker),
+        _ if head.starts_with(b"FEA1\0") => Err(Problem::OtherKind("Feather version 1")),
         Some(TableFormat::Parquet) => tables::parquet(file, column, &mut chunker),
-        Some(TableFormat::Arrow) => tables::arrow(file, column, &mut chunker),
+        Some(TableFormat::Arrow) => tables::arrow_stream(&file, column, &mut chunker),
         table => read_textual(&file, &head, table, column, &mut chunker),
     };
     chunker.position = data.bytes;
-    match outcome.and_then(|()| chunker.send()) {
-        Ok(()) | Err(Problem::Stopped) => Ok(()),
+    match outcome {
+        Ok(()) => {
+            std::mem::take(&mut chunker.bad_rows).check(&data.path, chunker.rows)?;
+            let _whether_more_is_wanted = chunker.send();
+            Ok(())
+        }
+        Err(Problem::Stopped) if chunker.bad_rows.are_far_too_many(chunker.rows) => {
+            chunker.bad_rows.check(&data.path, chunker.rows)
+        }
+        Err(Problem::Stopped) => Ok(()),
         Err(problem) => Err(DatasetError::Row { path: data.path.clone(), row: chunker.rows + 1, problem }),
     }
 }
@@ -84,13 +98,13 @@ fn read_textual(
 ) -> Result<(), Problem> {
     let (start, rest) = unpack::open(file, head)?;
     let reader = BufReader::with_capacity(CHUNK_BYTES, start.as_slice().chain(rest));
-    let begun = || match lines::begins_as_jsonl(&start) {
-        true => Some(TableFormat::Jsonl),
+    let begun = || match json::begins_as_table(&start) {
+        true => Some(TableFormat::Json),
         false => delimited::begins_as_table(&start, column).then_some(TableFormat::Delimited),
     };
     match named.or_else(begun) {
         Some(TableFormat::Delimited) => delimited::read(file, &start, reader, column, chunker),
-        Some(_) => lines::jsonl(file, reader, column, chunker),
+        Some(_) => json::read(file, &start, reader, column, chunker),
         None => lines::text(file, reader, chunker),
     }
 }
@@ -104,6 +118,28 @@ impl Chunker<'_> {
         }
         self.rows += 1;
         if self.chunk.text.len() >= CHUNK_BYTES { self.send() } else { Ok(()) }
+    }
+
+    fn row_unless_bad(&mut self, text: Result<Option<impl AsRef<str>>, Problem>) -> Result<(), Problem> {
+        match text {
+            Ok(text) => self.row(text.as_ref().map(AsRef::as_ref)),
+            Err(problem) => self.skip(problem),
+        }
+    }
+
+    /// Only for a row whose end is known, so that no other is lost with it.
+    fn skip(&mut self, problem: Problem) -> Result<(), Problem> {
+        self.rows += 1;
+        self.chunk.skipped.add(self.bad_rows.note(&self.data.path, self.rows, problem));
+        if self.bad_rows.are_far_too_many(self.rows) { Err(Problem::Stopped) } else { Ok(()) }
+    }
+
+    /// Asks the system only once for each chunk.
+    fn note_position(&mut self, mut file: &File) -> Result<(), Problem> {
+        if self.chunk.text.is_empty() {
+            self.position = file.stream_position().map_err(Problem::damaged)?;
+        }
+        Ok(())
     }
 
     fn append(&mut self, text: &[u8]) {

@@ -1,10 +1,11 @@
-//! One column of a parquet file, or of the Arrow stream that Hugging Face's `save_to_disk` writes.
+//! One column of a parquet file, or of Arrow: a stream, as Hugging Face's `save_to_disk` writes, or a file (Feather).
 
 use std::fs::File;
 use std::io::Seek;
 
 use arrow_array::cast::AsArray;
-use arrow_ipc::reader::StreamReader;
+use arrow_array::{Array, ArrayRef, RecordBatchReader};
+use arrow_ipc::reader::{FileReader as ArrowFileReader, StreamReader};
 use parquet::column::reader::ColumnReader;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
@@ -56,17 +57,50 @@ pub(super) fn parquet(file: File, column: &str, chunker: &mut Chunker) -> Result
     Ok(())
 }
 
-pub(super) fn arrow(file: File, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
-    let reader = StreamReader::try_new_buffered(&file, None).map_err(Problem::damaged)?;
+pub(super) fn arrow_stream(file: &File, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
+    arrow(file, StreamReader::try_new_buffered(file, None).map_err(Problem::damaged)?, column, chunker)
+}
+
+pub(super) fn arrow_file(file: &File, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
+    arrow(file, ArrowFileReader::try_new_buffered(file, None).map_err(Problem::damaged)?, column, chunker)
+}
+
+fn arrow(
+    mut file: &File,
+    reader: impl RecordBatchReader,
+    column: &str,
+    chunker: &mut Chunker,
+) -> Result<(), Problem> {
     let index = find(column, reader.schema().fields().iter().map(|field| field.name().clone()).collect())?;
     for rows in reader {
         let rows = rows.map_err(Problem::damaged)?;
-        chunker.position = (&file).stream_position().map_err(Problem::damaged)?;
-        match (rows.column(index).as_string_opt::<i32>(), rows.column(index).as_string_opt::<i64>()) {
-            (Some(cells), _) => cells.iter().try_for_each(|text| chunker.row(text))?,
-            (_, Some(cells)) => cells.iter().try_for_each(|text| chunker.row(text))?,
-            _ => return Err(Problem::ColumnNotText(column.into())),
+        chunker.position = file.stream_position().map_err(Problem::damaged)?;
+        for cell in cells(rows.column(index)).ok_or_else(|| Problem::ColumnNotText(column.into()))? {
+            chunker.row(cell.map(str::from_utf8).transpose().map_err(|_| Problem::NotText)?)?;
         }
     }
     Ok(())
+}
+
+/// The bytes of each cell that is not null, if the column has any of Arrow's layouts for strings.
+fn cells(column: &ArrayRef) -> Option<Vec<Option<&[u8]>>> {
+    fn bytes<'a, T: AsRef<[u8]> + ?Sized + 'a>(
+        cells: impl IntoIterator<Item = Option<&'a T>>,
+    ) -> Vec<Option<&'a [u8]>> {
+        cells.into_iter().map(|cell| cell.map(T::as_ref)).collect()
+    }
+    if let Some(dictionary) = column.as_any_dictionary_opt() {
+        let values = cells(dictionary.values())?;
+        if values.is_empty() {
+            return Some(vec![None; column.len()]);
+        }
+        let keys = dictionary.normalized_keys().into_iter().enumerate();
+        return Some(keys.map(|(row, key)| values[key].filter(|_| column.is_valid(row))).collect());
+    }
+    (column.as_string_opt::<i32>().map(bytes))
+        .or_else(|| column.as_string_opt::<i64>().map(bytes))
+        .or_else(|| column.as_string_view_opt().map(bytes))
+        .or_else(|| column.as_binary_opt::<i32>().map(bytes))
+        .or_else(|| column.as_binary_opt::<i64>().map(bytes))
+        .or_else(|| column.as_binary_view_opt().map(bytes))
 }

@@ -1,15 +1,18 @@
-//! A file's bytes as UTF-8: unpacked from gzip or zstd, and decoded if a byte order mark says how.
+//! A file's bytes as UTF-8: unpacked from gzip, xz or zstd, and decoded if a byte order mark says how.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufReader, Read};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
+use lzma_rust2::XzReader;
 
 use crate::error::Problem;
 
 /// Enough to tell a file's kind, and to find a table's header.
 const START_BYTES: u64 = 64 << 10;
+/// The longest window that zstd writes, 2 GiB, as in Reddit's archives. Only a file that has one takes that memory.
+const WINDOW_LOG_MAX: u32 = if usize::BITS < 64 { 30 } else { 31 };
 
 /// The start of the text, and the rest. `head` is the file's first bytes. An archive or the like is refused by name.
 pub(super) fn open<'a>(file: &'a File, head: &[u8]) -> Result<(Vec<u8>, impl Read + use<'a>), Problem> {
@@ -17,8 +20,11 @@ pub(super) fn open<'a>(file: &'a File, head: &[u8]) -> Result<(Vec<u8>, impl Rea
         [0x1f, 0x8b, ..] => Box::new(MultiGzDecoder::new(file)),
         // A frame of data, or the skippable one with which `pzstd` begins.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-            Box::new(zstd::Decoder::new(file).map_err(Problem::damaged)?)
+            let mut decoder = zstd::Decoder::new(file).map_err(Problem::damaged)?;
+            decoder.window_log_max(WINDOW_LOG_MAX).map_err(Problem::damaged)?;
+            Box::new(decoder)
         }
+        [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => Box::new(XzReader::new(BufReader::new(file), true)),
         _ => Box::new(file),
     };
     let mut decoded = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(unpacked);

@@ -1,0 +1,136 @@
+//! Rows of JSON: one on each line, or all in one array. Only one row is in memory at a time.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+
+use serde::Deserializer as _;
+use serde::de::{Error as _, SeqAccess, Visitor};
+use serde_json::value::RawValue;
+
+use super::{Chunker, ROW_BYTES_MAX};
+use crate::error::Problem;
+
+/// Only the wanted field is decoded, so half an emoji in another does no harm.
+type Row<'a> = BTreeMap<String, &'a RawValue>;
+
+pub(super) fn begins_as_table(start: &[u8]) -> bool {
+    let first_line = start.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
+    start.starts_with(b"{\"")
+        || start.iter().filter(|byte| !byte.is_ascii_whitespace()).take(3).eq(b"[{\"")
+        || serde_json::from_slice::<Row>(first_line).is_ok_and(|row| !row.is_empty())
+}
+
+pub(super) fn read(
+    file: &File,
+    start: &[u8],
+    reader: impl BufRead,
+    column: &str,
+    chunker: &mut Chunker,
+) -> Result<(), Problem> {
+    match start.trim_ascii_start().starts_with(b"[") {
+        true => array(file, reader, column, chunker),
+        false => lines(file, reader, column, chunker),
+    }
+}
+
+fn lines(file: &File, mut reader: impl BufRead, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
+    let mut line = Vec::new();
+    loop {
+        line.clear();
+        if reader.by_ref().take(ROW_BYTES_MAX).read_until(b'\n', &mut line).map_err(Problem::damaged)? == 0 {
+            return Ok(());
+        }
+        if line.len() as u64 == ROW_BYTES_MAX {
+            return Err(Problem::LineTooLong(ROW_BYTES_MAX >> 20));
+        }
+        chunker.note_position(file)?;
+        // Files that were joined end to end each have their byte order mark.
+        let text = match str::from_utf8(&line).map(|row| row.trim_start_matches('\u{feff}').trim_ascii_end())
+        {
+            Ok("") => Ok(None),
+            Ok(row) => text_of(row, column),
+            Err(_) => Err(Problem::NotUtf8),
+        };
+        match text {
+            Err(problem) if is_cut_off(&line) => return Err(problem),
+            text => chunker.row_unless_bad(text)?,
+        }
+    }
+}
+
+/// A file that ends in the middle of a row has lost an unknown number of others.
+fn is_cut_off(line: &[u8]) -> bool {
+    !line.ends_with(b"\n") && serde_json::from_slice::<Row>(line).is_err_and(|error| error.is_eof())
+}
+
+fn text_of(row: &str, column: &str) -> Result<Option<String>, Problem> {
+    // The parser's own count of lines is always 1, and would mislead.
+    let row: Row = serde_json::from_str(row)
+        .map_err(|error| Problem::NotJson(error.to_string().replace("line 1 column", "byte")))?;
+    match row.get(column).map(|cell| cell.get()) {
+        Some(cell) if is_text(cell) => decode(cell),
+        Some(_) => Err(Problem::ColumnNotText(column.into())),
+        None => Err(Problem::NoColumn { wanted: column.into(), found: row.into_keys().collect() }),
+    }
+}
+
+fn is_text(value: &str) -> bool {
+    value.starts_with('"') || value == "null"
+}
+
+/// The parser has checked all else about the string.
+fn decode(text: &str) -> Result<Option<String>, Problem> {
+    serde_json::from_str(text).map_err(|_| Problem::LoneSurrogate)
+}
+
+fn array(file: &File, reader: impl Read, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
+    let (row_bytes, mut outcome) = (Cell::new(0), Ok(()));
+    let mut parser = serde_json::Deserializer::from_reader(BufReader::new(Bounded(reader, &row_bytes)));
+    let parsed = parser.deserialize_seq(EachRow(|row: &str| {
+        row_bytes.set(0);
+        let text = if is_text(row) { decode(row) } else { text_of(row, column) };
+        outcome = chunker.note_position(file).and_then(|()| chunker.row_unless_bad(text));
+        outcome.is_ok()
+    }));
+    outcome?;
+    match parsed.and_then(|()| parser.end()) {
+        _ if row_bytes.get() >= ROW_BYTES_MAX => Err(Problem::LineTooLong(ROW_BYTES_MAX >> 20)),
+        Err(error) if error.is_io() || error.is_eof() => Err(Problem::damaged(error)),
+        parsed => parsed.map_err(|error| Problem::BrokenArray(error.to_string())),
+    }
+}
+
+/// Gives each element of an array to a function, until that returns false.
+struct EachRow<F>(F);
+
+impl<'de, F: FnMut(&str) -> bool> Visitor<'de> for EachRow<F> {
+    type Value = ();
+
+    fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("an array")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut rows: A) -> Result<(), A::Error> {
+        while let Some(row) = rows.next_element::<Box<RawValue>>()? {
+            if !self.0(row.get()) {
+                return Err(A::Error::custom("stopped"));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Counts the bytes of the current row, and ends early if they are too many.
+struct Bounded<'a, R>(R, &'a Cell<u64>);
+
+impl<R: Read> Read for Bounded<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Self(reader, row_bytes) = self;
+        let bytes = reader.take(ROW_BYTES_MAX - row_bytes.get()).read(buffer)?;
+        row_bytes.set(row_bytes.get() + bytes as u64);
+        Ok(bytes)
+    }
+}
