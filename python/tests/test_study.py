@@ -49,7 +49,7 @@ def as_exported(tensors, s):
     for number, place in enumerate(torch.cartesian_prod(*map(torch.arange, (s.layers, *s.grid))).tolist()):
         for name in ("input", "output"):
             named[f"experts.{'.'.join(map(str, place))}.{name}"] = tensors[f"expert_{name}"][number]
-    return named
+    return {f"{name}.weight": tensor for name, tensor in named.items()}
 
 
 def test_the_baseline_has_the_loss_and_the_gradients_of_the_exported_model():

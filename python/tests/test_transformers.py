@@ -90,14 +90,14 @@ def test_hidden_states_run_from_the_embedding_to_what_the_head_reads():
     output = model(FIRST, output_hidden_states=True)
     first, *_, last = output.hidden_states
     assert len(output.hidden_states) == SIZES["layers"] + 1
-    assert_close(first, model.model.embedding[FIRST])
-    assert_close(last @ model.model.head.T + model.model.head_bias.T, output.logits)
+    assert_close(first, model.get_input_embeddings()(FIRST))
+    assert_close(last @ model.model.head.weight.T + model.model.head_bias.weight.T, output.logits)
     assert len(random_model(output_hidden_states=True)(FIRST).hidden_states) == SIZES["layers"] + 1
 
 
 def test_the_usual_arguments_work(model):
     expected = model(FIRST, labels=FIRST)
-    assert_close(model(inputs_embeds=model.model.embedding[FIRST]).logits, expected.logits)
+    assert_close(model(inputs_embeds=model.get_input_embeddings()(FIRST)).logits, expected.logits)
     assert_close(model(FIRST, logits_to_keep=torch.tensor([2])).logits, expected.logits[:, 2:3])
     assert_close(model(FIRST, shift_labels=torch.tensor([EXAMPLES[0][1:] + [-100]])).loss, expected.loss)
     assert type(model(FIRST, return_dict=False, output_attentions=False)) is tuple

@@ -1,6 +1,6 @@
 """An exported model in plain PyTorch, with no swarm and no native code. Every export has a copy of this file.
 
-It computes what `crates/node/model/src/architecture/transformer.rs` does, and a test holds the two together. Parameters
+It computes what `crates/node/model/src/architecture/transformer.rs` does, and a test holds the two together. Modules
 have the names of the export's tensors, and the config has every setting of the run's model. In the shapes,
 `B` is sequences, `T` their length, `S` that with the positions already seen, `N = B·T`, `W` the width, `H`
 heads, `D` the head width, `E` the experts' width and `K` the experts that a token visits.
@@ -33,6 +33,8 @@ REPLACED = "a new export took its place meanwhile, so try again"
 
 # Appends keys and values `[B, _, T, _]` to a numbered slot, and returns all that the slot then has.
 Cache = Callable[[Tensor, Tensor, int], tuple[Tensor, Tensor]]
+# Finds an expert by its name. Offloading would try to move a module that a layer was given as an argument.
+Experts = Callable[[str], nn.Module]
 
 
 def no_cache(keys: Tensor, values: Tensor, slot: int) -> tuple[Tensor, Tensor]:
@@ -55,24 +57,30 @@ def identity_of(folder: Path) -> list[tuple[str, int, int, int]]:
     return found
 
 
+def key_of(name: str) -> str:
+    """A tensor's name in an export, to its key in the model's `state_dict`."""
+    name = name.removeprefix("model.").removesuffix(".weight")  # `save_pretrained` may add these.
+    return name if name.startswith("routing.") else f"{name}.weight"
+
+
 def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32) -> ExportedModel:
     """Reads a folder that `hivemesh export` wrote. The model can be moved and fine-tuned as any other."""
     try:
         files = files_of(folder)
-        before = identity_of(files), Path(files, "versions.json").read_bytes()
+        before = identity_of(files), [path.read_bytes() for path in files.glob("versions.json")]
         config = SimpleNamespace(**json.loads(Path(files, "config.json").read_text()))
         if getattr(config, "format", None) != FORMAT:
             raise ValueError(f"its format is not {FORMAT}, so another version of hivemesh wrote it")
-        config.experts_per_token = config.top_k
+        config.experts_per_token = getattr(config, "experts_per_token", None) or config.top_k
         with torch.device("meta"):
             model = ExportedModel(config)
         tensors = {
-            name: tensor if name.startswith("routing.") else tensor.to(dtype)
+            key_of(name): tensor if "routing." in name else tensor.to(dtype)
             for path in files.glob("model*.safetensors")
             if path.exists()  # An export that was cut off may leave a link to nothing.
             for name, tensor in load_file(path).items()
         }
-        after = identity_of(files), Path(files, "versions.json").read_bytes()
+        after = identity_of(files), [path.read_bytes() for path in files.glob("versions.json")]
         if files_of(folder) != files or after != before:
             raise ValueError(REPLACED)
         model.load_state_dict(tensors, assign=True)
@@ -87,12 +95,12 @@ class ExportedModel(nn.Module):
     def __init__(self, config: Any) -> None:
         super().__init__()
         self.config = config
-        self.embedding = matrix(config.vocab, config.width)
+        self.embedding = nn.Embedding(config.vocab, config.width)
         self.layers = nn.ModuleList(Layer(config, layer) for layer in range(config.layers))
         self.experts = grid_of_experts(config, config.grid)
         self.routing = Routing(config)
         self.head = matrix(config.vocab, config.width)
-        self.head_bias = matrix(config.vocab, 1)
+        self.head_bias = nn.Embedding(config.vocab, 1)
 
     def forward(self, tokens: Tensor, mask: Tensor | None = None, cache: Cache = no_cache) -> Tensor:
         """Token ids `[B, T]` to logits `[B, T, vocab]`. The `mask`, `[B, S]`, is zero for padding."""
@@ -114,26 +122,28 @@ class ExportedModel(nn.Module):
         layers, rounds = self.config.layers, self.config.rounds
         round_ends = {(index + 1) * layers // rounds for index in range(rounds)}
         h, seen = self.embed(tokens, mask, cache, examples)
-        attention_bias = self.alibi(tokens.shape[1], seen, mask, examples).to(h.dtype)
-        routing_bias = (self.routing.bias + self.routing.skew).reshape(self.config.grid)
+        attention_bias = self.alibi(tokens, seen, mask, examples).to(h.dtype)
+        routing_bias = self.routing().reshape(self.config.grid)
         replies = torch.zeros_like(h)
         for done, layer in enumerate(self.layers, start=1):
             if streams is not None:
                 streams.append(h)
-            h, reply = layer(h, attention_bias, cache, self.experts, routing_bias)
-            replies = replies + reply
+            h, reply = layer(h, attention_bias, cache, self.experts.get_submodule, routing_bias)
+            replies = replies.to(reply.device) + reply
             if done in round_ends:
                 h, replies = h + replies, torch.zeros_like(h)
         return h
 
     def lm_head(self, h: Tensor) -> Tensor:
-        return functional.linear(rms_norm(h), self.head, self.head_bias.flatten())
+        logits: Tensor = self.head(rms_norm(h))
+        bias: Tensor = self.head_bias(torch.arange(logits.shape[-1], device=h.device))
+        return logits + bias.flatten().to(logits)
 
     def embed(
         self, tokens: Tensor, mask: Tensor | None, cache: Cache, examples: Tensor | None = None
     ) -> tuple[Tensor, int]:
         """A lagged embedding takes its channels from the last four tokens'. Also returns `S`."""
-        embedded = tokens if tokens.is_floating_point() else functional.embedding(tokens, self.embedding)
+        embedded = tokens if tokens.is_floating_point() else self.embedding(tokens).to(tokens.device)
         # The next tokens will need these, so the cache has one slot more than there are layers.
         embedded = cache(embedded[:, None], embedded[:, None, :, :1], self.config.layers)[0][:, 0]
         length, seen = tokens.shape[1], embedded.shape[1]
@@ -150,9 +160,9 @@ class ExportedModel(nn.Module):
             places = previous.gather(1, places)
         return torch.cat(lagged, 2), seen
 
-    def alibi(self, length: int, seen: int, mask: Tensor | None, examples: Tensor | None = None) -> Tensor:
+    def alibi(self, tokens: Tensor, seen: int, mask: Tensor | None, examples: Tensor | None = None) -> Tensor:
         """`[B or 1, H, T, S]`. The ALiBi bias, with the causal, window, padding and packing masks."""
-        heads, device = self.config.heads, self.embedding.device
+        heads, length, device = self.config.heads, tokens.shape[1], tokens.device
         places = torch.arange(seen, device=device)[None]
         # Padding adds nothing to a distance.
         positions = places if mask is None else (mask != 0).cumsum(1)
@@ -189,6 +199,21 @@ class Routing(nn.Module):
         for name in ("bias", "skew"):
             self.register_buffer(name, torch.zeros(math.prod(config.grid), 1, dtype=torch.float32))
 
+    def forward(self) -> Tensor:
+        return self.bias + self.skew
+
+
+class Gate(nn.Module):
+    """It computes in 32 bits, since rounded scores would choose other experts."""
+
+    def __init__(self, scores: int, width: int) -> None:
+        super().__init__()
+        self.weight = nn.Parameter(torch.empty(scores, width))
+
+    def forward(self, x: Tensor) -> Tensor:
+        with torch.autocast(x.device.type, enabled=False):
+            return functional.linear(x.float(), self.weight.float())
+
 
 class Expert(nn.Module):
     def __init__(self, config: Any) -> None:
@@ -197,7 +222,7 @@ class Expert(nn.Module):
         self.output = matrix(config.expert_width, config.expert_hidden)
 
     def forward(self, x: Tensor) -> Tensor:
-        return functional.linear(functional.linear(x, self.input).relu().square(), self.output)
+        return project(project(x, self.input).relu().square(), self.output)
 
 
 def grid_of_experts(config: Any, sides: list[int]) -> nn.Module:
@@ -220,25 +245,22 @@ class Layer(nn.Module):
         width, attention_width = config.width, config.heads * config.head_width
         self.query, self.key, self.value = (matrix(attention_width, width) for _ in range(3))
         self.output = matrix(width, attention_width)
-        self.gate = matrix(sum(self.sides), width)
+        self.gate = Gate(sum(self.sides), width)
         self.down = matrix(config.expert_width, width) if config.expert_width != width else None
         self.up = matrix(width, config.expert_width) if config.expert_width != width else None
 
     def forward(
-        self, h: Tensor, attention_bias: Tensor, cache: Cache, experts: nn.Module, routing_bias: Tensor
+        self, h: Tensor, attention_bias: Tensor, cache: Cache, experts: Experts, routing_bias: Tensor
     ) -> tuple[Tensor, Tensor]:
         """The stream after attention, and the experts' reply to it; both `[B, T, W]`."""
         h = h + self.attend(rms_norm(h), attention_bias, cache)
         x = rms_norm(h).flatten(0, 1)
-        # Rounded scores would choose other experts.
-        with torch.autocast(x.device.type, enabled=False):
-            gate = functional.linear(x.float(), self.gate.float())
-        chosen, scores = self.route(gate, routing_bias[self.slab].flatten())
+        chosen, scores = self.route(self.gate(x), routing_bias[self.slab].flatten())
         x, weights = project(x, self.down), scores.softmax(1).to(x.dtype)
         mixed = torch.zeros_like(x, dtype=weights.dtype)  # [N, E]
         for expert in chosen.unique().tolist():
             rows, ranks = (chosen == expert).nonzero(as_tuple=True)
-            reply = experts.get_submodule(self.expert_names[expert])(x[rows])
+            reply = experts(self.expert_names[expert])(x[rows]).to(x.device)
             mixed.index_add_(0, rows, weights[rows, ranks, None] * reply)
         return h, project(mixed, self.up).view_as(h)
 
@@ -275,12 +297,12 @@ def previous_places(places: Tensor, mask: Tensor | None, examples: Tensor | None
     return previous * (functional.pad(examples, (1, 0)).gather(1, previous) == examples)
 
 
-def matrix(outputs: int, inputs: int) -> nn.Parameter:
-    return nn.Parameter(torch.empty(outputs, inputs))
+def matrix(outputs: int, inputs: int) -> nn.Module:
+    return nn.Linear(inputs, outputs, bias=False)
 
 
-def project(x: Tensor, weight: Tensor | None) -> Tensor:
-    return x if weight is None else functional.linear(x, weight)
+def project(x: Tensor, linear: Callable[[Tensor], Tensor] | None) -> Tensor:
+    return x if linear is None else linear(x)
 
 
 def rms_norm(h: Tensor) -> Tensor:

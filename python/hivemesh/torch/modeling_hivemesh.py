@@ -28,6 +28,10 @@ MODEL_FOR_CAUSAL_LM_MAPPING_NAMES["hivemesh"] = "HivemeshForCausalLM"
 LOSS_OPTIONS = ("num_items_in_batch", "ignore_index", "shift_labels")
 # These only repeat what the cache and `cu_seq_lens_q` say.
 REDUNDANT_OPTIONS = ("cache_position", "cu_seq_lens_k", "max_length_q", "max_length_k")
+# An export names each matrix as its module is named.
+MATRICES = "embedding query key value output gate down up input head head_bias".split()
+# Saving reverses these, and would write a `$` into the names.
+KEY_MAPPING = {f"{name}(?!.)": f"{name}.weight" for name in MATRICES}
 
 
 def folder_of(name, options) -> Path:
@@ -69,6 +73,7 @@ class HivemeshConfig(PretrainedConfig):
 class HivemeshForCausalLM(PreTrainedModel, GenerationMixin):
     config_class = HivemeshConfig
     base_model_prefix = "model"
+    _no_split_modules = ["Layer", "Expert"]
 
     def __init__(self, config: HivemeshConfig) -> None:
         super().__init__(config)
@@ -80,6 +85,7 @@ class HivemeshForCausalLM(PreTrainedModel, GenerationMixin):
         """`transformers` opens one file at a time, and would take some of each of two exports."""
         folder = folder_of(pretrained_model_name_or_path, options)
         before = identity_of(folder)
+        options.setdefault("key_mapping", KEY_MAPPING)
         loaded = super().from_pretrained(pretrained_model_name_or_path, *arguments, **options)
         config_folder, text = getattr(options.get("config"), "read_from", (None, None))
         if (config_folder == folder and config_text(folder) != text) or identity_of(folder) != before:
@@ -88,6 +94,22 @@ class HivemeshForCausalLM(PreTrainedModel, GenerationMixin):
 
     def _init_weights(self, module: nn.Module) -> None:
         """Every weight comes from the export."""
+
+    def get_input_embeddings(self) -> nn.Module:
+        return self.model.embedding
+
+    def set_input_embeddings(self, embedding: nn.Module) -> None:
+        self.model.embedding = embedding
+
+    def get_output_embeddings(self) -> nn.Module:
+        return self.model.head
+
+    def set_output_embeddings(self, head: nn.Module) -> None:
+        """New tokens get the mean of the others' biases."""
+        old, vocab = self.model.head_bias.weight, head.out_features
+        bias = torch.cat([old, old.mean().expand(max(vocab - len(old), 0), 1)])[:vocab].detach()
+        self.model.head = head
+        self.model.head_bias = nn.Embedding.from_pretrained(bias, freeze=not old.requires_grad)
 
     @can_return_tuple
     def forward(
