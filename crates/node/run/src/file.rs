@@ -23,6 +23,9 @@ pub const RUN_FILE_FORMAT: Format<RunFile> = Format::new("run file", 1);
 #[serde(deny_unknown_fields)]
 pub struct RunFile {
     pub name: String,
+    /// The model's licence, such as `apache-2.0`, for its exports.
+    #[serde(default, alias = "license", skip_serializing_if = "Option::is_none")]
+    pub licence: Option<String>,
     /// Seconds of training over which learning rates decay, for the lab. A real run has a `schedule`.
     pub train_s: Option<f64>,
     /// Names the weights that the run starts from, if they are not its seed's.
@@ -92,6 +95,7 @@ impl RunFile {
             model,
             data: None,
             attachments: None,
+            licence: None,
             snapshots: Retention::default(),
             schedule: Schedule::default(),
             validation: None,

@@ -42,6 +42,11 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
         String::from("# A Hivemesh run. Edit it freely until `join --found`, which signs it for good.\n\n");
     writeln!(text, "format = {:?}\n", RUN_FILE_FORMAT.tag())?;
     writeln!(text, "# Shown to volunteers.\nname = {}\n", toml::Value::from(run.name.as_str()))?;
+    writeln!(text, "# The model's licence, which its exports state.")?;
+    match &run.licence {
+        Some(licence) => writeln!(text, "licence = {}\n", toml::Value::from(licence.as_str()))?,
+        None => writeln!(text, "# licence = \"apache-2.0\"\n")?,
+    }
     let left_out = if run.councils.is_none() { "# " } else { "" };
     writeln!(text, "# The Raft groups among which the parts are divided [default: one for 512 parts].")?;
     writeln!(text, "{left_out}councils = {}", run.councils())?;
@@ -139,6 +144,7 @@ mod tests {
         let schedule = Schedule { tokens: Some(1 << 40), rate: 0.5, warm_up_tokens: 7, decay_share: 0.2 };
         let full = RunFile {
             schedule,
+            licence: Some("mit".into()),
             validation: Some(Validation::default()),
             data: Some(data),
             ..RunFile::new("full", model)
