@@ -70,3 +70,23 @@ def train_and_save(swarm, experts):
         rows, gradient = torch.randn(2, 64, swarm.run.expert_width)
         swarm.backward(swarm.forward(name, rows).ticket, gradient)
     eventually(lambda: all((swarm.expert_weights(name).output != before[name]).any() for name in experts))
+
+
+@pytest.fixture(scope="session", params=[(0, 64), (8, 32)], ids=["convolution", "state and latent"])
+def stock(request, binary, tmp_path_factory):
+    """A workspace with one trained `nemotron_h`, exported in each format."""
+    from commands import CORPUS, Workspace, nemotron_h
+
+    space, (state, expert_width) = Workspace(binary, tmp_path_factory.mktemp("stock")), request.param
+    sizes = ["layers=3", "rounds=2", "grid=[4,5,2]", "top_k=3", "context=32", f"expert_width={expert_width}"]
+    space.init("--data", CORPUS, settings=[nemotron_h(state), *sizes])
+    with space.swarm(hosts=2):
+        eventually(lambda: (space.export() or {}).get("trunk.0", [0])[-1] >= 40, timeout_s=300, pause_s=2)
+    for name, flags in dict(
+        model=["--dtype=f32"],
+        compact=["--file-mb=0.2"],
+        gguf=["--format=gguf"],
+        wide_gguf=["--format=gguf", "--dtype=f32"],
+    ).items():
+        space.run("export", name, *flags, "--from-folders", "founder", "host0", "host1")
+    return space

@@ -3,12 +3,13 @@
 import contextlib
 import json
 import shutil
-import socket
 import subprocess
 
 import pytest
 import torch
+from commands import free_port
 from conftest import DEVICE, ROOT, TEXTS, eventually
+from peft import LoraConfig, get_peft_model
 from safetensors import safe_open
 from safetensors.torch import load_file, save_file
 from tokenizers import Tokenizer, models, pre_tokenizers, processors
@@ -21,12 +22,6 @@ from hivemesh.torch import load_export
 SKEW = 'skew={expert_share=0.1,call_share=0.3,layout="scattered"}'
 MODEL = ["layers=3", "rounds=2", "grid=[7,5,2]", "expert_width=32", "context=32", SKEW]
 CORPUS, HELD_OUT = TEXTS / "source.txt.gz", ROOT / "LICENSE"
-
-
-def free_port():
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
 
 
 @pytest.fixture(scope="module")
@@ -78,7 +73,7 @@ def test_the_loaded_model_can_be_trained_further(exported):
     logits = model(torch.randint(256, (2, 9), device=DEVICE))
     logits.logsumexp(2).sum().backward()
     assert logits.shape == (2, 9, 256)
-    assert model.embedding.grad.any() and model.layers[0].gate.grad.any()
+    assert model.embedding.weight.grad.any() and model.layers[0].gate.weight.grad.any()
 
 
 def ours(binary, folder, prompt, *flags):
@@ -108,6 +103,43 @@ def test_transformers_gives_our_logits(binary, exported, name):
         torch.testing.assert_close(logits[length - 1], expected, atol=1e-4, rtol=0)
 
 
+@pytest.mark.parametrize("share", [0.2, 0.6])
+def test_a_model_that_exceeds_the_memory_is_offloaded(exported, tmp_path, share):
+    room = int((exported[0] / "model.safetensors").stat().st_size * share)
+    split = AutoModelForCausalLM.from_pretrained(
+        exported[0],
+        trust_remote_code=True,
+        device_map="auto",
+        max_memory={"cpu": room},
+        offload_folder=tmp_path,
+    )
+    assert {"cpu", "disk"} == set(split.hf_device_map.values())
+    whole, tokens = pretrained(exported[0]).cpu(), ids("pub fn load").cpu()
+    torch.testing.assert_close(split(tokens).logits, whole(tokens).logits, atol=1e-4, rtol=0)
+    assert torch.equal(*(model.generate(tokens, max_new_tokens=5) for model in (split, whole)))
+
+
+def test_a_model_with_new_tokens_and_lora_on_all_linear_layers_comes_back(binary, exported, tmp_path):
+    model, tokens = pretrained(exported[0]), ids("zqzqzqzqzqzq")
+    before = model(tokens, labels=tokens)
+    model.resize_token_embeddings(260)
+    torch.testing.assert_close(model(tokens).logits[..., :256], before.logits)
+    model = get_peft_model(model, LoraConfig(target_modules="all-linear", task_type="CAUSAL_LM"))
+    optimizer = torch.optim.Adam(model.parameters(), lr=0.01)
+    for _ in range(10):
+        model(tokens, labels=tokens).loss.backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    model.merge_and_unload().save_pretrained(tmp_path)
+
+    after = pretrained(tmp_path)(tokens, labels=tokens)
+    assert after.loss < before.loss - 1
+    expected = torch.tensor(json.loads(ours(binary, tmp_path, "zqzqzqzqzqzq", "--logits")))
+    assert len(expected) == 260
+    torch.testing.assert_close(after.logits[0, -1].cpu(), expected, atol=1e-4, rtol=0)
+    torch.testing.assert_close(load_export(tmp_path)(tokens.cpu())[0, -1], expected, atol=1e-4, rtol=0)
+
+
 def test_an_ordinary_embedding_gives_our_logits_too(binary, exported, tmp_path):
     folder, text = shutil.copytree(exported[0], tmp_path / "model"), "pub fn load"
     config = json.loads((folder / "config.json").read_text())
@@ -123,7 +155,7 @@ def test_an_export_whose_swap_was_cut_off_without_links_is_read_where_its_note_s
     with pytest.raises(ValueError, match="can't load"):
         load_export(tmp_path)
     (tmp_path / ".export-swap/turned").write_text("config.json")
-    assert torch.equal(load_export(tmp_path).head, load_export(exported[0]).head)
+    assert torch.equal(load_export(tmp_path).head.weight, load_export(exported[0]).head.weight)
 
 
 def test_the_default_export_runs_in_bf16_at_nearly_the_same_loss(exported):

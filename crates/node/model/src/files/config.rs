@@ -6,7 +6,7 @@ use std::path::Path;
 use hivemesh_ids::Version;
 use serde_json::{Map, Value, json};
 
-use super::{FileError, FloatType, PartVersions, read};
+use super::{FileError, FloatType, PartVersions, Why, damaged, locate, nemotron_h, read, unsupported};
 use crate::{FORMAT, ModelSpec};
 
 pub const CONFIG: &str = "config.json";
@@ -21,26 +21,36 @@ pub const TRANSFORMERS_FILES: [(&str, &str); 2] = [
 
 type NamedVersions = BTreeMap<String, (u32, u32, u64)>;
 
-/// What `config.json` holds beside the spec. All but the format are for `transformers`.
-fn extras(float_type: FloatType, end_of_text: Option<u32>) -> [(&'static str, Value); 6] {
-    let classes = json!({
+/// What `config.json` says of the model's tokens.
+#[derive(Clone, Copy, Default)]
+pub struct Vocabulary {
+    /// The token that ended each document in training, at which generating stops.
+    pub end_of_text: Option<u32>,
+    /// Its tokens are known not to be bytes, so it is of no use without its tokenizer.
+    pub needs_tokenizer: bool,
+}
+
+pub fn config_json(spec: &ModelSpec, float_type: FloatType, vocabulary: Vocabulary) -> Value {
+    let mut config =
+        if spec.architecture.is_hivemesh() { own_json(spec) } else { nemotron_h::config::to_json(spec) };
+    config["format"] = json!(FORMAT);
+    config["dtype"] = json!(if float_type == FloatType::F32 { "float32" } else { "bfloat16" });
+    config["eos_token_id"] = json!(vocabulary.end_of_text);
+    if vocabulary.needs_tokenizer {
+        config["needs_tokenizer"] = json!(true);
+    }
+    config
+}
+
+fn own_json(spec: &ModelSpec) -> Value {
+    let mut config = json!(spec);
+    config["lagged_embedding"] = json!(spec.has_lagged_embedding());
+    config["model_type"] = json!("hivemesh");
+    config["architectures"] = json!(["HivemeshForCausalLM"]);
+    config["auto_map"] = json!({
         "AutoConfig": "modeling_hivemesh.HivemeshConfig",
         "AutoModelForCausalLM": "modeling_hivemesh.HivemeshForCausalLM",
     });
-    [
-        ("format", json!(FORMAT)),
-        ("model_type", json!("hivemesh")),
-        ("architectures", json!(["HivemeshForCausalLM"])),
-        ("auto_map", classes),
-        ("dtype", json!(if float_type == FloatType::F32 { "float32" } else { "bfloat16" })),
-        ("eos_token_id", json!(end_of_text)),
-    ]
-}
-
-pub fn config_json(spec: &ModelSpec, float_type: FloatType, end_of_text: Option<u32>) -> Value {
-    let mut config = json!(spec);
-    config["lagged_embedding"] = json!(spec.has_lagged_embedding());
-    extras(float_type, end_of_text).into_iter().for_each(|(key, value)| config[key] = value);
     config
 }
 
@@ -49,28 +59,41 @@ pub fn generation_config_json(end_of_text: Option<u32>) -> Value {
     json!({ "use_cache": true, "eos_token_id": end_of_text, "pad_token_id": end_of_text })
 }
 
-pub fn read_spec(dir: &Path) -> Result<ModelSpec, FileError> {
-    read(dir, CONFIG, |bytes| {
-        let mut config: Map<_, _> = serde_json::from_slice(bytes)?;
-        if config.get("format") != Some(&FORMAT.into()) {
-            return Err(format!("its format is not {FORMAT}, so another version of hivemesh wrote it").into());
+pub fn read_config(dir: &Path) -> Result<(ModelSpec, Vocabulary), FileError> {
+    let config = Value::Object(read(dir, CONFIG, |bytes| Ok(serde_json::from_slice(bytes)?))?);
+    let spec = match (&config["format"], &config["model_type"]) {
+        (Value::Null, Value::String(kind)) => {
+            Err(unsupported(dir, format!("it is a {kind} that no run trained")))
         }
-        extras(FloatType::F32, None).into_iter().for_each(|(key, _)| _ = config.remove(key));
-        // Every model had one before it was a setting.
-        config.entry("lagged_embedding").or_insert(true.into());
-        let spec: ModelSpec = serde_json::from_value(config.into())?;
-        spec.validate()?;
-        match spec.dense_params {
-            Some(_) => Err("its trainers brought a model of their own".into()),
-            None => Ok(spec),
+        (format, _) if *format != FORMAT => Err(damaged(
+            &locate(dir, CONFIG),
+            format!("its format is not {FORMAT}, so another version of hivemesh wrote it"),
+        )),
+        (_, kind) if kind == "nemotron_h" => {
+            nemotron_h::config::to_spec(&config).map_err(|why| unsupported(dir, why))
         }
-    })
+        _ => own_spec(&config).map_err(|why| damaged(&locate(dir, CONFIG), why)),
+    }?;
+    // Fine-tuning may make a list of it.
+    let end = &config["eos_token_id"];
+    let end_of_text = end.as_u64().or(end[0].as_u64()).and_then(|id| id.try_into().ok());
+    Ok((spec, Vocabulary { end_of_text, needs_tokenizer: config["needs_tokenizer"] == true }))
 }
 
-pub fn read_end_of_text(dir: &Path) -> Result<Option<u32>, FileError> {
-    read(dir, CONFIG, |bytes| {
-        Ok(serde_json::from_slice::<Value>(bytes)?["eos_token_id"].as_u64().and_then(|id| id.try_into().ok()))
-    })
+/// `save_pretrained` adds settings of its own, and has another name for `top_k`.
+fn own_spec(config: &Value) -> Result<ModelSpec, Why> {
+    let known = json!(ModelSpec::tiny_nemotron_h());
+    let mut settings: Map<_, _> = config.as_object().cloned().unwrap_or_default();
+    settings.retain(|key, _| known.get(key).is_some());
+    settings.extend(config.get("experts_per_token").map(|top_k| ("top_k".into(), top_k.clone())));
+    // Every model had one before it was a setting.
+    settings.entry("lagged_embedding").or_insert(true.into());
+    let spec: ModelSpec = serde_json::from_value(settings.into())?;
+    spec.validate()?;
+    match spec.dense_params {
+        Some(_) => Err("its trainers brought a model of their own".into()),
+        None => Ok(spec),
+    }
 }
 
 pub fn versions_json(spec: &ModelSpec, versions: &PartVersions) -> Value {
@@ -80,7 +103,11 @@ pub fn versions_json(spec: &ModelSpec, versions: &PartVersions) -> Value {
     json!(versions.iter().map(named).collect::<NamedVersions>())
 }
 
+/// A folder that `save_pretrained` wrote has none.
 pub fn read_versions(dir: &Path, spec: &ModelSpec) -> Result<PartVersions, FileError> {
+    if !locate(dir, VERSIONS).exists() {
+        return Ok(PartVersions::new());
+    }
     read(dir, VERSIONS, |bytes| {
         let entry = |(name, (generation, epoch, step)): (String, _)| {
             let part = spec.parse_part(&name).ok_or(format!("there is no part {name}"))?;

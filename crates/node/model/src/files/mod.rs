@@ -1,10 +1,15 @@
-//! An exported model: a folder that other tools can read. `docs/model.md` lists its files and tensors.
+//! An exported model: a folder that other tools can read. `docs/exports.md` lists its files and tensors.
 //!
 //! A [`ExportWriter`] makes one and an [`Export`] reads one, each a part at a time, so that neither needs the
 //! memory for the whole model.
 
 mod config;
+mod derived;
+mod floats;
+mod gguf;
+mod nemotron_h;
 mod reader;
+mod safetensors;
 mod swap;
 mod tensors;
 mod writer;
@@ -15,9 +20,12 @@ use std::{fs, io};
 
 use hivemesh_ids::{PartId, Version};
 
+pub use self::safetensors::Storage;
+pub use config::Vocabulary;
+pub use floats::FloatType;
+pub use gguf::{GGUF_FILE, Gguf, byte_tokenizer_json};
 pub use reader::Export;
 pub use swap::locate;
-pub use tensors::{FloatType, Storage};
 pub use writer::{ExportWriter, is_free_for_export};
 
 use crate::{Bits, CheckpointError, Model, Quantized};
@@ -35,6 +43,12 @@ pub enum FileError {
     Read { path: PathBuf, source: io::Error },
     #[error("{} can't be used ({why}); export the model again", path.display())]
     Damaged { path: PathBuf, why: String },
+    #[error("Hivemesh can't run the model in {}: {why}; give an export, or what `save_pretrained` made of one", path.display())]
+    Unsupported { path: PathBuf, why: String },
+    #[error(
+        "llama.cpp couldn't run this model: {0}; leave out --format gguf, and use transformers or `hivemesh generate`"
+    )]
+    Gguf(String),
     #[error("the save of {part} is unusable: {why}")]
     Checkpoint { part: String, why: CheckpointError },
 }
@@ -43,7 +57,12 @@ pub enum FileError {
 pub fn save(dir: &Path, model: &Model, versions: &PartVersions, storage: Storage) -> Result<(), FileError> {
     let mut writer = ExportWriter::open(dir, model.spec(), storage, None)?;
     for part in (0..model.spec().parts()).map(PartId) {
-        writer.put_weights(part, &model.weights(part), model.bias(part), versions.get(&part).copied())?;
+        writer.put_weights(
+            part,
+            &exact(&model.weights(part)),
+            model.bias(part),
+            versions.get(&part).copied(),
+        )?;
     }
     writer.finish(&[]).map(drop)
 }
@@ -53,8 +72,7 @@ pub fn load(dir: &Path) -> Result<(Model, PartVersions), FileError> {
     let export = Export::open(dir)?;
     let mut model = Model::initial(export.spec());
     for part in (0..export.spec().parts()).map(PartId) {
-        let weights = export.weights(part)?;
-        let quantized = Quantized::new(&weights, weights.len(), Bits::Full);
+        let quantized = exact(&export.weights(part)?);
         model.set(part, quantized, export.bias(part)).map_err(|why| damaged(dir, why))?;
     }
     Ok((model, export.versions().clone()))
@@ -65,6 +83,14 @@ type Why = Box<dyn std::error::Error>;
 
 fn damaged(path: &Path, why: impl ToString) -> FileError {
     FileError::Damaged { path: path.into(), why: why.to_string() }
+}
+
+fn unsupported(path: &Path, why: impl ToString) -> FileError {
+    FileError::Unsupported { path: path.into(), why: why.to_string() }
+}
+
+fn exact(weights: &[f32]) -> Quantized {
+    Quantized::new(weights, weights.len(), Bits::Full)
 }
 
 fn names(dir: &Path) -> Vec<String> {

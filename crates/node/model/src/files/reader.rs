@@ -1,26 +1,22 @@
-//! Reading an export, one part at a time.
+//! Reading an export, or what `save_pretrained` made of one, a part at a time.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use hivemesh_ids::{Fingerprint, PartId};
 use rand::Rng;
-use safetensors::tensor::Metadata;
-use serde::Deserialize;
 
-use super::tensors::{self, BIAS, FloatType, INDEX, Location, ONLY_FILE, Tensor};
-use super::{FileError, PartVersions, config, damaged, locate, read, unreadable};
-use crate::architecture::balance::BIAS_MAX;
+use super::nemotron_h::unfold::Unfolder;
+use super::nemotron_h::{self, Dialect};
+use super::safetensors::{FACTORS, INDEX, OpenFiles, file_names};
+use super::tensors::{Saved, own_tensors};
+use super::{FileError, PartVersions, Vocabulary, config, damaged, derived, exact, locate};
+use crate::architecture::layout::{Block, Weight};
 use crate::codecs::checkpoint::Checkpoint;
-use crate::codecs::quantized::{MAGNITUDE_MAX, max_abs};
 use crate::inference::Inference;
-use crate::{Bits, ModelSpec, Quantized};
+use crate::{ModelSpec, bounded_bias};
 
-/// The limit that the safetensors format itself sets.
-const HEADER_BYTES_MAX: u64 = 100_000_000;
 const OPENINGS_MAX: usize = 8;
 
 /// A model on disk. Only its trunk is ever in memory whole, and only while it is scored or sampled.
@@ -28,11 +24,28 @@ pub struct Export {
     dir: PathBuf,
     spec: ModelSpec,
     versions: PartVersions,
-    end_of_text: Option<u32>,
-    /// Kept open, so that a new export into the same folder can't change the model halfway through.
-    files: Vec<(PathBuf, Mutex<File>)>,
-    locations: BTreeMap<String, Location>,
+    vocabulary: Vocabulary,
+    files: OpenFiles,
+    factors: Option<OpenFiles>,
     biases: Vec<f32>,
+    last_matrix: Mutex<LastMatrix>,
+}
+
+/// A matrix's shards are read one after another, so it is kept until the next one's are.
+#[derive(Default)]
+struct LastMatrix(Option<Weight>, Vec<f32>);
+
+impl LastMatrix {
+    fn rows(
+        &mut self,
+        block: &Block,
+        read: impl FnOnce(Weight) -> Result<Vec<f32>, FileError>,
+    ) -> Result<&[f32], FileError> {
+        if self.0 != Some(block.weight) {
+            *self = Self(Some(block.weight), read(block.weight)?);
+        }
+        Ok(&self.1[block.rows.start * block.columns..][..block.len()])
+    }
 }
 
 impl Export {
@@ -54,30 +67,40 @@ impl Export {
     }
 
     fn open_files(dir: &Path) -> Result<Self, FileError> {
-        let spec = config::read_spec(dir)?;
-        let versions = config::read_versions(dir, &spec)?;
-        let (mut files, mut found) = (Vec::new(), BTreeMap::new());
-        for path in file_names(dir)?.into_iter().map(|name| locate(dir, &name)) {
-            let mut file = File::open(&path).map_err(unreadable(&path))?;
-            let (header, start) = read_header(&mut file).map_err(|why| damaged(&path, why))?;
-            for (name, info) in header.tensors() {
-                let offset = start + info.data_offsets.0 as u64;
-                let place =
-                    |float_type| (Location { file: files.len(), offset, float_type }, info.shape.clone());
-                found.extend(FloatType::of(info.dtype).map(|float_type| (name, place(float_type))));
-            }
-            files.push((path, Mutex::new(file)));
-        }
-        let place = |Tensor { name, shape }| match found.get(&name) {
-            Some((place, found)) if *found == shape => Ok((name, *place)),
-            _ => Err(damaged(dir, format!("it has no {name} of {shape:?} floats"))),
+        let (mut spec, vocabulary) = config::read_config(dir)?;
+        let (versions, is_own) = (config::read_versions(dir, &spec)?, spec.architecture.is_hivemesh());
+        let tensors =
+            if is_own { own_tensors(&spec) } else { nemotron_h::tensors(&spec, Dialect::Transformers) };
+        let (files, mut factors) = (OpenFiles::open(dir, file_names(dir)?, &tensors)?, None);
+        let biases = if is_own {
+            files.numbers(&[files.locations.saved[&Saved::Biases]])?
+        } else {
+            spec = Unfolder { spec: &spec, files: &files, factors: None }.checked_spec(dir)?;
+            // The model is whole without them.
+            factors = OpenFiles::open(dir, [FACTORS.into()].into(), &derived::factors(&spec)).ok();
+            Unfolder { spec: &spec, files: &files, factors: factors.as_ref() }.biases()?
         };
-        let locations = tensors::tensors(&spec).map(place).collect::<Result<_, _>>()?;
-        let end_of_text = config::read_end_of_text(dir)?;
-        let mut export =
-            Self { dir: dir.into(), spec, versions, end_of_text, files, locations, biases: Vec::new() };
-        export.biases = export.numbers(&[(export.locations[BIAS], export.spec.experts() as usize)])?;
-        Ok(export)
+        Ok(Self {
+            dir: dir.into(),
+            spec,
+            versions,
+            vocabulary,
+            files,
+            factors,
+            biases,
+            last_matrix: Mutex::default(),
+        })
+    }
+
+    /// No weight depends on the context. The spec must be validated again.
+    pub fn set_context(&mut self, context: usize) {
+        self.spec.context = context;
+    }
+
+    /// How far a gate in its checkpoints is from the folder's, at worst, as a share of its size. Fine-tuning gives each
+    /// expert of a `nemotron_h` a row of its own, while a run has only sums of its coordinates' rows.
+    pub fn gate_error(&self) -> Result<f32, FileError> {
+        self.unfolder().map_or(Ok(0.0), |unfolder| unfolder.gate_error())
     }
 
     pub fn spec(&self) -> &ModelSpec {
@@ -86,7 +109,11 @@ impl Export {
 
     /// The token that ended each document in training, if the export says.
     pub fn end_of_text(&self) -> Option<u32> {
-        self.end_of_text
+        self.vocabulary.end_of_text
+    }
+
+    pub fn needs_tokenizer(&self) -> bool {
+        self.vocabulary.needs_tokenizer
     }
 
     pub fn versions(&self) -> &PartVersions {
@@ -122,71 +149,47 @@ impl Export {
     }
 
     fn inference(&self) -> Result<Inference, FileError> {
-        let mut inference = Inference::initial(&self.spec);
-        for shard in self.spec.shard_parts() {
-            let weights = self.weights(shard)?;
-            let quantized = Quantized::new(&weights, weights.len(), Bits::Full);
-            inference.trunk.load_shard(shard, quantized.into()).map_err(|why| damaged(&self.dir, why))?;
+        let unfolder = self.unfolder();
+        let (spec, biases) = match &unfolder {
+            Some(unfolder) => unfolder.dense_model(&self.dir)?,
+            None => (self.spec.clone(), self.biases.clone()),
+        };
+        let read = |weight| {
+            unfolder.as_ref().map_or_else(|| self.matrix(weight), |stock| stock.dense_matrix(weight))
+        };
+        let (mut inference, mut last) = (Inference::initial(&spec), LastMatrix::default());
+        for (shard, block) in spec.shard_parts().zip(spec.shard_blocks()) {
+            let weights = exact(last.rows(&block, read)?);
+            inference.trunk.load_shard(shard, weights.into()).map_err(|why| damaged(&self.dir, why))?;
         }
-        for expert in (0..self.spec.experts()).map(PartId) {
-            inference.routes.set(expert, Some(self.bias(expert)));
-        }
+        (0..).zip(biases).for_each(|(expert, bias)| inference.routes.set(PartId(expert), Some(bias)));
         Ok(inference)
     }
 
     pub(super) fn weights(&self, part: PartId) -> Result<Vec<f32>, FileError> {
-        self.numbers(&tensors::spans(&self.spec, &self.locations, part))
+        if self.spec.is_expert(part) {
+            return match self.unfolder() {
+                Some(unfolder) => unfolder.expert(part),
+                None => self.files.numbers(&self.files.locations.spans(&self.spec, part)),
+            };
+        }
+        let mut last = self.last_matrix.lock().unwrap_or_else(PoisonError::into_inner);
+        Ok(last.rows(&self.spec.blocks(part)[0], |weight| self.matrix(weight))?.to_vec())
     }
 
     pub(super) fn bias(&self, part: PartId) -> f32 {
-        self.biases.get(part.0 as usize).map_or(0.0, |bias| bias.clamp(-BIAS_MAX, BIAS_MAX))
+        self.biases.get(part.0 as usize).copied().map_or(0.0, bounded_bias)
     }
 
-    fn numbers(&self, spans: &[(Location, usize)]) -> Result<Vec<f32>, FileError> {
-        let mut values = Vec::with_capacity(spans.iter().map(|&(_, numbers)| numbers).sum());
-        for &(Location { file, offset, float_type }, numbers) in spans {
-            let ((path, file), mut bytes) = (&self.files[file], vec![0; float_type.bytes(numbers)]);
-            {
-                let mut file = file.lock().unwrap_or_else(PoisonError::into_inner);
-                let read = file.seek(SeekFrom::Start(offset)).and_then(|_| file.read_exact(&mut bytes));
-                read.map_err(unreadable(path))?;
-            }
-            float_type.decode_into(&bytes, &mut values);
-            if !(0.0..=MAGNITUDE_MAX).contains(&max_abs(&values[values.len() - numbers..])) {
-                return Err(damaged(path, "a weight is enormous or not a number"));
-            }
+    fn matrix(&self, weight: Weight) -> Result<Vec<f32>, FileError> {
+        match self.unfolder() {
+            Some(unfolder) => unfolder.matrix(weight),
+            None => self.files.numbers(&[self.files.locations.saved[&Saved::Trunk(weight)]]),
         }
-        Ok(values)
     }
-}
 
-/// The first exports had one file and no index.
-fn file_names(dir: &Path) -> Result<BTreeSet<String>, FileError> {
-    #[derive(Deserialize)]
-    struct Index {
-        weight_map: BTreeMap<String, String>,
-    }
-    if !locate(dir, INDEX).exists() {
-        return Ok([ONLY_FILE.into()].into());
-    }
-    read(dir, INDEX, |bytes| {
-        let names: BTreeSet<_> = serde_json::from_slice::<Index>(bytes)?.weight_map.into_values().collect();
-        match names.iter().find(|name| !tensors::is_weights_file(name)) {
-            Some(name) => Err(format!("{name:?} is not the name of a file of weights").into()),
-            None => Ok(names),
-        }
-    })
-}
-
-/// With the offset at which the data begins.
-fn read_header(file: &mut File) -> io::Result<(Metadata, u64)> {
-    let mut length = [0; 8];
-    file.read_exact(&mut length)?;
-    let mut json = Vec::new();
-    file.take(u64::from_le_bytes(length).min(HEADER_BYTES_MAX)).read_to_end(&mut json)?;
-    let (header, start): (Metadata, _) = (serde_json::from_slice(&json)?, (length.len() + json.len()) as u64);
-    match file.metadata()?.len().checked_sub(start) == Some(header.data_len() as u64) {
-        true => Ok((header, start)),
-        false => Err(io::Error::other("it is not as long as its header says")),
+    fn unfolder(&self) -> Option<Unfolder<'_>> {
+        let Self { spec, files, factors, .. } = self;
+        spec.nemotron_h().map(|_| Unfolder { spec, files, factors: factors.as_ref() })
     }
 }

@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use super::config::{CONFIG, VERSIONS};
-use super::tensors::{self, INDEX};
+use super::safetensors::{self, INDEX};
 use super::{names, open_synced, write_synced};
 
 pub const SWAP: &str = ".export-swap";
@@ -168,12 +168,12 @@ fn follow_note(dir: &Path) -> io::Result<Vec<Step>> {
     if names.iter().copied().filter(|name| gives_meaning(name)).any(|name| differs(&name)) {
         steps.push(remove(CONFIG));
     }
-    let index = tensors::index_within(&fs::read(new.join(INDEX))?, &format!("{SWAP}/{NEW}"))?;
+    let index = safetensors::index_within(&fs::read(new.join(INDEX))?, &format!("{SWAP}/{NEW}"))?;
     steps.push(sync());
     steps.extend(put(INDEX, Step::Write(spare.clone(), index)));
     steps.push(sync());
     // All the old weights go first, to make room for copies.
-    steps.extend(names.iter().copied().filter(|name| tensors::is_weights_file(name)).map(remove));
+    steps.extend(names.iter().copied().filter(|name| safetensors::is_weights_file(name)).map(remove));
     let last = [INDEX, VERSIONS, CONFIG];
     steps.extend(names.iter().copied().filter(|name| !last.contains(name)).flat_map(copy));
     steps.push(sync());
@@ -303,7 +303,7 @@ mod tests {
         let mut files = vec![read(CONFIG).ok()?, read("tokenizer.json").unwrap()];
         let index: serde_json::Value = serde_json::from_str(&read(INDEX).unwrap()).unwrap();
         let shards = index["weight_map"].as_object().unwrap().values();
-        match read(tensors::ONLY_FILE) {
+        match read(safetensors::ONLY_FILE) {
             Ok(weights) => files.push(weights),
             Err(_) => files.extend(shards.map(|name| read(name.as_str().unwrap()).unwrap())),
         }
@@ -313,7 +313,7 @@ mod tests {
     #[test]
     fn without_links_a_swap_that_is_cut_off_leaves_the_old_export_or_the_new() {
         let layouts: [&[&str]; 2] =
-            [&[tensors::ONLY_FILE], &["model-1-of-2.safetensors", "model-2-of-2.safetensors"]];
+            [&[safetensors::ONLY_FILE], &["model-1-of-2.safetensors", "model-2-of-2.safetensors"]];
         for (old, new) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
             for model in ["same", "other"] {
                 let outcomes = (0..).map_while(|steps| cut_off(layouts[old], layouts[new], model, steps));
@@ -360,8 +360,8 @@ mod tests {
     fn without_links_transformers_finds_no_model_rather_than_a_mixed_one_in_a_swap_to_another_config() {
         let folder = tempfile::tempdir().unwrap();
         let (dir, drafts) = (folder.path(), folder.path().join("drafts"));
-        let (old, _) = export(dir, "same", "old", &[tensors::ONLY_FILE], &[]);
-        let (new, _) = export(&drafts, "other", "new", &[tensors::ONLY_FILE], &[]);
+        let (old, _) = export(dir, "same", "old", &[safetensors::ONLY_FILE], &[]);
+        let (new, _) = export(&drafts, "other", "new", &[safetensors::ONLY_FILE], &[]);
         let [old_load, new_load] = [dir, &drafts].map(|dir| as_transformers_reads(dir).unwrap());
         take(gather(dir, &drafts, &new).into_iter().chain(turn_by_note(dir, &old, &new))).unwrap();
         let mut found = vec![as_transformers_reads(dir)];

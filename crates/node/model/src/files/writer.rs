@@ -3,6 +3,7 @@
 //! The files grow in a folder of drafts, so an earlier export stays whole until this one is. A journal there
 //! lists the parts that are synced, and a writer that was cut off goes on from it.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Seek, SeekFrom, Write};
@@ -12,10 +13,16 @@ use hivemesh_ids::{PartId, Version};
 use serde_json::json;
 
 use super::config::{self, CONFIG, TRANSFORMERS_FILES, VERSIONS};
-use super::tensors::{self, BIAS, FileLayout, FloatType, INDEX, Location, SKEW, Storage};
-use super::{FileError, PartVersions, names, open_synced, swap, write_synced};
-use crate::ModelSpec;
+use super::floats::q8_blocks;
+use super::nemotron_h::{self, Dialect};
+use super::safetensors::{FACTORS, INDEX, Storage, is_weights_file, read_span};
+use super::tensors::{self, FileLayout, Location, Saved};
+use super::{
+    FileError, FloatType, GGUF_FILE, Gguf, PartVersions, Vocabulary, derived, locate, names, open_synced,
+    swap, write_synced,
+};
 use crate::codecs::checkpoint::Checkpoint;
+use crate::{ModelSpec, Quantized};
 
 const DRAFTS: &str = "unfinished-export";
 const JOURNAL: &str = "journal";
@@ -26,8 +33,7 @@ const LOCK: &str = ".export-lock";
 const UNSYNCED_BYTES_MAX: usize = 32 << 20;
 
 pub struct ExportWriter {
-    /// The token that ends a document, at which `transformers` will stop generating.
-    pub end_of_text: Option<u32>,
+    pub vocabulary: Vocabulary,
     dir: PathBuf,
     spec: ModelSpec,
     float_type: FloatType,
@@ -56,7 +62,37 @@ impl ExportWriter {
         storage: Storage,
         source: Option<&str>,
     ) -> Result<Self, FileError> {
-        let (drafts, layout) = (dir.join(DRAFTS), FileLayout::new(spec, storage));
+        let mut layout = FileLayout::default();
+        let tensors = match spec.nemotron_h() {
+            Some(_) => nemotron_h::tensors(spec, Dialect::Transformers),
+            None => tensors::own_tensors(spec),
+        };
+        layout.add_safetensors(tensors, storage);
+        Self::with_layout(dir, spec, storage.float_type, layout, source)
+    }
+
+    /// The same for a GGUF file. A model that llama.cpp couldn't run is refused before anything is written.
+    pub fn open_gguf(
+        dir: &Path,
+        spec: &ModelSpec,
+        gguf: &Gguf,
+        source: Option<&str>,
+    ) -> Result<Self, FileError> {
+        Self::with_layout(dir, spec, gguf.float_type, gguf.layout(spec)?, source)
+    }
+
+    fn with_layout(
+        dir: &Path,
+        spec: &ModelSpec,
+        float_type: FloatType,
+        mut layout: FileLayout,
+        source: Option<&str>,
+    ) -> Result<Self, FileError> {
+        if spec.nemotron_h().is_some() {
+            let factors = derived::factors(spec).into_iter().map(|tensor| (tensor, FloatType::F32));
+            layout.add_safetensors_file(FACTORS.into(), factors);
+        }
+        let drafts = dir.join(DRAFTS);
         let mut identity = blake3::Hasher::new();
         identity.update(json!([source, spec]).to_string().as_bytes());
         layout.files.iter().for_each(|file| _ = identity.update(&file.header));
@@ -71,7 +107,7 @@ impl ExportWriter {
             }
             // Every writer puts the headers in, since a power cut may have lost those of the last.
             let draft = |planned: &tensors::FileEntry| {
-                let mut file = File::options().write(true).open(drafts.join(&planned.name))?;
+                let mut file = File::options().read(true).write(true).open(drafts.join(&planned.name))?;
                 file.write_all(&planned.header).map(|()| file)
             };
             let files = layout.files.iter().map(draft).collect::<io::Result<_>>()?;
@@ -81,10 +117,10 @@ impl ExportWriter {
         let (files, journal) = open().map_err(|source| FileError::Write { path: dir.into(), source })?;
         let versions = resumed.unwrap_or_default();
         Ok(Self {
-            end_of_text: None,
+            vocabulary: Vocabulary::default(),
             dir: dir.into(),
             spec: spec.clone(),
-            float_type: storage.float_type,
+            float_type,
             layout,
             files,
             journal,
@@ -104,7 +140,7 @@ impl ExportWriter {
         let saved = Checkpoint::decode(&self.spec, part, checkpoint)
             .map_err(|why| FileError::Checkpoint { part: self.spec.part_name(part), why })?;
         self.forget(part)?;
-        self.put_weights(part, &saved.weights.values(), saved.bias, Some(version))
+        self.put_weights(part, &saved.weights, saved.bias, Some(version))
     }
 
     /// Gives up the save that it has of this part, if any. The journal says so before a crash can leave half of it.
@@ -123,17 +159,21 @@ impl ExportWriter {
     pub(super) fn put_weights(
         &mut self,
         part: PartId,
-        mut weights: &[f32],
+        weights: &Quantized,
         bias: f32,
         version: Option<Version>,
     ) -> Result<(), FileError> {
-        for (place, numbers) in tensors::spans(&self.spec, &self.layout.locations, part) {
-            let run;
-            (run, weights) = weights.split_at(numbers);
-            self.write(place, run)?;
+        let (values, mut start) = (LazyCell::new(|| weights.values()), 0);
+        for (place, numbers) in self.layout.locations.spans(&self.spec, part) {
+            let span = start..start + numbers;
+            start = span.end;
+            match place.float_type {
+                FloatType::Q8 => self.write_bytes(place, &q8_blocks(weights, span))?,
+                _ => self.write(place, &values[span])?,
+            }
         }
         if self.spec.is_expert(part) {
-            self.write(self.layout.locations[BIAS].after(part.0 as usize), &[bias])?;
+            self.write(self.layout.locations.saved[&Saved::Biases].0.after(part.0 as usize), &[bias])?;
         }
         self.written.insert(part);
         if let Some(version) = version {
@@ -144,9 +184,20 @@ impl ExportWriter {
     }
 
     fn write(&mut self, place: Location, values: &[f32]) -> Result<(), FileError> {
-        let (mut file, bytes) = (&self.files[place.file], place.float_type.encode(values));
+        self.write_bytes(place, &place.float_type.encode(values))
+    }
+
+    fn read_back(&self, saved: Saved) -> Result<Vec<f32>, FileError> {
+        let (span @ (place, _), mut values) = (self.layout.locations.saved[&saved], Vec::new());
+        let bytes = read_span(&self.files[place.file], span).map_err(|source| self.unwritable(source))?;
+        place.float_type.decode_into(&bytes, &mut values);
+        Ok(values)
+    }
+
+    fn write_bytes(&mut self, place: Location, bytes: &[u8]) -> Result<(), FileError> {
+        let mut file = &self.files[place.file];
         self.unsynced.1 += bytes.len();
-        let written = file.seek(SeekFrom::Start(place.offset)).and_then(|_| file.write_all(&bytes));
+        let written = file.seek(SeekFrom::Start(place.offset)).and_then(|_| file.write_all(bytes));
         written.map_err(|source| self.unwritable(source))
     }
 
@@ -163,31 +214,50 @@ impl ExportWriter {
 
     /// Gives initial weights to every part that was not put, and replaces the folder's earlier export.
     /// The `attachments` are other files to put in with the weights. One that is empty is removed instead.
+    /// A GGUF file joins an export in safetensors, if the folder has one, and changes none of its files.
     pub fn finish(mut self, attachments: &[(&str, &[u8])]) -> Result<PartVersions, FileError> {
         for part in (0..self.spec.parts()).map(PartId) {
             if !self.written.contains(&part) {
-                self.put_weights(part, &self.spec.initial_weights(part).values(), 0.0, None)?;
+                self.put_weights(part, &self.spec.initial_weights(part), 0.0, None)?;
             }
         }
-        self.write(self.layout.locations[SKEW], &self.spec.skew_biases())?;
+        for (derived, (place, len)) in self.layout.locations.derived.clone() {
+            self.write(place, &derived.values(&self.spec, len, |saved| self.read_back(saved))?)?;
+        }
         self.sync()?;
-        let described = [
-            (INDEX, self.layout.index_json().to_string()),
-            (VERSIONS, config::versions_json(&self.spec, &self.versions).to_string()),
-            (config::GENERATION_CONFIG, config::generation_config_json(self.end_of_text).to_string()),
-            (CONFIG, format!("{:#}", config::config_json(&self.spec, self.float_type, self.end_of_text))),
-        ];
+        let is_gguf = self.layout.files[0].name == GGUF_FILE;
+        let mut described = if is_gguf { Vec::new() } else { self.files_for_transformers() };
+        described.push((VERSIONS, config::versions_json(&self.spec, &self.versions).to_string()));
         let mut small_files = attachments.to_vec();
-        small_files.extend(TRANSFORMERS_FILES.map(|(name, text)| (name, text.as_bytes())));
         small_files.extend(described.iter().map(|(name, text)| (*name, text.as_bytes())));
+        if is_gguf && locate(&self.dir, CONFIG).exists() {
+            small_files.clear();
+        }
+        let is_weights =
+            |name: &str| if is_gguf { name == GGUF_FILE } else { is_weights_file(name) || name == FACTORS };
         if !is_named(&self.lock, &self.dir.join(LOCK)) {
             return Err(self.unwritable(io::Error::other("the folder was removed or replaced meanwhile")));
         }
         // Windows moves no file that is open.
         drop((self.files, self.journal));
-        publish(&self.dir, &self.layout, &small_files)
+        publish(&self.dir, &self.layout, is_weights, &small_files)
             .map_err(|source| FileError::Write { path: self.dir, source })?;
         Ok(self.versions)
+    }
+
+    fn files_for_transformers(&self) -> Vec<(&'static str, String)> {
+        let mut files = vec![
+            (INDEX, self.layout.index_json().to_string()),
+            (
+                config::GENERATION_CONFIG,
+                config::generation_config_json(self.vocabulary.end_of_text).to_string(),
+            ),
+            (CONFIG, format!("{:#}", config::config_json(&self.spec, self.float_type, self.vocabulary))),
+        ];
+        let needs_code = self.spec.architecture.is_hivemesh();
+        files
+            .extend(TRANSFORMERS_FILES.map(|(name, code)| (name, if needs_code { code } else { "" }.into())));
+        files
     }
 
     fn unwritable(&self, source: io::Error) -> FileError {
@@ -244,13 +314,18 @@ fn is_named(file: &File, path: &Path) -> bool {
     identity(file.metadata()) == identity(fs::metadata(path))
 }
 
-fn publish(dir: &Path, layout: &FileLayout, small_files: &[(&str, &[u8])]) -> io::Result<()> {
+fn publish(
+    dir: &Path,
+    layout: &FileLayout,
+    is_weights: impl Fn(&str) -> bool,
+    small_files: &[(&str, &[u8])],
+) -> io::Result<()> {
     let drafts = dir.join(DRAFTS);
     let present = || small_files.iter().filter(|(_, bytes)| !bytes.is_empty());
     present().try_for_each(|(name, bytes)| write_synced(&drafts.join(name), bytes))?;
     let mut old = names(dir);
-    old.retain(|name| tensors::is_weights_file(name) || small_files.iter().any(|(small, _)| small == name));
-    let weights = layout.files.iter().map(|file| file.name.clone());
+    old.retain(|name| is_weights(name) || small_files.iter().any(|(small, _)| small == name));
+    let weights = layout.files.iter().map(|file| file.name.clone()).filter(|name| is_weights(name));
     let new: Vec<_> = weights.chain(present().map(|&(name, _)| name.into())).collect();
     swap::replace(dir, &drafts, &old, &new)?;
     fs::remove_dir_all(drafts)

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::files::{self, Export, ExportWriter, FileError, PartVersions, Storage};
 use hivemesh_model::solo::Solo;
-use hivemesh_model::{Batch, Model, ModelSpec, Skew, SkewLayout, TrainablePart};
+use hivemesh_model::{
+    Architecture, Batch, Mamba, Model, ModelSpec, NemotronH, Skew, SkewLayout, TrainablePart,
+};
 use proptest::prelude::*;
 use proptest::sample::select;
 
@@ -17,8 +19,27 @@ use crate::{TIMING, rng, small, tokens};
 
 #[test]
 fn an_exported_model_comes_back_the_same() {
+    comes_back_the_same(ModelSpec::clone(&small()));
+}
+
+#[test]
+fn a_nemotron_h_comes_back_the_same_from_the_tensors_of_transformers() {
+    for (state, expert_width) in [(0, 16), (3, 6)] {
+        let mamba = Mamba { heads: 2, head_width: 3, state };
+        let architecture =
+            Architecture::NemotronH(NemotronH { mixers: vec!["M*".into()], mamba, routed_scale: 2.3 });
+        comes_back_the_same(ModelSpec {
+            architecture,
+            expert_width,
+            lagged_embedding: None,
+            ..ModelSpec::clone(&small())
+        });
+    }
+}
+
+fn comes_back_the_same(spec: ModelSpec) {
     let skew = Some(Skew { expert_share: 0.3, call_share: 0.6, layout: SkewLayout::Scattered });
-    let (spec, mut rng) = (ModelSpec { skew, ..ModelSpec::clone(&small()) }, rng(1));
+    let (spec, mut rng) = (ModelSpec { skew, ..spec }, rng(1));
     let mut solo = Solo::new(&spec);
     for _ in 0..10 {
         solo.learn(Batch::new(tokens(&mut rng, &spec, 52), 12));
@@ -35,6 +56,8 @@ fn an_exported_model_comes_back_the_same() {
     assert_eq!((loaded.spec(), loaded_versions), (&spec, versions));
     assert_eq!(loaded.bits_per_token(&text), model.bits_per_token(&text));
     assert_ne!(loaded.bits_per_token(&text), Model::initial(&spec).bits_per_token(&text));
+    let from_disk = Export::open(&folder.path().join("new")).unwrap().bits_per_token_on(&text, 2).unwrap();
+    assert!((from_disk - model.bits_per_token(&text)).abs() < 1e-5);
 }
 
 /// Files of a few experts each.

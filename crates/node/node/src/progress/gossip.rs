@@ -5,13 +5,14 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use hivemesh_dht::Dht;
 use hivemesh_net::{Class, Net, Purpose, Rpc};
-use hivemesh_run::Validation;
+use hivemesh_run::{RunFile, Validation};
+use hivemesh_world::Disk;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::Point;
 use super::scores::{INTERVALS_MAX, SCORERS, Scores, SignedScore};
+use super::{Point, Progress};
 use crate::state_file::StateFile;
 
 const FILE: StateFile<Vec<SignedScore>> = StateFile::new("scores", 1);
@@ -43,6 +44,16 @@ impl Rpc for PullScores {
     const PURPOSE: Purpose = Purpose::Dht;
     const BYTES_MAX: usize = 32;
     const REPLY_BYTES_MAX: usize = INTERVALS_MAX * SCORERS * 400;
+}
+
+/// The curve that stopped nodes had kept. The scores' dates and their scorers' membership are not checked again.
+pub async fn stored_curve(disks: &[Arc<dyn Disk>], run: &RunFile) -> Vec<Point> {
+    let (Some(validation), mut scores) = (run.validation(), Scores::default()) else { return Vec::new() };
+    for disk in disks {
+        let stored = disk.load(FILE.name, &FILE.format).await.ok().flatten().unwrap_or_default();
+        scores.merge(stored, u64::MAX - 1, |_, _| true);
+    }
+    Progress::new(run.schedule, None, scores.points(validation.every_s, disks.len())).curve
 }
 
 /// One node's copy of the swarm's scores.

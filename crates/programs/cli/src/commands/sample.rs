@@ -4,16 +4,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use hivemesh_dataset::{END_OF_TEXT, TEXT_COLUMN, TOKENIZER_FILE, Tokenizer, load_text, read_text};
+use hivemesh_dataset::{END_OF_TEXT, TEXT_COLUMN, Tokenizer, load_text, read_text};
 use hivemesh_model::files::{Export, locate};
 use hivemesh_world::Rng;
 use rand::SeedableRng;
 
-use super::export::HELD_OUT_FILE;
+use super::export::{HELD_OUT_FILE, tokenizer_file};
 
 #[derive(clap::Args)]
 pub struct EvalArgs {
-    /// A folder that `export` wrote
+    /// A folder that `export` wrote, or that `save_pretrained` made of one
     #[arg(default_value = "model")]
     model: PathBuf,
     /// Data as for `init`, of which the last 2% is scored [default: the text that the run held out]
@@ -35,7 +35,7 @@ pub struct EvalArgs {
 
 #[derive(clap::Args)]
 pub struct GenerateArgs {
-    /// A folder that `export` wrote
+    /// A folder that `export` wrote, or that `save_pretrained` made of one
     #[arg(default_value = "model")]
     model: PathBuf,
     #[arg(long, default_value = "\n", hide_default_value = true)]
@@ -55,14 +55,9 @@ pub struct GenerateArgs {
 }
 
 fn load(dir: &Path) -> Result<(Export, Tokenizer)> {
-    let (model, tokenizer) = (Export::open(dir)?, locate(dir, TOKENIZER_FILE));
+    let model = Export::open(dir)?;
     let tokenizer =
-        Tokenizer::read(Some(&*tokenizer).filter(|path| path.exists()))?.ending_with(model.end_of_text());
-    ensure!(
-        tokenizer.vocab() <= model.spec().vocab,
-        "{} has the wrong tokenizer; export it again",
-        dir.display()
-    );
+        Tokenizer::read(tokenizer_file(dir, &model)?.as_deref())?.ending_with(model.end_of_text());
     Ok((model, tokenizer))
 }
 

@@ -132,6 +132,9 @@ fn an_export_that_cant_get_the_held_out_text_keeps_the_earlier_ones() {
         workspace.output("export model --dir v0").status.success() && held_out.exists()
     });
     let text = fs::read(&held_out).unwrap();
+    let read = |name| fs::read_to_string(workspace.path(name)).unwrap();
+    assert!(read("model/.gitignore").starts_with("held-out.txt\n"));
+    assert!(read("model/README.md").contains(" | 100.0% |"));
     drop(nodes);
     for node in ["founder", "v0", "v1"] {
         let files = fs::read_dir(workspace.path(node).join("store")).unwrap().flatten();

@@ -1,12 +1,12 @@
 //! What goes into an export beside the model: the files that travel with its corpus.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use futures::future::select_ok;
 use hivemesh_corpus::{Attachment, Digest, Manifest};
-use hivemesh_dataset::{TOKENIZER_FILE, Tokenizer};
-use hivemesh_model::files::{Export, locate};
+use hivemesh_dataset::{END_OF_TEXT, TOKENIZER_FILE, Tokenizer};
+use hivemesh_model::files::{Export, Vocabulary, byte_tokenizer_json, locate};
 
 use super::contributors::CONTRIBUTORS_FILE;
 use super::source::ExportSource;
@@ -17,11 +17,11 @@ const TOKENIZER_CONFIG_FILE: &str = "tokenizer_config.json";
 /// Each is empty if the run has none, or if it can't be had.
 #[derive(Default)]
 pub struct Attachments {
-    tokenizer: Vec<u8>,
+    pub tokenizer: Vec<u8>,
     /// With this, `transformers.AutoTokenizer` takes the tokenizer as it is.
     tokenizer_config: String,
     held_out: Vec<u8>,
-    pub end_of_text: Option<u32>,
+    pub vocabulary: Vocabulary,
     /// The list of the export that the run started from.
     pub earlier_contributors: Vec<u8>,
     pub lacks_earlier_contributors: bool,
@@ -46,7 +46,14 @@ impl Attachments {
                 manifest.as_ref().and_then(|manifest| Tokenizer::of_corpus(tokenizer.clone(), manifest).ok())
             }
         };
-        let tokenizer = parsed.as_ref().map_or(tokenizer, Tokenizer::json_as_applied);
+        let tokenizer = match &parsed {
+            // Stock programs know no model without one.
+            Some(Tokenizer::Bytes) if source.run().model.nemotron_h().is_some() => {
+                byte_tokenizer_json(END_OF_TEXT).into()
+            }
+            Some(parsed) => parsed.json_as_applied(),
+            None => tokenizer,
+        };
         let (end_of_text, name) = parsed.and_then(|parsed| parsed.end_of_text()).unzip();
         // A run without text or a tokenizer may not be one of bytes.
         let end_of_text = end_of_text.filter(|_| source.run().data.is_some());
@@ -65,7 +72,10 @@ impl Attachments {
             lacks_held_out: held_out.is_none() && source.run().data.is_some(),
             lacks_tokenizer,
             vocab: data.vocab,
-            end_of_text: end_of_text.or(manifest.as_ref().and_then(|manifest| manifest.end_of_text)),
+            vocabulary: Vocabulary {
+                end_of_text: end_of_text.or(manifest.as_ref().and_then(|manifest| manifest.end_of_text)),
+                needs_tokenizer: data.vocab != Tokenizer::Bytes.vocab(),
+            },
             tokenizer_config: if tokenizer.is_empty() { String::new() } else { config.to_string() },
             tokenizer,
             held_out: held_out.unwrap_or_default(),
@@ -78,6 +88,7 @@ impl Attachments {
         // Readers load the weights and the tokenizer at two moments, so no swap may change the tokenizer.
         let may_be_ours = |old: Tokenizer| match self.lacks_tokenizer {
             true => old.vocab() == self.vocab,
+            false if is_of_bytes(&old) => !self.vocabulary.needs_tokenizer,
             false => old.json_as_applied() == self.tokenizer,
         };
         ensure!(
@@ -115,6 +126,28 @@ impl Attachments {
             (HELD_OUT_FILE, &self.held_out),
         ]
     }
+}
+
+/// The tokenizer of the model in `dir`, or `None` if its tokens are bytes.
+pub fn tokenizer_file(dir: &Path, model: &Export) -> Result<Option<PathBuf>> {
+    let path = Some(locate(dir, TOKENIZER_FILE)).filter(|path| path.exists());
+    let tokenizer = Tokenizer::read(path.as_deref())?;
+    ensure!(
+        !(is_of_bytes(&tokenizer) && model.needs_tokenizer()),
+        "{} lacks the model's {TOKENIZER_FILE}; copy it in, or call the tokenizer's `save_pretrained` too",
+        dir.display()
+    );
+    ensure!(
+        tokenizer.vocab() <= model.spec().vocab,
+        "{} has the wrong tokenizer; export it again",
+        dir.display()
+    );
+    Ok(path.filter(|_| !is_of_bytes(&tokenizer)))
+}
+
+/// No run has another tokenizer of that size.
+fn is_of_bytes(tokenizer: &Tokenizer) -> bool {
+    tokenizer.vocab() == Tokenizer::Bytes.vocab()
 }
 
 /// `None` if the folder has none that anyone could read.
@@ -169,7 +202,11 @@ mod tests {
     #[test]
     fn no_export_takes_the_place_of_one_with_another_tokenizer() {
         let may_follow = |old: &[u8], new: Tokenizer| {
-            may_replace(old, Attachments { tokenizer: new.json_as_applied(), ..Attachments::default() })
+            let vocabulary = Vocabulary { needs_tokenizer: !is_of_bytes(&new), end_of_text: None };
+            may_replace(
+                old,
+                Attachments { tokenizer: new.json_as_applied(), vocabulary, ..Attachments::default() },
+            )
         };
         let cat = words("cat").json_as_applied();
         assert!(may_follow(&cat, words("cat")) && may_follow(&[], Tokenizer::Bytes));

@@ -14,9 +14,9 @@ pub const CONTRIBUTORS_FILE: &str = "contributors.json";
 
 #[derive(Serialize, Deserialize)]
 pub struct Contributor {
-    id: String,
+    pub id: String,
     #[serde(flatten)]
-    account: Account,
+    pub account: Account,
 }
 
 /// The export's list, once it is known to be sound. Empty if it has none.

@@ -7,16 +7,16 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
-use hivemesh_corpus::Digest;
+use hivemesh_corpus::{Digest, Manifest, Mix};
 use hivemesh_custody::{FoundOnDisk, OfflineArchive};
 use hivemesh_ids::PartId;
-use hivemesh_node::{Credit, stored_manifests, stored_run_file};
+use hivemesh_node::{Credit, stored_curve, stored_manifests, stored_run_file};
 use hivemesh_run::{RunFile, SignedRunFile};
 use hivemesh_world::Disk;
 use hivemesh_world::real::Folder;
 use tokio::sync::Mutex;
 
-use super::source::{ExportSource, Fetched};
+use super::source::{ExportSource, Fetched, Training};
 use crate::home::Home;
 use crate::words;
 
@@ -144,5 +144,14 @@ impl ExportSource for FolderSource {
 
     async fn credit(&self) -> Credit {
         Credit::stored(&self.disks).await
+    }
+
+    async fn training(&self) -> Training {
+        let named = self.run.data.iter().map(|data| data.manifest).chain(self.later_manifests().await);
+        let pieces = join_all(named.map(|digest| self.piece(digest))).await;
+        let manifests = pieces.iter().flatten().filter_map(|piece| Manifest::decode(piece).ok());
+        let sources = manifests.map(|manifest| Mix::default().describe(&manifest)).max_by_key(Vec::len);
+        let curve = stored_curve(&self.disks, &self.run).await;
+        Training { sources: sources.unwrap_or_default(), knows_shares: false, curve }
     }
 }

@@ -1,6 +1,7 @@
 //! `hivemesh export`: gathers each part's last save into one folder.
 
 mod attachments;
+mod card;
 pub mod contributors;
 mod folders;
 #[cfg(feature = "demo")]
@@ -9,14 +10,16 @@ mod source;
 #[cfg(test)]
 mod tests;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use hivemesh_custody::SnapshotName;
 use hivemesh_ids::PartId;
-use hivemesh_model::files::{ExportWriter, FileError, FloatType, Storage, is_free_for_export};
+use hivemesh_model::files::{
+    ExportWriter, FileError, FloatType, GGUF_FILE, Gguf, Storage, is_free_for_export,
+};
 use hivemesh_node::Guest;
 use hivemesh_run::Invite;
 use indicatif::ProgressBar;
@@ -26,7 +29,8 @@ use serde::Serialize;
 use crate::guest::{self, Target};
 use crate::words;
 use attachments::Attachments;
-pub use attachments::HELD_OUT_FILE;
+pub use attachments::{HELD_OUT_FILE, tokenizer_file};
+use card::{CARD_FILE, Card, IGNORE_FILE};
 use contributors::CONTRIBUTORS_FILE;
 use folders::FolderSource;
 use source::{ExportSource, Fetched, SnapshotSource, SwarmSource};
@@ -57,10 +61,13 @@ pub struct Args {
     /// Put older saves or initial weights in place of parts that can't be had, instead of failing
     #[arg(long)]
     partial: bool,
-    /// f32 holds the saved weights exactly, in twice the room
-    #[arg(long, default_value = "bf16", value_parser = ["bf16", "f32"])]
-    dtype: String,
-    /// The most in one file of weights
+    /// gguf writes OUT/model.gguf, for llama.cpp and Ollama
+    #[arg(long, default_value = "safetensors", value_parser = ["safetensors", "gguf"])]
+    format: String,
+    /// f32 holds the saved weights exactly, in twice the room of bf16 [default: bf16, and for gguf the saves' own 8 bits]
+    #[arg(long, value_parser = ["bf16", "f32"])]
+    dtype: Option<String>,
+    /// The most in one safetensors file
     #[arg(long, default_value_t = Storage::COMPACT.file_bytes_max as f64 / 1e6)]
     file_mb: f64,
     /// Download at this rate, on a link that is known to carry it [default: find a rate, which suits home links]
@@ -104,12 +111,24 @@ pub fn main(args: Args) -> Result<()> {
     }?;
     match args.json {
         true => println!("{}", serde_json::to_string(&outcome)?),
-        false => outcome.explain(),
+        false => outcome.explain(&if args.is_gguf() { args.out.join(GGUF_FILE) } else { args.out }),
     }
     Ok(())
 }
 
 impl Args {
+    fn is_gguf(&self) -> bool {
+        self.format == "gguf"
+    }
+
+    fn float_type(&self) -> FloatType {
+        match self.dtype.as_deref() {
+            Some("f32") => FloatType::F32,
+            None if self.is_gguf() => FloatType::Q8,
+            _ => FloatType::Bf16,
+        }
+    }
+
     fn check_out(&self) -> Result<()> {
         ensure!(
             is_free_for_export(&self.out),
@@ -136,15 +155,25 @@ async fn export_from_swarm(guest: &Guest, invite: &Invite, args: &Args) -> Resul
     Err(RolledBack.into())
 }
 
+async fn open_writer(source: &impl ExportSource, args: &Args) -> Result<ExportWriter> {
+    let (run, identity, float_type) = (source.run(), source.identity(), args.float_type());
+    if !args.is_gguf() {
+        let storage = Storage { float_type, file_bytes_max: (args.file_mb * 1e6) as u64 };
+        return Ok(ExportWriter::open(&args.out, &run.model, storage, identity.as_deref())?);
+    }
+    let Attachments { tokenizer, vocabulary, .. } = &Attachments::fetch(source).await;
+    let (name, licence, end_of_text) = (&run.name, run.licence.as_deref(), vocabulary.end_of_text);
+    let gguf = Gguf { name, licence, tokenizer, end_of_text, float_type };
+    Ok(ExportWriter::open_gguf(&args.out, &run.model, &gguf, identity.as_deref())?)
+}
+
 async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
     let spec = &source.run().model;
     ensure!(
         spec.dense_params.is_none(),
         "this run's trunk is its trainers' own, so save the model from PyTorch"
     );
-    let float_type = if args.dtype == "f32" { FloatType::F32 } else { FloatType::Bf16 };
-    let storage = Storage { float_type, file_bytes_max: (args.file_mb * 1e6) as u64 };
-    let writer = ExportWriter::open(&args.out, spec, storage, source.identity().as_deref())?;
+    let writer = open_writer(source, args).await?;
     let mut outcome = Outcome { out: args.out.clone(), parts: spec.parts() as usize, ..Outcome::default() };
     outcome.snapshot = source.snapshot().map(|name| name.to_string());
     let shared = Arc::new(Mutex::new(writer));
@@ -163,8 +192,9 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
         eprintln!("Warning: the run's tokenizer can't be had; copy it in yourself.");
     }
     let mut kept = attachments.to_keep(&args.out, args.partial)?;
-    writer.end_of_text = attachments.end_of_text;
-    let ranked = source.credit().await.ranked();
+    writer.vocabulary = attachments.vocabulary;
+    let (credit, training) = futures::future::join(source.credit(), source.training()).await;
+    let ranked = credit.ranked();
     // Once the swarm is gone, nothing else may say who they were.
     if ranked.is_empty() && args.out.join(CONTRIBUTORS_FILE).exists() {
         eprintln!(
@@ -180,7 +210,19 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
         if has_list { contributors::merge(&attachments.earlier_contributors, ranked)? } else { Vec::new() };
     outcome.contributors = all.len();
     let list = contributors::to_json(&all);
-    let mut files = [&attachments.files()[..], &[(CONTRIBUTORS_FILE, list.as_bytes())]].concat();
+    let card = Card {
+        run: source.run(),
+        is_gguf: args.is_gguf(),
+        has_tokenizer: attachments.lacks_tokenizer || !attachments.tokenizer.is_empty(),
+        snapshot: outcome.snapshot.as_deref(),
+        stand_ins: outcome.older.len() + outcome.missed.len(),
+        training: &training,
+        contributors: &all,
+    };
+    let (card, ignored) = (card.for_folder(&args.out), card::ignore_list(&args.out));
+    let mut files = vec![(CONTRIBUTORS_FILE, list.as_bytes()), (IGNORE_FILE, &ignored)];
+    files.extend(card.as_ref().map(|card| (CARD_FILE, card.as_bytes())));
+    files.extend(attachments.files().into_iter().filter(|_| !args.is_gguf()));
     files.retain(|(name, _)| !kept.contains(name));
     // It is empty for the last saves, which removes an earlier export's.
     let origin = outcome.snapshot.as_ref().map(|name| serde_json::json!({ "name": name }).to_string());
@@ -244,8 +286,8 @@ async fn fetch_into(
 }
 
 impl Outcome {
-    fn explain(&self) {
-        let Self { out, snapshot, parts, saved, resumed, older, missed, contributors } = self;
+    fn explain(&self, out: &Path) {
+        let Self { out: _, snapshot, parts, saved, resumed, older, missed, contributors } = self;
         let source = snapshot.as_ref().map_or("their last saves".into(), |name| format!("snapshot {name}"));
         println!("Wrote {}: {saved} of {parts} parts from {source}.", out.display());
         match contributors {

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use hivemesh_corpus::Digest;
+use hivemesh_corpus::{Digest, Manifest, SourceShare};
 use hivemesh_custody::{ArchiveError, PartState, SnapshotName, SnapshotReader};
 use hivemesh_ids::{PartId, Version};
-use hivemesh_node::{Credit, Guest, RollbackState};
+use hivemesh_node::{Credit, Guest, Point, RollbackState};
 use hivemesh_run::{Invite, RunFile};
 
 use crate::{guest, words};
@@ -23,6 +23,15 @@ pub enum Fetched {
     /// The save that was wanted can't be had, and this came before it.
     Older(PartState),
     NeverSaved,
+}
+
+/// What the model card says of the run. It is empty for a snapshot, which must always give the same files.
+#[derive(Default)]
+pub struct Training {
+    pub sources: Vec<SourceShare>,
+    /// Whether the sources' shares follow the organiser's latest order.
+    pub knows_shares: bool,
+    pub curve: Vec<Point>,
 }
 
 pub trait ExportSource {
@@ -55,6 +64,10 @@ pub trait ExportSource {
     async fn later_manifests(&self) -> Vec<Digest>;
 
     async fn credit(&self) -> Credit;
+
+    async fn training(&self) -> Training {
+        Default::default()
+    }
 }
 
 /// The last saves of a running swarm.
@@ -171,6 +184,20 @@ impl ExportSource for SwarmSource<'_> {
 
     async fn credit(&self) -> Credit {
         self.guest.credit().await
+    }
+
+    async fn training(&self) -> Training {
+        let sources = async {
+            let first = self.run().data.as_ref()?.manifest;
+            let piece = self.piece(self.guest.orders(|orders| orders.manifest()).unwrap_or(first)).await?;
+            Some(self.guest.mix().describe(&Manifest::decode(&piece).ok()?))
+        };
+        let (sources, progress) = futures::future::join(sources, self.guest.progress()).await;
+        Training {
+            sources: sources.unwrap_or_default(),
+            knows_shares: true,
+            curve: progress.unwrap_or_default().curve,
+        }
     }
 }
 
