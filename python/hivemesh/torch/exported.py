@@ -1,6 +1,6 @@
 """An exported model in plain PyTorch, with no swarm and no native code. Every export has a copy of this file.
 
-It computes what `crates/node/model/src/architecture/transformer.rs` does, and a test holds the two together. Modules
+It computes what the model crate's `transformer.rs` does, and a test holds the two together. Modules
 have the names of the export's tensors, and the config has every setting of the run's model. In the shapes,
 `B` is sequences, `T` their length, `S` that with the positions already seen, `N = B·T`, `W` the width, `H`
 heads, `D` the head width, `E` the experts' width and `K` the experts that a token visits.
