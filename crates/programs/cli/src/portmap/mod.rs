@@ -11,11 +11,13 @@ use std::num::NonZeroU16;
 use std::time::Duration;
 
 use crab_nat::{InternetProtocol, PortMapping, PortMappingOptions, PortMappingType, TimeoutConfig};
-use igd_next::{AddPortError, PortMappingProtocol, SearchOptions};
+use igd_next::{AddAnyPortError, AddPortError, PortMappingProtocol, SearchOptions};
 use thiserror::Error;
 
 /// The lease is short, because nothing takes the mapping away when the node stops.
 const LEASE_S: u32 = 1200;
+/// The only lease that some UPnP routers give. It lasts until they restart.
+const PERMANENT: u32 = 0;
 /// A router on the same network answers in milliseconds, or never.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time between tries at a router that has refused.
@@ -46,6 +48,13 @@ pub struct Refused {
     upnp: String,
 }
 
+/// What a renewal needs to know of the last mapping.
+#[derive(Default)]
+struct Held {
+    pcp: Option<PortMapping>,
+    upnp_port: Option<u16>,
+}
+
 type Attempt = Result<Mapping, Box<dyn std::error::Error + Send + Sync>>;
 
 impl Router {
@@ -58,10 +67,10 @@ impl Router {
 
     /// Renews the mapping for good, and tells `report` the outcome each time.
     pub async fn keep_mapped(self, port: NonZeroU16, report: impl Fn(Option<SocketAddr>)) -> ! {
-        let mut pcp = None;
+        let mut held = Held::default();
         loop {
             let mapping =
-                self.map_or_renew(port, &mut pcp).await.inspect_err(|why| tracing::debug!("{why}")).ok();
+                self.map_or_renew(port, &mut held).await.inspect_err(|why| tracing::debug!("{why}")).ok();
             report(mapping.map(|mapping| mapping.public));
             let wait = mapping.map_or(RETRY_PERIOD, |mapping| (mapping.lasts / 2).max(RENEWAL_PERIOD_MIN));
             tokio::time::sleep(wait.min(Duration::from_secs(LEASE_S.into()))).await;
@@ -70,19 +79,15 @@ impl Router {
 
     #[cfg(test)]
     async fn map(self, port: NonZeroU16) -> Result<Mapping, Refused> {
-        self.map_or_renew(port, &mut None).await
+        self.map_or_renew(port, &mut Held::default()).await
     }
 
-    async fn map_or_renew(
-        self,
-        port: NonZeroU16,
-        held: &mut Option<PortMapping>,
-    ) -> Result<Mapping, Refused> {
-        let pcp = match self.by_pcp(port, held).await {
+    async fn map_or_renew(self, port: NonZeroU16, held: &mut Held) -> Result<Mapping, Refused> {
+        let pcp = match self.by_pcp(port, &mut held.pcp).await {
             Ok(mapping) => return Ok(mapping),
             Err(why) => why.to_string(),
         };
-        self.by_upnp(port).await.map_err(|why| Refused { pcp, upnp: why.to_string() })
+        self.by_upnp(port, &mut held.upnp_port).await.map_err(|why| Refused { pcp, upnp: why.to_string() })
     }
 
     /// The library falls back on NAT-PMP. PCP renews only for the nonce that made the mapping.
@@ -121,17 +126,30 @@ impl Router {
         Ok(Mapping { public: SocketAddr::new(ip, mapping.external_port().get()), lasts })
     }
 
-    async fn by_upnp(self, port: NonZeroU16) -> Attempt {
+    /// Asks for the public port that it was last given, so that peers can go on using that.
+    async fn by_upnp(self, port: NonZeroU16, held: &mut Option<u16>) -> Attempt {
         let mut search = SearchOptions::default();
         (search.bind_addr, search.broadcast_address) = ((self.own_address, 0).into(), self.search);
         (search.timeout, search.allowed_gateway_ips) = (Some(REPLY_TIMEOUT), vec![self.address.into()]);
         let gateway = igd_next::aio::tokio::search_gateway(search).await?;
         let (udp, own) = (PortMappingProtocol::UDP, SocketAddr::from((self.own_address, port.get())));
-        let public_port = match gateway.add_port(udp, port.get(), own, LEASE_S, DESCRIPTION).await {
-            // Another volunteer in the same house.
-            Err(AddPortError::PortInUse) => gateway.add_any_port(udp, own, LEASE_S, DESCRIPTION).await?,
-            same => same.map(|()| port.get())?,
+        let wanted = held.unwrap_or(port.get());
+        let mut lease_s = LEASE_S;
+        let public_port = loop {
+            match gateway.add_port(udp, wanted, own, lease_s, DESCRIPTION).await {
+                Err(AddPortError::OnlyPermanentLeasesSupported) if lease_s != PERMANENT => {}
+                // Another volunteer in the same house.
+                Err(AddPortError::PortInUse) => {
+                    match gateway.add_any_port(udp, own, lease_s, DESCRIPTION).await {
+                        Err(AddAnyPortError::OnlyPermanentLeasesSupported) if lease_s != PERMANENT => {}
+                        other => break other?,
+                    }
+                }
+                same => break same.map(|()| wanted)?,
+            }
+            lease_s = PERMANENT;
         };
+        *held = Some(public_port);
         let public = SocketAddr::new(gateway.get_external_ip().await?, public_port);
         Ok(Mapping { public, lasts: Duration::from_secs(LEASE_S.into()) })
     }

@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, UdpSocket};
 use tokio::sync::mpsc::unbounded_channel;
 
-use super::Router;
+use super::{Held, Router};
 
 const HOME: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const PORT: NonZeroU16 = NonZeroU16::new(4000).unwrap();
@@ -59,7 +59,10 @@ fn not_authorised(request: &[u8]) -> Vec<u8> {
     answer
 }
 
-fn upnp_page(request: &str) -> String {
+/// Gives the error code with which a router refuses a request for a mapping, if it does.
+type Refusal = fn(&str) -> Option<u16>;
+
+fn upnp_page(request: &str, refusal: Refusal) -> String {
     const SERVICE: &str = "urn:schemas-upnp-org:service:WANIPConnection:1";
     let soap = |body: String| {
         format!(r#"<s:Envelope xmlns:s="s" xmlns:u="{SERVICE}"><s:Body>{body}</s:Body></s:Envelope>"#)
@@ -70,8 +73,9 @@ fn upnp_page(request: &str) -> String {
              <SCPDURL>/actions</SCPDURL><controlURL>/control</controlURL></service></serviceList></device></root>"
         )
     } else if request.starts_with("GET /actions") {
-        let arguments = ["NewExternalPort", "NewProtocol", "NewInternalPort", "NewInternalClient"]
-            .map(|name| format!("<argument><name>{name}</name><direction>in</direction></argument>"));
+        let arguments =
+            ["NewExternalPort", "NewProtocol", "NewInternalPort", "NewInternalClient", "NewLeaseDuration"]
+                .map(|name| format!("<argument><name>{name}</name><direction>in</direction></argument>"));
         format!(
             "<scpd><actionList><action><name>AddPortMapping</name>\
              <argumentList>{}</argumentList></action></actionList></scpd>",
@@ -79,7 +83,12 @@ fn upnp_page(request: &str) -> String {
         )
     } else if request.contains("#AddPortMapping") {
         assert!(request.contains("<NewInternalPort>4000<") && request.contains("<NewProtocol>UDP<"));
-        soap("<u:AddPortMappingResponse/>".into())
+        soap(refusal(request).map_or("<u:AddPortMappingResponse/>".into(), |code| {
+            format!(
+                "<s:Fault><detail><UPnPError><errorCode>{code}</errorCode>\
+                 <errorDescription>no</errorDescription></UPnPError></detail></s:Fault>"
+            )
+        }))
     } else {
         let address = format!("<NewExternalIPAddress>{PUBLIC}</NewExternalIPAddress>");
         soap(format!("<u:GetExternalIPAddressResponse>{address}</u:GetExternalIPAddressResponse>"))
@@ -87,14 +96,17 @@ fn upnp_page(request: &str) -> String {
 }
 
 /// Returns where it listens for searches.
-async fn serve_upnp(address: Ipv4Addr) -> SocketAddr {
+async fn serve_upnp(address: Ipv4Addr, refusal: Refusal) -> SocketAddr {
     let (searches, web) =
         (UdpSocket::bind((address, 0)).await.unwrap(), TcpListener::bind((address, 0)).await.unwrap());
     let (search, location) = (searches.local_addr().unwrap(), web.local_addr().unwrap());
     tokio::spawn(async move {
-        let (_, from) = searches.recv_from(&mut [0; 1500]).await.unwrap();
-        let answer = format!("HTTP/1.1 200 OK\r\nLOCATION: http://{location}/root\r\n\r\n");
-        searches.send_to(answer.as_bytes(), from).await.unwrap();
+        while let Ok((_, from)) = searches.recv_from(&mut [0; 1500]).await {
+            let answer = format!("HTTP/1.1 200 OK\r\nLOCATION: http://{location}/root\r\n\r\n");
+            searches.send_to(answer.as_bytes(), from).await.unwrap();
+        }
+    });
+    tokio::spawn(async move {
         while let Ok((mut stream, _)) = web.accept().await {
             let mut request = String::new();
             while !(request.starts_with("GET") && request.ends_with("\r\n\r\n")
@@ -102,7 +114,7 @@ async fn serve_upnp(address: Ipv4Addr) -> SocketAddr {
             {
                 request.push(stream.read_u8().await.unwrap().into());
             }
-            let page = upnp_page(&request);
+            let page = upnp_page(&request, refusal);
             let head =
                 format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", page.len());
             stream.write_all((head + &page).as_bytes()).await.unwrap();
@@ -126,7 +138,7 @@ async fn pcp_and_nat_pmp_mappings_are_made_and_renewed() {
 #[tokio::test]
 async fn upnp_is_tried_when_pcp_is_refused() {
     let router = router(not_authorised).await;
-    let router = Router { search: serve_upnp(router.address).await, ..router };
+    let router = Router { search: serve_upnp(router.address, |_| None).await, ..router };
     assert_eq!(router.map(PORT).await.unwrap().public, (PUBLIC, PORT.get()).into());
 }
 
@@ -134,4 +146,26 @@ async fn upnp_is_tried_when_pcp_is_refused() {
 async fn a_router_that_forwards_nothing_is_an_error_and_not_a_hang() {
     let refusal = router(not_authorised).await.map(PORT).await.unwrap_err();
     assert!(refusal.to_string().contains("the node works without"));
+}
+
+fn port_in_use(request: &str) -> Option<u16> {
+    request.contains("<NewExternalPort>4000<").then_some(718)
+}
+
+fn only_permanent(request: &str) -> Option<u16> {
+    (!request.contains("<NewLeaseDuration>0<")).then_some(725)
+}
+
+#[tokio::test]
+async fn a_upnp_port_stays_the_same_on_renewal_even_if_leases_are_permanent_or_the_first_choice_is_taken() {
+    let refusals: [Refusal; 3] =
+        [only_permanent, port_in_use, |request| port_in_use(request).or(only_permanent(request))];
+    for (refusal, is_first_choice) in refusals.into_iter().zip([true, false, false]) {
+        let router = router(not_authorised).await;
+        let router = Router { search: serve_upnp(router.address, refusal).await, ..router };
+        let mut held = Held::default();
+        let first = router.map_or_renew(PORT, &mut held).await.unwrap();
+        assert_eq!(first.public.port() == PORT.get(), is_first_choice);
+        assert_eq!(router.map_or_renew(PORT, &mut held).await.unwrap(), first);
+    }
 }
