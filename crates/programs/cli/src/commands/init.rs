@@ -285,9 +285,10 @@ fn explain(dir: &Path, run: &RunFile, invite: &Invite) {
         println!("Then give volunteers this line:\n\n    hivemesh join {invite}\n");
     }
     if let addresses @ [first, ..] = invite.resolved().addresses()
-        && addresses.iter().all(is_private)
+        && !addresses.iter().any(|address| hivemesh_net::is_public(address.ip()))
     {
-        println!("The invite leads to {first}, which only your own network can reach.");
+        let whose = if is_private(first) { "own" } else { "internet provider's" };
+        println!("The invite leads to {first}, which only your {whose} network can reach.");
         let key = if run.invite_only { format!(" --key {dir}") } else { String::new() };
         println!(
             "For volunteers elsewhere, found the run and use `hivemesh invite{key} --address YOUR_PUBLIC_ADDRESS`."
