@@ -15,6 +15,8 @@ const INVITE_ADDRESSES_MAX: usize = 6;
 /// Letters and digits only, like the rest, so that a double click selects the whole invite.
 const PREFIX: &str = "hivemesh1";
 const CHECKSUM_BYTES: usize = 4;
+/// The prefix may also be part of a path or a sentence before the invite, as in `hivemesh-1.0/hivemesh join`.
+const CANDIDATES_MAX: usize = 16;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invite {
@@ -119,6 +121,10 @@ impl Invite {
         &self.addresses
     }
 
+    pub fn host_names(&self) -> &[HostName] {
+        &self.host_names
+    }
+
     /// An invite to the same run, through its host names and the first few distinct `addresses`.
     pub fn with_addresses(&self, addresses: impl IntoIterator<Item = SocketAddr>) -> Self {
         let mut invite = Self { addresses: Vec::new(), ..self.clone() };
@@ -152,11 +158,13 @@ fn checksum(body: &[u8]) -> Vec<u8> {
     blake3::hash(body).as_bytes()[..CHECKSUM_BYTES].to_vec()
 }
 
+fn encoded(body: &[u8]) -> String {
+    BASE32_DNSSEC.encode(&[body, &checksum(body)].concat())
+}
+
 impl fmt::Display for Invite {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
-        bytes.extend(checksum(&bytes));
-        write!(f, "{PREFIX}{}", BASE32_DNSSEC.encode(&bytes))
+        write!(f, "{PREFIX}{}", encoded(&postcard::to_stdvec(self).map_err(|_| fmt::Error)?))
     }
 }
 
@@ -170,26 +178,34 @@ impl fmt::Debug for Invite {
 impl FromStr for Invite {
     type Err = InviteError;
 
-    /// Forgives the line breaks and capitals that chat programs add, and the command that came with it.
+    /// Finds the invite in whatever was pasted with it. Only letters and digits count, so quotes, line breaks and
+    /// invisible characters do no harm, and an invite's own lengths say where it ends.
     fn from_str(text: &str) -> Result<Self, InviteError> {
-        let text = text.split_whitespace().collect::<String>().to_ascii_lowercase();
-        let text = text
-            .split_once("join")
-            .filter(|(program, _)| !program.contains(PREFIX))
-            .map_or(&*text, |(_, rest)| rest);
-        let text = text.split("--").next().unwrap_or_default();
-        let Some(encoded) = text.strip_prefix(PREFIX) else {
-            let versioned =
-                text.strip_prefix("hivemesh").is_some_and(|rest| rest.starts_with(char::is_numeric));
-            return Err(if versioned { InviteError::OtherVersion } else { InviteError::NotAnInvite });
-        };
-        let bytes = BASE32_DNSSEC.decode(encoded.as_bytes()).map_err(|_| InviteError::Damaged)?;
-        let (body, sum) = bytes.split_last_chunk::<CHECKSUM_BYTES>().ok_or(InviteError::Damaged)?;
-        if checksum(body) != sum {
-            return Err(InviteError::Damaged);
-        }
-        let invite: Self = postcard::from_bytes(body).map_err(|_| InviteError::Damaged)?;
-        Ok(invite.with_addresses(invite.addresses.iter().copied()).with_host_names(invite.host_names))
+        let text = text.replace(|one: char| !one.is_ascii_alphanumeric(), "").to_ascii_lowercase();
+        let mut candidates = text.match_indices(PREFIX).take(CANDIDATES_MAX);
+        candidates.find_map(|(at, _)| Self::at_start_of(&text[at + PREFIX.len()..])).ok_or_else(|| {
+            let is_versioned = |rest: &str| rest.starts_with(char::is_numeric);
+            if text.contains(PREFIX) {
+                InviteError::Damaged
+            } else if text.split("hivemesh").skip(1).any(is_versioned) {
+                InviteError::OtherVersion
+            } else {
+                InviteError::NotAnInvite
+            }
+        })
+    }
+}
+
+impl Invite {
+    /// `text` is what follows the prefix.
+    fn at_start_of(text: &str) -> Option<Self> {
+        let mut digits: Vec<_> = text.bytes().take_while(|&one| char::from(one).is_digit(32)).collect();
+        digits.resize(digits.len().next_multiple_of(8), b'0');
+        let bytes = BASE32_DNSSEC.decode(&digits).ok()?;
+        let (invite, rest) = postcard::take_from_bytes::<Self>(&bytes).ok()?;
+        text.starts_with(&encoded(&bytes[..bytes.len() - rest.len()])).then(|| {
+            invite.with_addresses(invite.addresses.iter().copied()).with_host_names(invite.host_names)
+        })
     }
 }
 
@@ -216,6 +232,25 @@ mod tests {
         assert_eq!(text.parse(), Ok(invite()));
         assert_eq!(format!("hivemesh join {text}").parse(), Ok(invite()));
         assert_eq!(format!("$ ./hivemesh.exe join {text} --name Ada").parse(), Ok(invite()));
+    }
+
+    #[test]
+    fn an_invite_of_any_length_is_found_in_whatever_was_pasted_with_it() {
+        for letters in 1..=5 {
+            let invite = invite().with_host_names([HostName { name: "a".repeat(letters), port: 9 }]);
+            let text = invite.to_string();
+            let (start, end) = text.split_at(50);
+            for pasted in [
+                format!("\"{text}\""),
+                format!("```sh\nhivemesh join '{text}'\n```"),
+                format!("\u{feff}\u{201c}{start}\u{200b}\u{ad}{end}\u{201d}"),
+                format!("> {start}\r\n> {end}\r\n> See you"),
+                format!("Get Hivemesh 1.0 and join with {text} before eleven."),
+                format!("<{text}>."),
+            ] {
+                assert_eq!(pasted.parse(), Ok(invite.clone()), "{pasted}");
+            }
+        }
     }
 
     #[test]
