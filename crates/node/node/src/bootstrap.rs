@@ -73,7 +73,7 @@ impl Rpc for JoinRequest {
 /// Dials every bootstrap address at once, and takes the first reply.
 ///
 /// An address that refuses may have passed to a stranger, so a refusal counts only once the others have failed too.
-/// If nobody answers, it tries again until `deadline`.
+/// If nobody answers, it tries again until `deadline`. Without one it waits even if it has no address to try.
 pub(crate) async fn join(
     net: &Net,
     dht: &Dht,
@@ -105,7 +105,7 @@ pub(crate) async fn join(
         if let Some(refusal) = refusal {
             return Err(refusal);
         }
-        if addresses.is_empty() || deadline.is_some_and(|deadline| world.now() >= deadline) {
+        if deadline.is_some_and(|deadline| addresses.is_empty() || world.now() >= deadline) {
             return Err(JoinError::NoAnswer);
         }
         world.sleep(REDIAL_AFTER).await;

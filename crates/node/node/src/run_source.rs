@@ -69,6 +69,10 @@ impl LoadedRun {
         addresses.extend(remembered.iter().filter(|known| !config.invite.addresses().contains(known)));
 
         let Some(loaded) = local else {
+            // A host name that leads nowhere yet is worth waiting for: whoever started this node goes on looking it up.
+            if addresses.is_empty() && config.invite.host_names().is_empty() {
+                return Err(JoinError::NoAnswer);
+            }
             let (run, reply) = bootstrap::join(net, dht, config.invite.organiser(), &addresses, None).await?;
             orders.set_run(&run);
             orders.merge(reply.orders);

@@ -145,11 +145,7 @@ fn router(Flows { working, unanswered }: Flows, limit: Option<f64>) -> Check {
 /// A node without peers can't tell why it has none, so this connects through its invite and reports what happens.
 fn from_outside(home: &Home) -> Vec<Check> {
     let Some(invite) = home.settings().ok().and_then(|settings| settings.invite()) else {
-        let check = Check::of("swarm", "no member has ever let this node in");
-        return vec![check.failing_if(
-            true,
-            "Check that your firewall lets UDP out, and ask a member for a fresh invite.",
-        )];
+        return vec![never_let_in(home.pending_invite())];
     };
     let invite = guest::freshened(&invite, home).unwrap_or(invite);
     let visit = guest::block_on(async { guest::connect(&invite).await.map(|guest| guest.net.close()) });
@@ -163,6 +159,18 @@ fn from_outside(home: &Home) -> Vec<Check> {
             let remedy = "Check that your firewall lets UDP out, then `hivemesh join` with a fresh invite.";
             vec![Check::of("swarm", finding.split(';').next().unwrap_or_default()).failing_if(true, remedy)]
         }
+    }
+}
+
+fn never_let_in(invite: Option<hivemesh_run::Invite>) -> Check {
+    let leading_nowhere = invite.filter(|invite| invite.resolved().addresses().is_empty());
+    match leading_nowhere.as_ref().and_then(|invite| invite.host_names().first()) {
+        Some(host) => Check::of("swarm", format!("the invite's host name {:?} has no address", host.name))
+            .failing_if(true, "Check that you are online, and ask the organiser whether that name is right."),
+        None => Check::of("swarm", "no member has ever let this node in").failing_if(
+            true,
+            "Ask a member for a fresh invite. If that fails too, check that your firewall lets UDP out.",
+        ),
     }
 }
 

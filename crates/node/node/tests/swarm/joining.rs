@@ -28,6 +28,24 @@ fn a_peer_without_the_invite_gets_nothing() {
 }
 
 #[test]
+fn a_newcomer_waits_while_its_invites_name_leads_nowhere_but_not_if_it_has_no_name() {
+    run(3, |bed| async move {
+        let swarm = Swarm::of(&bed, 1).await;
+        let name = hivemesh_run::HostName { name: "founder.invalid".into(), port: 7420 };
+        for names in [vec![name], vec![]] {
+            let (machine, mut config) = (bed.machine(), swarm.config());
+            config.invite = config.invite.with_addresses([]).with_host_names(names.clone());
+            let (world, socket) = machine.boot();
+            let outcome = bed.within(seconds(600), machine.run(Node::start(world, socket, config))).await;
+            match names.is_empty() {
+                true => assert!(matches!(outcome, Some(Some(Err(JoinError::NoAnswer))))),
+                false => assert!(outcome.is_none()),
+            }
+        }
+    });
+}
+
+#[test]
 fn a_guest_gives_up_on_a_dead_swarm_and_a_newcomer_waits_for_it() {
     run(3, |bed| async move {
         let mut swarm = Swarm::of(&bed, 1).await;
