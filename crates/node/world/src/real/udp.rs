@@ -1,40 +1,127 @@
+use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::io;
-use std::net::SocketAddr;
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures::FutureExt;
-use socket2::SockRef;
-use tokio::io::ReadBuf;
+use parking_lot::Mutex;
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::task::unconstrained;
+use tokio::time::Instant;
 
 use crate::Socket;
 
 /// A trainer's hosts all answer within a second; the system's default of 200 KB would drop some.
 const BUFFER_BYTES: usize = 4 << 20;
+/// The system may join one sender's packets into a datagram of this size (generic receive offload).
+const DATAGRAM_BYTES_MAX: usize = 1 << 16;
+/// A caller is remembered for between this and twice this. One behind a router writes every 12 s.
+const CALLER_MEMORY: Duration = Duration::from_secs(30);
+/// Twice the planned swarm. With more callers than this, each is forgotten sooner.
+const CALLERS_MAX: usize = 8192;
 
 pub struct Udp {
     socket: UdpSocket,
+    state: UdpSocketState,
     address: SocketAddr,
+    unread: Mutex<Datagram>,
+    called_at: Mutex<CalledAt>,
+}
+
+/// One or more packets from one sender, of which `read` bytes have been handed over.
+struct Datagram {
+    bytes: Vec<u8>,
+    meta: RecvMeta,
+    read: usize,
+}
+
+/// Which of this machine's addresses each peer has lately written to. A peer's router lets an answer in only from that
+/// one, which the system would not choose by itself.
+struct CalledAt {
+    /// This period's, and the last one's.
+    periods: [BTreeMap<SocketAddr, IpAddr>; 2],
+    since: Instant,
+}
+
+impl CalledAt {
+    fn note(&mut self, caller: SocketAddr, own: IpAddr) {
+        self.expire();
+        self.periods[0].insert(caller, own);
+    }
+
+    fn get(&mut self, caller: SocketAddr) -> Option<IpAddr> {
+        self.expire();
+        self.periods.iter().find_map(|period| period.get(&caller).copied())
+    }
+
+    fn expire(&mut self) {
+        if self.periods[0].len() >= CALLERS_MAX || self.since.elapsed() >= CALLER_MEMORY {
+            self.periods[1] = std::mem::take(&mut self.periods[0]);
+            self.since = Instant::now();
+        }
+    }
 }
 
 impl Udp {
     /// Call it inside a tokio runtime.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = std::net::UdpSocket::bind(address)?;
-        socket.set_nonblocking(true)?;
+        let state = UdpSocketState::new((&socket).into())?;
         // Systems cap these in different ways, and a smaller buffer only costs speed.
-        let _ = SockRef::from(&socket).set_recv_buffer_size(BUFFER_BYTES);
-        let _ = SockRef::from(&socket).set_send_buffer_size(BUFFER_BYTES);
-        Ok(Self { address: socket.local_addr()?, socket: UdpSocket::from_std(socket)? })
+        let _ = state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES);
+        let _ = state.set_send_buffer_size((&socket).into(), BUFFER_BYTES);
+        Ok(Self {
+            address: socket.local_addr()?,
+            socket: UdpSocket::from_std(socket)?,
+            state,
+            unread: Mutex::new(Datagram {
+                bytes: vec![0; DATAGRAM_BYTES_MAX],
+                meta: RecvMeta::default(),
+                read: 0,
+            }),
+            called_at: Mutex::new(CalledAt { periods: Default::default(), since: Instant::now() }),
+        })
+    }
+
+    fn poll_datagram(&self, context: &mut Context<'_>, datagram: &mut Datagram) -> Poll<io::Result<()>> {
+        loop {
+            // The reader bounds its own turns. Tokio would end each at 128 packets, as if no more had come.
+            ready!(
+                unconstrained(poll_fn(|context| self.socket.poll_recv_ready(context))).poll_unpin(context)
+            )?;
+            let (mut buffers, mut metas) = ([IoSliceMut::new(&mut datagram.bytes)], [RecvMeta::default()]);
+            let receive = || self.state.recv((&self.socket).into(), &mut buffers, &mut metas);
+            match self.socket.try_io(Interest::READABLE, receive) {
+                Ok(_) => {
+                    ([datagram.meta], datagram.read) = (metas, 0);
+                    return Poll::Ready(Ok(()));
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                // Windows reports here that some earlier packet met a closed port.
+                Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {}
+                Err(error) => return Poll::Ready(Err(error)),
+            }
+        }
     }
 }
 
 impl Socket for Udp {
     fn send(&self, to: SocketAddr, packet: &[u8]) {
-        // Straight to the system: tokio's `try_send_to` refuses until its reactor has seen the socket.
-        let _ = SockRef::from(&self.socket).send_to(packet, &to.into());
+        // Straight to the system: tokio refuses until its reactor has seen the socket.
+        let send_from = |src_ip| {
+            let transmit =
+                Transmit { destination: to, ecn: None, contents: packet, segment_size: None, src_ip };
+            self.state.try_send((&self.socket).into(), &transmit)
+        };
+        let own = self.called_at.lock().get(to);
+        // The machine may no longer have that address.
+        if send_from(own).is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock) && own.is_some() {
+            let _ = send_from(None);
+        }
     }
 
     fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
@@ -48,17 +135,19 @@ impl Socket for Udp {
         context: &mut Context<'_>,
         buffer: &mut [u8],
     ) -> Poll<io::Result<(usize, SocketAddr)>> {
-        loop {
-            let mut filled = ReadBuf::new(buffer);
-            // The reader bounds its own turns. Tokio would end each at 128 packets, as if no more had come.
-            let receive = poll_fn(|context| self.socket.poll_recv_from(context, &mut filled));
-            match ready!(unconstrained(receive).poll_unpin(context)) {
-                Ok(from) => return Poll::Ready(Ok((filled.filled().len(), from))),
-                // Windows reports here that some earlier packet met a closed port.
-                Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {}
-                Err(error) => return Poll::Ready(Err(error)),
+        let datagram = &mut *self.unread.lock();
+        if datagram.read == datagram.meta.len {
+            ready!(self.poll_datagram(context, datagram))?;
+            if let Some(own) = datagram.meta.dst_ip.filter(|_| self.address.ip().is_unspecified()) {
+                self.called_at.lock().note(datagram.meta.addr, own);
             }
         }
+        let Datagram { bytes, meta, read } = datagram;
+        let packet = &bytes[*read..meta.len.min(*read + meta.stride)];
+        *read += packet.len();
+        let length = packet.len().min(buffer.len());
+        buffer[..length].copy_from_slice(&packet[..length]);
+        Poll::Ready(Ok((length, meta.addr)))
     }
 
     fn local_addr(&self) -> SocketAddr {
@@ -77,5 +166,23 @@ mod tests {
         udp.socket.peek_sender().await.unwrap();
         while tokio::task::coop::consume_budget().now_or_never().is_some() {}
         assert!(poll_fn(|context| udp.poll_recv(context, &mut [0; 8])).now_or_never().is_some());
+    }
+
+    /// Only Linux has every address of 127.0.0.0/8.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn an_answer_comes_from_the_address_that_was_called_for_as_long_as_the_machine_has_it() {
+        let [server, caller] = [[0; 4], [127, 0, 0, 1]].map(|ip| Udp::bind((ip, 0).into()).unwrap());
+        let sender_at =
+            async |udp: &Udp| poll_fn(|context| udp.poll_recv(context, &mut [0; 8])).await.unwrap().1;
+        let address = |last| SocketAddr::from(([127, 0, 0, last], server.local_addr().port()));
+        for called in [address(9), address(7)] {
+            caller.send(called, &[1]);
+            server.send(sender_at(&server).await, &[2]);
+            assert_eq!(sender_at(&caller).await, called);
+        }
+        server.called_at.lock().note(caller.local_addr(), [192, 0, 2, 1].into());
+        server.send(caller.local_addr(), &[3]);
+        assert_eq!(sender_at(&caller).await, address(1));
     }
 }
