@@ -8,8 +8,15 @@ const fn ms(milliseconds: u64) -> Duration {
 
 // Packets.
 
-/// It leaves room for a parity header inside a relay's envelope, and fits PPPoE and WireGuard links.
-pub const QUIC_PACKET_BYTES: usize = 1372;
+/// No packet is larger, with all its headers. It is the least that IPv6 allows a link, so tunnels keep to it too.
+/// Searching each path for a larger size would save under 1% of the bytes (journal/small-packets.md).
+pub const PATH_MTU: usize = 1280;
+/// The least that QUIC allows.
+pub const QUIC_PACKET_BYTES: usize = 1200;
+/// The most that a handshake's envelope or a parity header adds to that.
+pub const ENVELOPE_BYTES_MAX: usize = 28;
+/// What each relay on the way adds. There are at most two.
+pub const RELAY_ENVELOPE_BYTES: usize = 12;
 /// QUIC pads the first packet of a handshake to this.
 pub const INITIAL_PACKET_BYTES: usize = 1200;
 /// The IPv4 and UDP headers, which count against a link.
@@ -24,7 +31,8 @@ pub const ACK_DELAY: Duration = ms(25);
 /// of work, over which a starved thread can take 50 ms (journal/a-starved-node.md).
 pub const PACKETS_PER_TURN: usize = 64;
 
-const _: () = assert!(QUIC_PACKET_BYTES + 4 + 4 * PARITY_GROUP + 25 <= hivemesh_world::PACKET_BYTES_MAX);
+const _: () =
+    assert!(QUIC_PACKET_BYTES + ENVELOPE_BYTES_MAX + 2 * RELAY_ENVELOPE_BYTES + HEADER_BYTES <= PATH_MTU);
 const _: () = assert!(INITIAL_PACKET_BYTES <= QUIC_PACKET_BYTES);
 
 // Connections.

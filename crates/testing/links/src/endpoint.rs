@@ -19,6 +19,8 @@ pub struct Access {
     pub down_mbps: f64,
     /// The depth of each direction's queue.
     pub queue_ms: f64,
+    /// Larger packets, headers included, are silently dropped in both directions, as in a tunnel.
+    pub mtu: usize,
     pub nat: Nat,
     /// How many flows the router can keep, if there is one.
     pub table_size: Option<u32>,
@@ -28,7 +30,15 @@ pub struct Access {
 
 impl Access {
     pub fn open(up_mbps: f64, down_mbps: f64) -> Self {
-        Self { up_mbps, down_mbps, queue_ms: 200.0, nat: Nat::Open, table_size: None, moves: 0 }
+        Self {
+            up_mbps,
+            down_mbps,
+            queue_ms: 200.0,
+            mtu: PACKET_BYTES_MAX,
+            nat: Nat::Open,
+            table_size: None,
+            moves: 0,
+        }
     }
 }
 
@@ -155,7 +165,7 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
         aside: bool,
     ) -> Option<(Envelope, usize)> {
         let (host, SocketAddr::V4(to)) = (Host::at(to), to) else { return None };
-        if payload_bytes + HEADER_BYTES > PACKET_BYTES_MAX {
+        if payload_bytes + HEADER_BYTES > self.access.mtu {
             return None;
         }
         let Access { up_mbps, queue_ms, nat, table_size, moves, .. } = self.access;
@@ -231,10 +241,10 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
         let Access { down_mbps, queue_ms, .. } = self.access;
         while let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now) {
             let (envelope, packet) = first.remove();
-            if !self.admits(&envelope) {
+            let bytes = packet.as_ref().len();
+            if !self.admits(&envelope) || bytes + HEADER_BYTES > self.access.mtu {
                 continue;
             }
-            let bytes = packet.as_ref().len();
             let due = self.downlink.offer(envelope.arrives, bytes, down_mbps, milliseconds(queue_ms));
             if due.is_none() {
                 self.dropped_bytes[1] += (bytes + HEADER_BYTES) as u64;

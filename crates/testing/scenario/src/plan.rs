@@ -145,6 +145,7 @@ fn add_members(
             up_mbps: class.up_mbps.draw(rng),
             down_mbps: class.down_mbps.draw(rng),
             queue_ms: links.queue_ms.draw(rng),
+            mtu: links.mtu,
             nat: [Nat::Open, Nat::PortRestricted, Nat::Symmetric][nats[index].max(is_small.into())],
             table_size: links.small_routers.filter(|_| is_small).map(|routers| routers.flows),
             moves: 0,

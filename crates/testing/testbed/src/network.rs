@@ -53,8 +53,8 @@ impl State {
     pub fn set_links(&mut self, links: Links) {
         self.internet.path = links.path();
         for Port { endpoint, .. } in &mut self.ports {
-            let Access { nat, table_size, moves, .. } = endpoint.access();
-            endpoint.set_access(Access { nat, table_size, moves, ..links.draw_access(&mut self.rng) });
+            let Access { mtu, nat, table_size, moves, .. } = endpoint.access();
+            endpoint.set_access(Access { mtu, nat, table_size, moves, ..links.draw_access(&mut self.rng) });
         }
         self.links = links;
     }

@@ -18,7 +18,7 @@ use crate::handles::ConnectionNumber;
 use crate::limits::HEADER_BYTES;
 use crate::pace::{BackOff, Downlink, Rtt, StandingQueue, Uplink, Utilisation, Witnesses, with_parity};
 use crate::quic::AckReport;
-use crate::wire::envelope::{Packet, PacketCodec, Route};
+use crate::wire::envelope::{Packet, PacketCodec, Route, id_prefix};
 use crate::wire::parity::RecentPackets;
 use flows::FlowTable;
 use tally::Tally;
@@ -107,7 +107,12 @@ impl Link {
     pub fn send_introduction(&mut self, now: Instant, helper: SocketAddr, peer: PeerId, packet: Packet<'_>) {
         let mut inner = Vec::new();
         self.envelope.write(packet, &mut inner);
-        self.send(now, Route::Direct(helper), Packet::Introduce { peer, inner: &inner }, Purpose::Relay);
+        self.send(
+            now,
+            Route::Direct(helper),
+            Packet::Introduce { peer: id_prefix(peer), inner: &inner },
+            Purpose::Relay,
+        );
     }
 
     pub fn send_dial_back(&mut self, now: Instant, to: SocketAddr, nonce: [u8; 8]) {

@@ -12,7 +12,7 @@ use crate::handles::ConnectionNumber;
 use crate::limits::{CONNECTIONS_MAX, HEADER_BYTES, RELAY_SHARE};
 use crate::pace::LeakyBucket;
 use crate::transport::Transport;
-use crate::wire::envelope::{Packet, Route};
+use crate::wire::envelope::{IdPrefix, Packet, Route};
 use crate::wire::message::ControlMessage;
 
 /// With one node in ten reachable, a relay has 18 clients.
@@ -70,7 +70,8 @@ impl RelayServer {
     }
 
     /// Passes a packet to a connected peer, and gives that peer an allocation so that it can answer by the same route.
-    pub fn introduce(&mut self, transport: &mut Transport, from: SocketAddr, id: PeerId, inner: &[u8]) {
+    pub fn introduce(&mut self, transport: &mut Transport, from: SocketAddr, peer: IdPrefix, inner: &[u8]) {
+        let Some(id) = transport.peers.connected_with_prefix(&peer) else { return };
         let live = transport.connection_to(id).filter(|connection| !connection.is_silent(transport.now));
         let Some(Route::Direct(address)) = live.map(|connection| connection.route()) else { return };
         if transport.peers.own().is_open() && self.clients.len() < CONNECTIONS_MAX {

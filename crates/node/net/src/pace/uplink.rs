@@ -183,8 +183,8 @@ impl Uplink {
             return false;
         }
         let carried = self.best_bound(first, first + SLOTS_A_SECOND);
-        let is_doubtful =
-            witnesses.is_one_caller || witnesses.some_are_choked && !(standing && witnesses.others_were_late);
+        let all_were_late = standing && witnesses.others_were_late && !witnesses.some_were_prompt;
+        let is_doubtful = witnesses.is_one_caller || witnesses.some_are_choked && !all_were_late;
         let least = if is_doubtful { scaled(DOUBTFUL_RATE_MIN) } else { 0.0 };
         self.estimate.saturated(carried.max(least));
         standing && carried >= least

@@ -125,6 +125,12 @@ impl Peers {
         self.iter().filter(|(_, peer)| peer.connection.is_some()).map(|(id, _)| id).collect()
     }
 
+    pub fn connected_with_prefix(&self, prefix: &[u8]) -> Option<PeerId> {
+        let first = PeerId(std::array::from_fn(|index| prefix.get(index).copied().unwrap_or(0)));
+        let mut matches = self.table.range(first..).take_while(|(id, _)| id.0.starts_with(prefix));
+        matches.find(|(_, peer)| peer.connection.is_some()).map(|(id, _)| *id)
+    }
+
     pub fn contact_of(&self, id: PeerId) -> Option<&Contact> {
         if id == self.own().id() { Some(self.own()) } else { self.get(id)?.contact() }
     }

@@ -45,6 +45,8 @@ impl Transport {
         let mut burst = std::mem::take(&mut self.burst);
         burst.bytes.clear();
         burst.ends.clear();
+        // How many of the burst's last packets await their parity, which must follow them with nothing in between.
+        let mut uncovered = 0;
         while let Some(connection) = self.connections.get_mut(number) {
             let before = connection.quic.stats().frame_tx;
             burst.scratch.clear();
@@ -71,21 +73,27 @@ impl Transport {
             }
             let has_data =
                 after.stream + after.crypto > before.stream + before.crypto || connection.quic.is_closed();
+            let copies =
+                if has_data && connection.handshake.urgent && is_handshake(&burst.scratch) { 2 } else { 1 };
+            let needs_parity = has_data && connection.sending.with_parity && !is_handshake(&burst.scratch);
             if has_data {
                 connection.transfers.choke.sent(self.now, burst.scratch.len());
-                burst.bytes.extend_from_slice(&burst.scratch);
-                burst.ends.push(burst.bytes.len());
             } else {
                 self.link.tally.overhead("acks", burst.scratch.len());
             }
-            let copies =
-                if has_data && connection.handshake.urgent && is_handshake(&burst.scratch) { 2 } else { 1 };
+            if uncovered == PARITY_GROUP || !needs_parity {
+                self.send_parity(number, &burst, std::mem::take(&mut uncovered));
+            }
+            uncovered += usize::from(needs_parity);
+            if has_data {
+                burst.bytes.extend_from_slice(&burst.scratch);
+                burst.ends.push(burst.bytes.len());
+            }
             (0..copies).for_each(|_| self.send_quic(number, &burst.scratch));
         }
+        self.send_parity(number, &burst, uncovered);
         if !burst.ends.is_empty() {
-            let mut scratch = std::mem::take(&mut burst.scratch);
-            self.protect(number, &burst.packets(), &mut scratch);
-            burst.scratch = scratch;
+            self.keep_tail(number, &burst.packets());
         }
         // The last challenge may have been lost.
         let is_held = self.connections.get(number).is_some_and(|known| known.awaits_route_proof(self.now));
@@ -99,18 +107,22 @@ impl Transport {
         }
     }
 
-    /// Protects a burst that was just sent against loss: by parity if that was asked for, and by keeping its tail.
-    fn protect(&mut self, number: ConnectionNumber, packets: &[&[u8]], scratch: &mut Vec<u8>) {
-        let Some(connection) = self.connections.get_mut(number) else { return };
-        if std::mem::take(&mut connection.sending.with_parity) {
-            let short_header = &packets[packets.iter().take_while(|packet| is_handshake(packet)).count()..];
-            for group in short_header.chunks(PARITY_GROUP) {
-                scratch.clear();
-                parity::write(group, scratch);
-                self.link.tally.overhead("parity", scratch.len());
-                self.link.send(self.now, connection.route(), Packet::Parity(scratch), connection.purpose);
-            }
+    /// Sends the parity of the burst's last `count` packets, if there are any.
+    fn send_parity(&mut self, number: ConnectionNumber, burst: &SentBurst, count: usize) {
+        if count > 0
+            && let Some(connection) = self.connections.get(number)
+        {
+            let mut packet = Vec::new();
+            parity::write(&burst.packets()[burst.ends.len() - count..], &mut packet);
+            self.link.tally.overhead("parity", packet.len());
+            self.link.send(self.now, connection.route(), Packet::Parity(&packet), connection.purpose);
         }
+    }
+
+    /// Keeps the end of a burst that was just sent, in case it has to be repeated.
+    fn keep_tail(&mut self, number: ConnectionNumber, packets: &[&[u8]]) {
+        let Some(connection) = self.connections.get_mut(number) else { return };
+        connection.sending.with_parity = false;
         let ack_timeout = connection.ack_timeout() + self.link.up.delay(self.now, 0);
         if connection.peer().is_some() {
             let is_hasty = connection.handshake.is_bootstrap

@@ -5,7 +5,7 @@
 //! to anyone but the holder of that share. Strangers are turned away before any costly cryptography.
 //! The MAC also covers the sender's founding and its version.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU64;
 
 use hivemesh_ids::{FoundingId, PeerId};
@@ -29,6 +29,28 @@ const PROBE_ANSWER: u8 = 10;
 const CHALLENGE: u8 = 11;
 
 pub type HandshakeMac = [u8; 16];
+/// The first bytes of a peer's id, which take as much room in a packet as an IPv4 address does.
+pub type IdPrefix = [u8; 7];
+
+pub fn id_prefix(id: PeerId) -> IdPrefix {
+    std::array::from_fn(|index| id.0[index])
+}
+
+/// An address whose port always takes two bytes.
+#[derive(Serialize, Deserialize)]
+struct WireAddress(IpAddr, [u8; 2]);
+
+impl From<SocketAddr> for WireAddress {
+    fn from(address: SocketAddr) -> Self {
+        Self(address.ip(), address.port().to_le_bytes())
+    }
+}
+
+impl From<WireAddress> for SocketAddr {
+    fn from(WireAddress(ip, port): WireAddress) -> Self {
+        Self::new(ip, u16::from_le_bytes(port))
+    }
+}
 
 /// What the envelope of a handshake packet says of its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,7 +138,7 @@ pub enum Packet<'a> {
     },
     /// Asks any reachable member to pass `inner` on, if it happens to be connected to `peer`.
     Introduce {
-        peer: PeerId,
+        peer: IdPrefix,
         inner: &'a [u8],
     },
     /// Sent from a port that the receiver never wrote to, to see if its NAT lets it in.
@@ -166,8 +188,10 @@ impl PacketCodec {
             }
             Packet::Refusal { why, mac } => put(&[&[REFUSAL, why.to_byte()], &mac]),
             Packet::Parity(parity) => put(&[&[PARITY], parity]),
-            Packet::Forward { to, inner } => self.write_relayed(FORWARD, to, inner, out),
-            Packet::Forwarded { from, inner } => self.write_relayed(FORWARDED, from, inner, out),
+            Packet::Forward { to, inner } => self.write_relayed(FORWARD, WireAddress::from(to), inner, out),
+            Packet::Forwarded { from, inner } => {
+                self.write_relayed(FORWARDED, WireAddress::from(from), inner, out)
+            }
             Packet::Introduce { peer, inner } => self.write_relayed(INTRODUCE, peer, inner, out),
             Packet::DialBack(nonce) => put(&[&[DIAL_BACK], &nonce]),
             Packet::KeepAlive => put(&[&[KEEP_ALIVE]]),
@@ -185,10 +209,12 @@ impl PacketCodec {
                 mac.try_into().ok().map(|mac| Packet::Refusal { why: Mismatch::from_byte(*why), mac })
             }
             [PARITY, parity @ ..] => Some(Packet::Parity(parity)),
-            [FORWARD, rest @ ..] => self.read_relayed(rest).map(|(to, inner)| Packet::Forward { to, inner }),
-            [FORWARDED, rest @ ..] => {
-                self.read_relayed(rest).map(|(from, inner)| Packet::Forwarded { from, inner })
-            }
+            [FORWARD, rest @ ..] => self
+                .read_relayed::<WireAddress>(rest)
+                .map(|(to, inner)| Packet::Forward { to: to.into(), inner }),
+            [FORWARDED, rest @ ..] => self
+                .read_relayed::<WireAddress>(rest)
+                .map(|(from, inner)| Packet::Forwarded { from: from.into(), inner }),
             [INTRODUCE, rest @ ..] => {
                 self.read_relayed(rest).map(|(peer, inner)| Packet::Introduce { peer, inner })
             }
@@ -258,7 +284,7 @@ fn golden() {
         Packet::Parity(inner),
         Packet::Forward { to: remote, inner },
         Packet::Forwarded { from: remote, inner },
-        Packet::Introduce { peer: PeerId([3; 32]), inner },
+        Packet::Introduce { peer: [3; 7], inner },
         Packet::DialBack([4; 8]),
         Packet::KeepAlive,
     ];
@@ -286,6 +312,20 @@ mod tests {
         bytes
     }
 
+    #[test]
+    fn every_envelope_keeps_to_the_room_that_a_packet_has_for_it() {
+        use crate::limits::{ENVELOPE_BYTES_MAX, PARITY_GROUP, RELAY_ENVELOPE_BYTES};
+        let (address, inner) = (([192, 0, 2, 1], u16::MAX).into(), &[0x40; 100][..]);
+        let added = |packet| written(&PacketCodec::new(&[1; 32]), packet).len() - inner.len();
+        let mut parity = Vec::new();
+        crate::wire::parity::write(&[inner; PARITY_GROUP], &mut parity);
+        assert!(added(Packet::Parity(&parity)) <= ENVELOPE_BYTES_MAX);
+        assert_eq!(added(Packet::Handshake { preamble: PREAMBLE, quic: inner }), ENVELOPE_BYTES_MAX);
+        assert_eq!(added(Packet::Forward { to: address, inner }), RELAY_ENVELOPE_BYTES);
+        assert_eq!(added(Packet::Forwarded { from: address, inner }), RELAY_ENVELOPE_BYTES);
+        assert_eq!(added(Packet::Introduce { peer: [3; 7], inner }), RELAY_ENVELOPE_BYTES);
+    }
+
     proptest! {
         #[test]
         fn packets_read_back(inner: Vec<u8>, ip: std::net::IpAddr, port: u16, mac: HandshakeMac, nonce: [u8; 8]) {
@@ -297,7 +337,7 @@ mod tests {
                 Packet::Parity(inner),
                 Packet::Forward { to: address, inner },
                 Packet::Forwarded { from: address, inner },
-                Packet::Introduce { peer: PeerId([3; 32]), inner }, Packet::DialBack(nonce), Packet::KeepAlive,
+                Packet::Introduce { peer: [3; 7], inner }, Packet::DialBack(nonce), Packet::KeepAlive,
                 Packet::Challenge { from: PeerId([3; 32]), nonce },
             ] {
                 let bytes = written(&envelope, packet);

@@ -9,6 +9,7 @@ mod flood;
 mod flows;
 mod greed;
 mod household;
+mod narrow;
 mod nat;
 mod pacing;
 mod routes;

@@ -84,6 +84,7 @@ impl Scenario {
             ..LinkFault::default()
         };
         check_figures(&figures).map_err(|problem| format!("links.{problem}"))?;
+        within("links.mtu", links.mtu as f64, [576.0, hivemesh_links::PACKET_BYTES_MAX as f64])?;
         if links.regions.is_empty() {
             require(links.between_ms.is_none(), || "links.between_ms needs links.regions".into())?;
         } else {
