@@ -16,6 +16,8 @@ LAYERS = 10
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 
 torch.set_num_threads(1)
+# The Hub's client overflows on a timeout of years, which some machines set.
+os.environ["HF_HUB_ETAG_TIMEOUT"] = "300"
 
 
 @pytest.fixture(scope="session")

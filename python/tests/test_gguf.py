@@ -12,7 +12,6 @@ import pytest
 import torch
 from commands import CORPUS, Workspace, free_port, nemotron_h
 from conftest import ROOT, TEXTS, eventually
-from huggingface_hub import hf_hub_download, try_to_load_from_cache
 from tokenizers import Regex, Tokenizer, models, normalizers, pre_tokenizers, trainers
 
 SPLITS = json.loads((ROOT / "crates/node/model/src/files/gguf/splits.json").read_text())
@@ -119,12 +118,6 @@ def unigram():
     return tokenizer
 
 
-def published(name):
-    return Tokenizer.from_file(
-        try_to_load_from_cache(name, "tokenizer.json") or hf_hub_download(name, "tokenizer.json")
-    )
-
-
 def with_a_token_that_no_merge_makes():
     file = json.loads(byte_level(["ByteLevel"], True).to_str())
     file["model"]["merges"].pop()
@@ -138,7 +131,7 @@ TOKENIZERS = {
     "sentencepiece with a prefix": lambda: sentencepiece(normalizers.Prepend("▁")),
     "unigram": unigram,
     **{
-        name: lambda name=name: published(name)
+        name: lambda name=name: Tokenizer.from_pretrained(name)
         for name in (
             "openai-community/gpt2",
             "HuggingFaceTB/SmolLM2-135M-Instruct",
@@ -181,7 +174,7 @@ def test_llama_cpp_tokenizes_as_the_tokenizer_does(binary, tmp_path, name):
         (unigram, [nemotron_h(state=5)], "state to divide"),
         (unigram, [nemotron_h(), "grid=[41,25]", "expert_hidden=1"], "1024 experts"),
         (lambda: sentencepiece(normalizers.Lowercase()), [nemotron_h()], '"Lowercase"'),
-        (lambda: published("google-bert/bert-base-uncased"), [nemotron_h()], "neither BPE"),
+        (lambda: Tokenizer.from_pretrained("google-bert/bert-base-uncased"), [nemotron_h()], "neither BPE"),
         (lambda: byte_level([r"\w+"], False), [nemotron_h()], "a way of its own"),
         (with_a_token_that_no_merge_makes, [nemotron_h()], "a way of its own"),
     ],
