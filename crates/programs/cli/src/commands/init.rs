@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
 use hivemesh_corpus::{Digest, Mix};
-use hivemesh_dataset::{BuildJob, Built, Input, TOKENIZER_FILE, Tokenizer, build_attachments};
-use hivemesh_model::files::{Export, locate};
+use hivemesh_dataset::{BuildJob, Built, Input, Tokenizer, build_attachments};
+use hivemesh_model::files::Export;
 use hivemesh_node::{Allowance, Capacity};
 use hivemesh_run::{Data, Invite, Organiser, RunFile, Schedule, Validation};
 
-use super::export::contributors;
+use super::export::{contributors, tokenizer_file};
 use super::{data, import, run_template};
 use crate::limits::MEMORY_DEFAULT_BYTES;
 use crate::organiser_folder::{
@@ -28,16 +28,16 @@ const KEY_DRAFT: &str = "organiser.key.unfinished";
 pub struct Args {
     /// A new or empty folder for the run file, the key and the corpus
     dir: PathBuf,
-    /// Parquet, JSONL, CSV or text (plain, gzip or zstd), or a folder of them such as a Hugging Face dataset's.
+    /// Parquet, Arrow, JSON, CSV or text (plain, gzip, xz or zstd), or a folder or a quoted glob of them.
     /// Repeat it to mix sources, by their weights or else their sizes. Without it nodes only host, for PyTorch
-    #[arg(long, value_name = "PATH[:WEIGHT]")]
+    #[arg(long, value_name = "PATH[#COLUMN][:WEIGHT]")]
     data: Vec<Input>,
     #[command(flatten)]
     data_flags: data::Flags,
     /// Text kept for scoring, so that all of --data can be trained on [default: its last 2%, up to 1 MB]
     #[arg(long, requires = "data")]
     held_out: Option<PathBuf>,
-    /// A Hugging Face tokenizer.json [default for `tiny`: one token a byte]
+    /// A Hugging Face tokenizer.json, or its folder [default for `tiny`: one token a byte]
     #[arg(long, requires = "data")]
     tokenizer: Option<PathBuf>,
     /// Train `loom` on one token a byte
@@ -52,13 +52,16 @@ pub struct Args {
     /// The run's name [default: the folder's]
     #[arg(long)]
     name: Option<String>,
+    /// The model's licence, such as apache-2.0, which its exports will state
+    #[arg(long, alias = "license")]
+    licence: Option<String>,
     #[arg(long, default_value = "tiny", value_parser = ["tiny", "loom"])]
     preset: String,
     /// Changes one of the model's sizes, such as grid=[4,4,4] or dense_params=100000
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
-    /// Start from the model in a folder that `export` wrote, with its sizes and its tokenizer
-    #[arg(long, value_name = "EXPORT", conflicts_with_all = ["preset", "set", "tokenizer"])]
+    /// Start from the model in a folder that `export` wrote, with its sizes and its tokenizer. Only its context can be --set
+    #[arg(long, value_name = "EXPORT", conflicts_with_all = ["preset", "tokenizer"])]
     from: Option<PathBuf>,
     /// The run's length in the whole swarm's tokens, such as 250B. Learning rates decay over it [default: no end]
     #[arg(long, value_parser = words::parse_count)]
@@ -98,13 +101,12 @@ pub fn main(mut args: Args) -> Result<()> {
     if !args.address.is_empty() {
         invite = address::leading_to(&invite, &args.address)?;
     }
-    let export = args.from.as_deref().map(Export::open).transpose()?;
-    if let Some(from) = &args.from {
-        args.tokenizer = Some(locate(from, TOKENIZER_FILE)).filter(|path| path.exists());
-    }
     let mut run = draft_run_file(&args, &dir)?;
+    let export =
+        args.from.as_deref().map(|from| import::open(from, &args.set, run.model.context)).transpose()?;
     (run.invite_only, run.recovery_key) = (!is_open(&args, &invite), Some(recovery.id().to_string()));
-    if let Some(export) = &export {
+    if let Some((from, export)) = args.from.as_ref().zip(export.as_ref()) {
+        args.tokenizer = tokenizer_file(from, export)?;
         run.model = export.spec().clone();
     }
     // `remove_dir` removes only an empty folder, so an earlier attempt's work stays.
@@ -169,6 +171,7 @@ fn draft_run_file(args: &Args, dir: &Path) -> Result<RunFile> {
     let file = toml::Table::from_iter([("name".into(), name.into()), ("model".into(), model.into())]);
     Ok(RunFile {
         schedule: Schedule { tokens: args.tokens, ..Schedule::default() },
+        licence: args.licence.clone(),
         validation: Some(Validation::default()),
         ..RunFile::from_toml(&file.to_string())?
     })
