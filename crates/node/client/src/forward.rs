@@ -8,7 +8,7 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::Quantized;
 use hivemesh_protocol::calls::{
     BOOKMARKS_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, ForwardOutput, ForwardReply,
-    OutputBody, Pull, Refusal, RowOutcomes,
+    OutputBody, Pull, Refusal,
 };
 use hivemesh_world::history::Op;
 
@@ -212,7 +212,7 @@ impl Client {
             client: self.id(),
             first_number: 0,
             fair_rows: Vec::new(),
-            outcomes: RowOutcomes::default(),
+            outcomes: None,
             swarm_tokens: self.swarm_tokens().map(|tokens| tokens as f32),
             reply_bits: self.bits.replies,
             items: Vec::new(),
@@ -248,10 +248,8 @@ impl Client {
             self.net().call_expecting(host, &Pull(request), reply_bytes, deadline).await
         } else {
             self.shared.owners.lock().note_call(host, self.world().now());
-            request.outcomes = self.shared.owners.lock().take_outcomes(host);
-            let reply = self.net().call_expecting(host, &request, reply_bytes, deadline).await;
-            // A host that loses messages has the most need to be told.
-            reply.inspect_err(|_| self.shared.owners.lock().count_outcomes(host, request.outcomes))
+            request.outcomes = self.shared.owners.lock().outcomes(host);
+            self.net().call_expecting(host, &request, reply_bytes, deadline).await
         };
         let reply = reply.map_err(CallError::from);
         sent.ended(&reply, self.world().now(), || self.net().is_silent(host));

@@ -11,7 +11,7 @@ use hivemesh_dht::Key;
 use hivemesh_ids::stand_in::scale;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Routes;
-use hivemesh_protocol::calls::{Forward, RowOutcomes};
+use hivemesh_protocol::calls::Forward;
 use hivemesh_world::history::Event;
 
 use crate::directory::{self, OwnershipClaim, PrefixTree};
@@ -268,9 +268,8 @@ impl Client {
 
     /// Says whether a step used the answer to so many rows. The host is told with the next message.
     pub fn count_outcome(&self, host: PeerId, rows: usize, was_used: bool) {
-        let (used, dropped) = if was_used { (rows as u32, 0) } else { (0, rows as u32) };
         if !self.is_probe {
-            self.shared.owners.lock().count_outcomes(host, RowOutcomes { used, dropped });
+            self.shared.owners.lock().count_outcome(host, rows as u64, was_used);
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::{ModelSpec, Routes, bounded_bias};
-use hivemesh_protocol::calls::{CERTIFICATES_MAX, HostNotice, RowOutcomes};
+use hivemesh_protocol::calls::{CERTIFICATES_MAX, HostNotice, OutcomeTotals};
 
 use crate::CallError;
 use crate::bias_discount::BiasDiscount;
@@ -128,7 +128,7 @@ struct HostEntry {
     challenged_at: Option<Instant>,
     /// By layer, the fair rows that it has yet to be told of. They add up only while the gate may choose its experts.
     fair_rows_untold: BTreeMap<u8, f32>,
-    outcomes_untold: RowOutcomes,
+    outcomes: OutcomeTotals,
 }
 
 pub struct OwnerCache {
@@ -140,6 +140,8 @@ pub struct OwnerCache {
     /// What the swarm is known to have counted before.
     pub tokens_before: u64,
     row_count: RowCount,
+    /// Walks of the tree so far. The one that finds a host numbers its series of outcomes.
+    walks: u64,
 }
 
 fn epoch_of(version: Version) -> Version {
@@ -154,17 +156,20 @@ impl OwnerCache {
             swarm_tokens: None,
             tokens_before: 0,
             row_count: RowCount::default(),
+            walks: 0,
         }
     }
 
     /// Replaces all claims with those of a walk of the whole tree.
     pub fn set_claims(&mut self, claims: Vec<Vec<OwnershipClaim>>) {
         let mut hosts = BTreeMap::<PeerId, HostEntry>::new();
+        self.walks += 1;
+        let outcomes = OutcomeTotals { series: self.walks, used: 0, dropped: 0 };
         for (part, (entry, claims)) in (0..).zip(self.parts.iter_mut().zip(claims)) {
             for claim in &claims {
                 let host = hosts.entry(claim.host).or_insert_with(|| HostEntry {
                     unproven: Vec::new(),
-                    ..self.hosts.remove(&claim.host).unwrap_or_default()
+                    ..self.hosts.remove(&claim.host).unwrap_or(HostEntry { outcomes, ..HostEntry::default() })
                 });
                 if entry.is_unproven(claim) && host.unproven.len() < CERTIFICATES_MAX {
                     host.unproven.push(PartId(part));
@@ -388,12 +393,15 @@ impl OwnerCache {
         untold.map(|(&layer, rows)| (layer, std::mem::take(rows))).collect()
     }
 
-    pub fn count_outcomes(&mut self, host: PeerId, outcomes: RowOutcomes) {
-        self.hosts.entry(host).and_modify(|entry| entry.outcomes_untold.add(outcomes));
+    pub fn count_outcome(&mut self, host: PeerId, rows: u64, was_used: bool) {
+        if let Some(HostEntry { outcomes, .. }) = self.hosts.get_mut(&host) {
+            let total = if was_used { &mut outcomes.used } else { &mut outcomes.dropped };
+            *total += rows;
+        }
     }
 
-    pub fn take_outcomes(&mut self, host: PeerId) -> RowOutcomes {
-        self.hosts.get_mut(&host).map(|entry| std::mem::take(&mut entry.outcomes_untold)).unwrap_or_default()
+    pub fn outcomes(&self, host: PeerId) -> Option<OutcomeTotals> {
+        Some(self.hosts.get(&host)?.outcomes)
     }
 
     /// A host's notice counts only for the parts that it owns.
@@ -415,7 +423,7 @@ impl OwnerCache {
     /// A token counts by the share of its visits to experts that they learned from.
     pub fn count_tokens(&mut self, spec: &ModelSpec) {
         let experts = &self.parts[..spec.experts() as usize];
-        let rows_per_token = (spec.layers * spec.top_k) as f64;
+        let rows_per_token = spec.visits_per_token() as f64;
         let rows = self.row_count.update(
             &Vec::from_iter(experts.iter().map(PartEntry::rows)),
             self.tokens_before as f64 * rows_per_token,
@@ -546,7 +554,7 @@ mod tests {
         }
         owners.forget_rows_of_absent(now);
         owners.count_tokens(&spec);
-        assert_eq!(owners.swarm_tokens, Some(6000 / (spec.layers * spec.top_k) as u64));
+        assert_eq!(owners.swarm_tokens, Some(6000 / spec.visits_per_token() as u64));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use crate::tickets::TicketRecord;
 
 impl Host {
     pub(crate) async fn forward(&self, caller: PeerId, message: Forward) -> ForwardReply {
-        self.count_outcomes(caller, message.outcomes);
+        self.count_outcomes(caller, &message);
         self.count_demand(&message);
         if let Some(tokens) = message.swarm_tokens {
             let member = self.net.member_behind(caller);

@@ -14,6 +14,7 @@ mod dropped_rows;
 mod forward;
 mod gradient;
 mod notice;
+mod outcome_totals;
 mod part;
 mod part_host;
 mod reported_tokens;
@@ -41,6 +42,7 @@ use tokio::sync::Notify;
 use admission::{Admission, USAGE_HALF_LIFE};
 use cpu::{CpuScheduler, JobQueue};
 use dropped_rows::DroppedRows;
+use outcome_totals::LastTotals;
 use part::{Part, RateSettings};
 use reported_tokens::ReportedTokens;
 use tickets::{TicketLimits, TicketTable};
@@ -102,6 +104,7 @@ pub struct Host {
     expert_tickets: Mutex<TicketTable>,
     shard_tickets: Mutex<TicketTable>,
     notice_turn: Mutex<usize>,
+    last_totals: Mutex<LastTotals>,
     reported_tokens: Mutex<ReportedTokens>,
     dropped_rows: Mutex<DroppedRows>,
     rows_sent: AtomicU64,
@@ -137,6 +140,7 @@ impl Host {
             expert_tickets: Mutex::new(TicketTable::new(TicketLimits::for_experts(spec.expert_width))),
             shard_tickets: Mutex::new(TicketTable::new(TicketLimits::FOR_SHARDS)),
             notice_turn: Mutex::default(),
+            last_totals: Mutex::default(),
             reported_tokens: Mutex::default(),
             dropped_rows: Mutex::default(),
             rows_sent: AtomicU64::new(0),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use hivemesh_ids::{PartId, PeerId};
-use hivemesh_protocol::calls::{BIASES_MAX, Forward, HostNotice, RowOutcomes};
+use hivemesh_protocol::calls::{BIASES_MAX, Forward, HostNotice};
 use hivemesh_trust::Bookmark;
 
 use crate::{Host, OwnedPart};
@@ -18,7 +18,9 @@ const LINK_USED_FULL: f64 = 0.85;
 const FAIR_ROWS_MAX: f32 = 16_384.0;
 
 impl Host {
-    pub(crate) fn count_outcomes(&self, caller: PeerId, outcomes: RowOutcomes) {
+    pub(crate) fn count_outcomes(&self, caller: PeerId, message: &Forward) {
+        let Some(totals) = message.outcomes else { return };
+        let outcomes = self.last_totals.lock().advance(caller, message.client, totals, self.world.now());
         self.rows_sent.fetch_add(outcomes.sent(), Ordering::Relaxed);
         self.world.meter().count("rows_sent", "", outcomes.sent());
         // A host that is paused or has no experts hears from no honest trainer, so a liar would have the only word.

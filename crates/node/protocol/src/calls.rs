@@ -33,8 +33,8 @@ pub struct Forward {
     /// tells a host which experts are in demand. Empty from a caller that has no gate.
     #[serde(deserialize_with = "at_most::<LAYERS_MAX, _, _>")]
     pub fair_rows: Vec<(u8, f32)>,
-    /// What became of the rows that this trainer's steps have had for this host, since it last told the host.
-    pub outcomes: RowOutcomes,
+    /// What became of the rows that this trainer's steps have had for this host.
+    pub outcomes: Option<OutcomeTotals>,
     /// The tokens that the swarm has trained on, if the caller follows enough experts to know.
     pub swarm_tokens: Option<f32>,
     /// Experts answer at this precision, or at that of the rows that they were sent if it is lower.
@@ -50,22 +50,27 @@ pub struct Forward {
     pub bookmarks: Vec<Bookmark>,
 }
 
-/// Only a trainer knows whether its step used an answer, and of the calls that never reached their host.
+/// Only a trainer knows whether its step used an answer, and of the calls that never reached their host. It sends
+/// running totals, since it can't tell a lost message from a lost reply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutcomeTotals {
+    /// Higher each time that the client counts from zero again, having forgotten the host.
+    pub series: u64,
+    pub used: u64,
+    /// Refused, lost or too late.
+    pub dropped: u64,
+}
+
+/// The difference between two [`OutcomeTotals`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RowOutcomes {
     pub used: u32,
-    /// Refused, lost or too late.
     pub dropped: u32,
 }
 
 impl RowOutcomes {
     pub fn sent(self) -> u64 {
         u64::from(self.used) + u64::from(self.dropped)
-    }
-
-    pub fn add(&mut self, more: Self) {
-        self.used = self.used.saturating_add(more.used);
-        self.dropped = self.dropped.saturating_add(more.dropped);
     }
 }
 

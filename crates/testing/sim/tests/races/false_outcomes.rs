@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hivemesh_links::Host;
 use hivemesh_model::Bits;
-use hivemesh_protocol::calls::{Forward, RowOutcomes};
+use hivemesh_protocol::calls::{Forward, OutcomeTotals};
 use hivemesh_run::Order;
 
 use crate::harness::{Harness, PART, race_in};
@@ -22,11 +22,11 @@ impl Harness {
     async fn blame_for_two_minutes(&self, victim: Host) {
         let liar = self.bystander(&[victim]);
         let net = self.net(liar).unwrap();
-        let blame = Forward {
+        let mut blame = Forward {
             client: self.node(liar).unwrap().client().id(),
             first_number: 0,
             fair_rows: Vec::new(),
-            outcomes: RowOutcomes { used: 0, dropped: 1000 },
+            outcomes: Some(OutcomeTotals { series: u64::MAX, used: 0, dropped: 0 }),
             swarm_tokens: None,
             reply_bits: Bits::Four,
             items: Vec::new(),
@@ -35,6 +35,7 @@ impl Harness {
         };
         let until = self.bed().now() + Duration::from_secs(120);
         while self.bed().now() < until {
+            blame.outcomes.as_mut().unwrap().dropped += 1000;
             let deadline = net.world().now() + Duration::from_secs(10);
             self.machine(liar).run(net.call(self.id(victim), &blame, deadline)).await.unwrap().unwrap();
         }

@@ -64,10 +64,9 @@ fn known_bug_hosts_behind_relays_learn_from_their_rows() {
     rows_by_host(FAR, &["links.nat={ open = 0.5, port_restricted = 0.0, symmetric = 0.5 }"], 30);
 }
 
-/// A trainer that gets no reply sends its report again, though the host may have counted it. See the same entry.
+/// A trainer that gets no reply can't know whether the host has counted its report.
 #[test]
-#[should_panic(expected = "hosts were told of")]
-fn known_bug_a_host_counts_each_row_once_though_its_replies_are_lost() {
+fn a_host_counts_each_row_once_though_its_replies_are_lost() {
     let sets = vec![
         r#"links.classes=[{ name = "fast", share = 1.0, up_mbps = [50, 50], down_mbps = [50, 50] }]"#.into(),
     ];
