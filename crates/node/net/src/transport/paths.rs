@@ -4,6 +4,7 @@
 //! hole punching, falling back on a relay and following a change of address all come down to sending a ping by
 //! another route.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use hivemesh_ids::PeerId;
@@ -16,7 +17,7 @@ use super::{Connection, DialTarget, Transport};
 use crate::handles::ConnectionNumber;
 use crate::limits::{INITIAL_RATE, REDIAL_PERIOD, RELAY_SHARE, TICK};
 use crate::wire::envelope::{Packet, Route};
-use crate::wire::message::ControlMessage;
+use crate::wire::message::{ControlMessage, encode};
 
 /// The waits between attempts at hole punching, in milliseconds. The last repeats.
 const HOLE_PUNCH_WAITS_MS: [u64; 5] = [300, 700, 1500, 4000, 60_000];
@@ -26,6 +27,13 @@ const STRAGGLER_TIME: Duration = Duration::from_secs(1);
 const LATE_DIALS_MAX: usize = 16;
 /// Copies of a dial-back. Bursts of loss average three packets.
 const DIAL_BACK_COPIES: usize = 6;
+
+/// Two peers favour the relay that has the lowest rank for them. This is rendezvous hashing: with one order for all
+/// pairs, a single relay would carry most of the swarm's relayed traffic (journal/second-reading-of-routing.md).
+fn relay_rank(mut ends: [PeerId; 2], relay: SocketAddr) -> [u8; 32] {
+    ends.sort();
+    blake3::hash(&encode(&(ends, relay))).into()
+}
 
 impl Transport {
     /// Every route that the peer's contact offers, the direct one first.
@@ -69,7 +77,11 @@ impl Transport {
         let is_worse = match (path.route, route) {
             (Route::Direct(_), Route::Relayed(_)) => true,
             // Both ends must favour the same relay, or each would follow the other back and forth.
-            (Route::Relayed(ours), Route::Relayed(theirs)) => ours.relay < theirs.relay,
+            (Route::Relayed(ours), Route::Relayed(theirs)) => {
+                let own = self.peers.own().id();
+                let ends = [own, peer.unwrap_or(own)];
+                relay_rank(ends, ours.relay) < relay_rank(ends, theirs.relay)
+            }
             (_, Route::Direct(_)) => false,
         };
         // A straggler shows that the peer is alive, but not that the present route works.

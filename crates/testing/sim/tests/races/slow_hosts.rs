@@ -57,10 +57,9 @@ fn known_bug_slow_hosts_give_up_their_experts_though_most_hosts_are_slow() {
     rows_by_host(SLOW, &[three_of_five], 150);
 }
 
-/// Half of the nodes are behind relays. Much of the shortfall is from reports that count twice, as in the next test.
+/// Half of the nodes are behind relays. No one relay can carry all their calls.
 #[test]
-#[should_panic(expected = "learn from too few of their rows")]
-fn known_bug_hosts_behind_relays_learn_from_their_rows() {
+fn hosts_behind_relays_learn_from_their_rows() {
     rows_by_host(FAR, &["links.nat={ open = 0.5, port_restricted = 0.0, symmetric = 0.5 }"], 30);
 }
 
