@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{CallError, Replies};
+use hivemesh_client::{CallError, Client, Replies};
+use hivemesh_ids::PartId;
 use hivemesh_world::World;
 
 /// Once this share of its rows is back, a round waits until `ROUND_GRACE` times as long as that took. Losing a tenth
@@ -14,7 +15,8 @@ const ROUND_GRACE: f32 = 1.15;
 const ROUND_OVERRUN: f32 = 1.4;
 /// No answer is dropped sooner than this. Where rounds take tens of milliseconds, a sound host often overruns them.
 const WAIT_MIN: Duration = Duration::from_millis(300);
-/// A host that is further than this is waited for only as if it were this far.
+/// A host that is further than this is waited for only as if it were this far. A path through a relay has two
+/// such legs.
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 
 /// The results that came in time, and the share of the rows that were refused, failed or still unanswered.
@@ -57,10 +59,14 @@ pub async fn gather<T>(
     RoundResults { results, missed_share: 1.0 - answered as f32 / total, took: world.since(began) }
 }
 
-/// The least wait for experts whose hosts have these round trips. A few hosts that are further than the rest would
-/// otherwise miss every round, however idle they are.
-pub fn least_wait(round_trips: impl Iterator<Item = Duration>) -> Duration {
-    round_trips.max().unwrap_or_default().min(ROUND_TRIP_MAX).mul_f32(ROUND_GRACE).max(WAIT_MIN)
+/// The least wait for these experts. A few hosts that are further than the rest would otherwise miss every round,
+/// however idle they are.
+pub fn least_wait(client: &Client, experts: impl Iterator<Item = PartId>) -> Duration {
+    let allowed = |expert| {
+        let legs = if client.net().is_relayed(client.owner(expert)?) { 2 } else { 1 };
+        Some(client.round_trip(expert)?.min(legs * ROUND_TRIP_MAX))
+    };
+    experts.filter_map(allowed).max().unwrap_or_default().mul_f32(ROUND_GRACE).max(WAIT_MIN)
 }
 
 /// How long the whole round may take, given that `share` of its rows were back after `elapsed`.

@@ -174,7 +174,7 @@ impl<'a> Step<'a> {
         let began = client.world().now();
         let describe = |(part, input): &(PartId, Quantized)| (*part, input.wire_bytes());
         let hosts = calls.iter().map(|&(part, _)| client.owner(part)).collect();
-        let least_wait = round::least_wait(calls.iter().filter_map(|&(part, _)| client.round_trip(part)));
+        let least_wait = round::least_wait(&client, calls.iter().map(|&(part, _)| part));
         let replies = self.trainer.instalments.send(&client, calls, describe, Client::forward_paced);
         (Calls { replies, rows, began, least_wait }, hosts)
     }
@@ -276,8 +276,7 @@ impl<'a> Step<'a> {
         let rows = spent.iter().flatten().map(|ticket| ticket.len / width).collect();
         let began = client.world().now();
         let replies = self.trainer.instalments.send_gradients(&client, calls.into_iter().flatten().collect());
-        let least_wait =
-            round::least_wait(spent.iter().flatten().filter_map(|ticket| client.round_trip(ticket.part)));
+        let least_wait = round::least_wait(&client, spent.iter().flatten().map(|ticket| ticket.part));
         (pass, (Calls { replies, rows, began, least_wait }, spent))
     }
 

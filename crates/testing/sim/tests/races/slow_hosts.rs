@@ -8,6 +8,7 @@ use hivemesh_sim::{LEARNED_SHARE_MIN, Outcome, Swarm, small_text};
 
 const FAR: &str = include_str!("../../../../../scenarios/far.toml");
 const SLOW: &str = include_str!("../../../../../scenarios/slow.toml");
+const HALF_RELAYED: &str = "links.nat={ open = 0.5, port_restricted = 0.0, symmetric = 0.5 }";
 
 /// Returns each host's rows, sent and learned from, in the minute after training has had so long to settle.
 fn rows_by_host(scenario: &str, sets: &[&str], settling_s: u64) -> Vec<(u64, u64)> {
@@ -60,7 +61,13 @@ fn known_bug_slow_hosts_give_up_their_experts_though_most_hosts_are_slow() {
 /// Half of the nodes are behind relays. No one relay can carry all their calls.
 #[test]
 fn hosts_behind_relays_learn_from_their_rows() {
-    rows_by_host(FAR, &["links.nat={ open = 0.5, port_restricted = 0.0, symmetric = 0.5 }"], 30);
+    rows_by_host(FAR, &[HALF_RELAYED], 30);
+}
+
+/// With this seed the far host is one of them, and its round trips take over a second.
+#[test]
+fn a_far_host_behind_a_relay_learns_from_its_rows() {
+    rows_by_host(FAR, &[HALF_RELAYED, "seed=4"], 30);
 }
 
 /// A trainer that gets no reply can't know whether the host has counted its report.
