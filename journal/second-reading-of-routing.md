@@ -1,6 +1,6 @@
 # Trying to break the rules for slow hosts and large experts
 
-**Decision.** A host takes no report of dropped answers while it is paused or has no experts. Three other faults stay open, each with an expected failure in `races/slow_hosts.rs`. A fourth, an honest member that was named, was [fixed later](bug-slow-trainer-accused.md).
+**Decision.** A host takes no report of dropped answers while it is paused or has no experts. Three other faults have a section each below, and tests in `races/slow_hosts.rs`. A fourth, an honest member that was named, was [fixed later](bug-slow-trainer-accused.md).
 
 This is a second reading of [the fixes for slow hosts](bug-slow-hosts-experts.md#the-fix) and [for large experts](bug-large-experts.md#the-trainer-computes-it-from-the-save).
 All runs were of whole nodes on virtual time, one run each. Unless a row says otherwise, the swarm was `slow.toml`'s five nodes and 24 experts, all at 50 Mbps until a link was slowed.
@@ -50,7 +50,7 @@ It needs a bound on what any host gains (`known_bug_slow_hosts_give_up_their_exp
 ## Reports count twice
 
 A trainer whose call fails sends that message's report again, since the host may not have had it. If only the reply was lost, the host counts it twice, or many times.
-With one trainer on a downlink of 0.5 Mbps, hosts were told of 2,334,940 rows where gates had chosen 2,094,976 (`known_bug_a_host_counts_each_row_once_though_its_replies_are_lost`).
+With one trainer on a downlink of 0.5 Mbps, hosts were told of 2,334,940 rows where gates had chosen 2,094,976 (`a_host_counts_each_row_once_though_its_replies_are_lost`).
 
 | a report whose call failed | the four sound hosts' rows learned from, after the first minute |
 | --- | --- |
@@ -58,10 +58,10 @@ With one trainer on a downlink of 0.5 Mbps, hosts were told of 2,334,940 rows wh
 | is never sent again | 76 to 92% |
 
 The truth lies between. The second rule hides the reports that are really lost, and so would weaken the check of three quarters. As it is, that check can fail a sound host, and bad moments weigh too much in a host's dropped share.
-The remedy is probably running totals, of which a host takes the difference for each caller. That was not built.
+The remedy is probably running totals, of which a host takes the difference for each caller. [That was built later](bug-relayed-hosts-rows.md).
 
 ## Relays
 
-Half of `far.toml`'s nodes were put behind symmetric routers. From 30 to 90 s, five hosts learned from 53 to 74% of their rows (`known_bug_hosts_behind_relays_learn_from_their_rows`).
+Half of `far.toml`'s nodes were put behind symmetric routers. From 30 to 90 s, five hosts learned from 53 to 74% of their rows (`hosts_behind_relays_learn_from_their_rows`).
 Our guess was that a relayed round trip passes the 1 s that a round allows for. It was wrong: with 2 s allowed, the worst host still learned from 44 to 64%.
-With no report sent twice, the worst had 64% and then 78% in those two windows, so much of this is the fault above. Why so many relayed calls fail was not found.
+With no report sent twice, the worst had 64% and then 78% in those two windows, so much of this is the fault above. Why so many relayed calls fail was [found later](bug-relayed-hosts-rows.md).
