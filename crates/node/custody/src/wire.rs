@@ -21,7 +21,7 @@ use crate::snapshots::wire::{
     Seconded, SignManifest, Standing,
 };
 use crate::state_machine::{Copies, Lineage, SaveBatch};
-use crate::witness::{Confirmation, Mark, Offer, OfferedState, SignedMark, Stance};
+use crate::witness::{Confirmation, EraPlace, Mark, Offer, OfferedState, SignedMark, Stance};
 use crate::{Training, WaitingPart};
 
 const SMALL: usize = 2 << 10;
@@ -386,6 +386,8 @@ pub struct Audit {
     pub signature: Option<Signature>,
     /// What the caller keeps of versions that their parts went on without.
     pub abandoned: Vec<(PartId, Version)>,
+    /// The last marks that it has signed as a witness.
+    pub marks: Vec<EraPlace>,
     /// The copies that it has from a [`KeepSpare`].
     pub spares: Vec<(PartId, Digest)>,
 }
@@ -456,6 +458,9 @@ pub struct SaveStatus {
     pub lineage: Lineage,
     /// The part has gone on without a save, which is not yet discarded.
     pub has_lost: bool,
+    /// The last restart that passed over one of [`Audit::marks`]. What was made from a save before this version may have been
+    /// confirmed.
+    pub doubtful_restart: Option<Version>,
     /// Whether the council lists the caller as a holder of the save.
     pub listed: bool,
     /// Whether enough peers have the save that copies of its ancestors may be dropped.

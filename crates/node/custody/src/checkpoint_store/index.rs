@@ -46,11 +46,13 @@ struct IndexedCopy {
 
 impl IndexedCopy {
     /// Whether it was an attempt to save that a restart of the council cut short. That is what it must be if it follows a save in
-    /// the lineage, and the part has lost none.
+    /// the lineage, the part has lost none, and the restart passed over no mark that this node has signed. Such a mark may
+    /// have been confirmed, with witnesses that have since forgotten it.
     fn was_cut_short(&self, status: &SaveStatus) -> bool {
         let version = self.label.version;
         self.serial > 0
             && !status.has_lost
+            && status.doubtful_restart.is_none_or(|restart| self.last_save >= Some(restart))
             && version.generation == status.lineage.since.generation
             && self.last_save.is_none_or(|last| status.lineage.includes(last))
     }

@@ -74,6 +74,7 @@ impl CopyHolder {
     async fn compare_with_leader(self: &Arc<Self>, council: u16) -> Option<()> {
         let (context, mut missing) = (&self.context, Vec::new());
         let generation = context.directory.generation(council);
+        let membership = &self.memberships[usize::from(council)];
         loop {
             let (mark, labels) = (context.store.mark(), context.store.labels());
             let held = labels
@@ -90,6 +91,7 @@ impl CopyHolder {
                 missing,
                 signature: signature.flatten(),
                 abandoned: self.abandoned(council),
+                marks: membership.last_marks(),
                 spares: (self.spares().into_iter())
                     .filter(|&(part, _)| context.layout.council_of(part) == council)
                     .collect(),
@@ -97,6 +99,9 @@ impl CopyHolder {
             let statuses = context.ask_leader(council, &audit).await?;
             if context.directory.generation(council) != generation {
                 return None;
+            }
+            if statuses.first().is_some_and(|status| status.doubtful_restart.is_none()) {
+                membership.clear_marks(&audit.marks);
             }
             missing = context.store.missing(&statuses, generation);
             missing.retain(|&(part, digest)| !self.snapshots.has(part, digest));

@@ -37,7 +37,7 @@ fn lie(swarm: &Swarm, liar: usize, mut state: CouncilState) -> Arc<AtomicBool> {
     let place = Place { generation: 0, term: 1 << 20, index: 1 << 30 };
     let state = encode(&(Configuration::of_founder(net.id()), state));
     let offered = OfferedState { place, state: state.into(), mark: None };
-    let mark = Mark { place, digest: offered.digest(), confirmed: place };
+    let mark = Mark { place, digest: offered.digest(), confirmed: place, epoch_floor: 0 };
     let endorsements = [net.identity(), &Identity::from_seed([1; 32])]
         .map(|key| mark.as_replica(|statement| scope.endorse(key, statement)));
     let signed = Some(SignedMark { mark, endorsements: endorsements.into() });

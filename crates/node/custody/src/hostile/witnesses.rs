@@ -19,7 +19,7 @@ fn signed_alone(swarm: &Swarm, liar: usize, chain: &Chain, mark: Mark) -> Signed
 
 fn far_ahead() -> Mark {
     let place = Place { generation: 0, term: 1 << 50, index: 1 << 50 };
-    Mark { place, digest: [0; 32], confirmed: place }
+    Mark { place, digest: [0; 32], confirmed: place, epoch_floor: 0 }
 }
 
 async fn black_out(swarm: &mut Swarm) {
@@ -130,7 +130,7 @@ fn a_candidate_gets_no_promise_for_an_earlier_state() {
 fn no_voter_begins_an_era_from_a_state_that_a_candidate_has_marked_alone() {
     let forge = |swarm: &Swarm, liar, [_, last]: [OfferedState; 2]| {
         let (state, place) = without_saves(&last);
-        let mark = Mark { place, digest: state.digest(), confirmed: place };
+        let mark = Mark { place, digest: state.digest(), confirmed: place, epoch_floor: 0 };
         let signed = signed_alone(swarm, liar, &state.machine.authority.chain, mark);
         OfferedState { place, state: encode(&state).into(), mark: Some(signed) }
     };

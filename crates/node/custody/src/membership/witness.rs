@@ -17,7 +17,7 @@ use crate::codec::decode;
 use crate::consensus::{frame, take_frame};
 use crate::limits::LEADER_MISSED;
 use crate::wire::{AskStance, Promise, Witness};
-use crate::witness::{Stance, WitnessRecord};
+use crate::witness::{EraPlace, Stance, WitnessRecord};
 
 /// After its first line the file has a frame for each record, of which the last sound one counts.
 const RECORDS: Format<WitnessRecord> = Format::new("witness", 3);
@@ -68,6 +68,17 @@ impl CouncilMembership {
         .then_some(())?;
         self.sync_record().await?;
         Some(signed.mark.as_witness(|statement| self.sign(generation, statement)))
+    }
+
+    /// This node's last mark in each era that an audit has yet to clear.
+    pub fn last_marks(&self) -> Vec<EraPlace> {
+        let WitnessRecord { earlier, mark, .. } = &*self.witness.record.lock();
+        earlier.iter().copied().chain(mark.iter().map(|signed| signed.mark.era_place())).collect()
+    }
+
+    /// The council's history has these marks. The disk learns that with the next one.
+    pub fn clear_marks(&self, marks: &[EraPlace]) {
+        self.witness.record.lock().earlier.retain(|mark| !marks.contains(mark));
     }
 
     /// It binds this node to nothing.

@@ -100,7 +100,12 @@ impl Replica {
         };
         let confirmed = raft.confirmed().map(|_| Place::new(self.generation, base_at)).unwrap_or_default();
         Some(Round {
-            mark: Mark { place: Place::new(self.generation, at), digest: applied.digest(), confirmed },
+            mark: Mark {
+                place: Place::new(self.generation, at),
+                digest: applied.digest(),
+                confirmed,
+                epoch_floor: machine.era.epoch_floor,
+            },
             cosigners: self.directory.signers(self.council, &[me]).into_iter().filter(may_sign).collect(),
             electorate: machine.witnesses.electorate(),
             chain,

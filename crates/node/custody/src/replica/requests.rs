@@ -129,7 +129,10 @@ impl Replica {
         };
         let answer = |scheduler: &Scheduler, council_state: &CouncilState| {
             let statuses = council_state.statuses(holder, |saved| scheduler.live_copies(saved) >= COPIES_MIN);
-            statuses.filter(|status| status.listed || held.contains(&status.part)).collect()
+            let passed_over = |&mark| council_state.restart_that_passed_over(mark, self.era());
+            let doubtful_restart = audit.marks.iter().filter_map(passed_over).max();
+            let wanted = statuses.filter(|status| status.listed || held.contains(&status.part));
+            wanted.map(|status| SaveStatus { doubtful_restart, ..status }).collect()
         };
         self.relay_and_answer(relay, |_, _| Vec::new(), answer).await
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Authority, CouncilState, PartRecord};
 use crate::codec::{decode, encode};
 use crate::consensus::{AppliedState, Base, Configuration, LogId, PersistentState, era_start};
-use crate::witness::{Basis, Electorate, Offer, OfferedState, Place, SignedMark};
+use crate::witness::{Basis, Electorate, EraPlace, Offer, OfferedState, Place, SignedMark};
 
 /// More epochs than a part can have used in a forgotten while: one a minute for six weeks.
 const EPOCH_LEAP_MIN: u32 = 1 << 16;
@@ -40,6 +40,20 @@ pub struct RestartPoint {
 }
 
 impl CouncilState {
+    /// If a restart passed over this mark, the version from which the era after it numbers new epochs. `era` is the present one.
+    pub fn restart_that_passed_over(&self, mark: EraPlace, era: u32) -> Option<Version> {
+        let place = Place { generation: self.generation(), term: era_start(era), index: 0 };
+        let present = EraPlace { place, epoch_floor: self.era.epoch_floor };
+        let reaches_it = |end: &&EraPlace| end.place >= mark.place;
+        if mark.is_in_era_of(present)
+            || self.era_ends.iter().filter(reaches_it).any(|&end| mark.is_in_era_of(end))
+        {
+            return None;
+        }
+        let next = self.era_ends.iter().find(reaches_it).unwrap_or(&present);
+        Some(Version { generation: next.place.generation, epoch: next.epoch_floor, step: 0 })
+    }
+
     /// `draw` is a random number.
     pub(super) fn leap(&mut self, draw: u64) {
         let leap = EPOCH_LEAP_MIN + (draw % u64::from(EPOCH_LEAP_SPREAD)) as u32;
@@ -160,6 +174,7 @@ impl RestartPoint {
         chain: Chain,
     ) -> Option<(LogId, Base<CouncilState>)> {
         let mut machine = self.state.machine.clone();
+        machine.era_ends.push(EraPlace { place: offer.from, epoch_floor: machine.era.epoch_floor });
         if machine.witnesses.is_empty() {
             machine.witnesses.change(machine.witnesses.revision(), self.state.configuration.next_voters());
         }

@@ -29,7 +29,7 @@ use crate::consensus::{PersistentState, StateMachine};
 use crate::limits::{COPIES_MIN, HOLDERS_MAX};
 use crate::snapshots::{Catalog, Change};
 use crate::wire::{Discard, GiveUp, SaveStatus};
-use crate::witness::{Basis, WitnessList};
+use crate::witness::{Basis, EraPlace, WitnessList};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CouncilState {
@@ -41,6 +41,8 @@ pub struct CouncilState {
     pub catalog: Catalog,
     pub witnesses: WitnessList,
     pub era: Era,
+    /// Where each restart went on from, the oldest first. A year of nightly ones takes 5 KB.
+    pub era_ends: Vec<EraPlace>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -278,6 +280,7 @@ impl CouncilState {
             catalog: Catalog::default(),
             witnesses: WitnessList::default(),
             era: Era::default(),
+            era_ends: Vec::new(),
         }
     }
 
@@ -300,6 +303,7 @@ impl CouncilState {
             serial: record.serial,
             lineage: record.lineage.clone(),
             has_lost: record.has_lost,
+            doubtful_restart: None,
             listed: record.saved.as_ref().is_some_and(|saved| saved.holders.contains(&holder)),
             safe: record.saved.as_ref().is_some_and(&is_safe),
             holders: (record.saved.iter().filter(|saved| !saved.holders.contains(&holder)))

@@ -29,8 +29,8 @@ pub fn read_log(frame: &[u8]) -> Option<PersistentState<CouncilState>> {
     let (generation, replica, base_at, state, tail): (u32, ReplicaId, LogId, Option<StoredState>, LogTail) =
         decode(frame)?;
     let base = state.map(|(configuration, authority, salt, records, catalog)| {
-        let (witnesses, era, basis) = Default::default();
-        let machine = CouncilState { authority, salt, records, catalog, witnesses, era };
+        let (witnesses, era, era_ends, basis) = Default::default();
+        let machine = CouncilState { authority, salt, records, catalog, witnesses, era, era_ends };
         Base { state: AppliedState { configuration, machine }, basis }
     });
     Some(PersistentState { generation, replica, base_at, base, tail })

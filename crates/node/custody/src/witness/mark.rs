@@ -32,6 +32,16 @@ pub struct Mark {
     pub digest: StateDigest,
     /// Where the last confirmed mark was. So a single witness can prove that a state is too old to restart from.
     pub confirmed: Place,
+    /// See [`EraPlace::epoch_floor`].
+    pub epoch_floor: u32,
+}
+
+/// How far one era came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EraPlace {
+    pub place: Place,
+    /// The era's lowest new epoch. It is drawn at random, so it tells apart two eras that began from the same old disks.
+    pub epoch_floor: u32,
 }
 
 /// A mark that two replicas have found true by their own logs, so that no one liar can make it up.
@@ -84,7 +94,17 @@ impl Place {
     }
 }
 
+impl EraPlace {
+    pub fn is_in_era_of(self, other: Self) -> bool {
+        (self.place.ballot(), self.epoch_floor) == (other.place.ballot(), other.epoch_floor)
+    }
+}
+
 impl Mark {
+    pub fn era_place(&self) -> EraPlace {
+        EraPlace { place: self.place, epoch_floor: self.epoch_floor }
+    }
+
     /// Runs `act` on what a replica signs.
     pub fn as_replica<T>(&self, act: impl FnOnce(Statement<'_>) -> T) -> T {
         act(Statement::Marks(&encode(self)))

@@ -16,6 +16,6 @@ pub mod restart;
 mod tests;
 
 pub use list::{Electorate, WitnessList};
-pub use mark::{Ballot, Basis, Confirmation, Mark, OfferedState, Place, SignedMark};
+pub use mark::{Ballot, Basis, Confirmation, EraPlace, Mark, OfferedState, Place, SignedMark};
 pub use record::WitnessRecord;
 pub use restart::{Canvass, Offer, Stance};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::mark::{Ballot, Place, SignedMark};
+use super::mark::{Ballot, EraPlace, Place, SignedMark};
 use super::restart::Offer;
 
 /// One offer raises a witness's era by this much at most, so that a liar can't use up the eras.
@@ -16,6 +16,8 @@ pub struct WitnessRecord {
     offer: Option<[u8; 32]>,
     /// The latest that it has signed.
     pub mark: Option<SignedMark>,
+    /// Its last marks of earlier eras, until an audit has shown that no restart passed over them.
+    pub earlier: Vec<EraPlace>,
 }
 
 impl WitnessRecord {
@@ -29,7 +31,9 @@ impl WitnessRecord {
         let is_repeat = self.mark.as_ref().is_some_and(|own| own.mark == signed.mark);
         let may_sign = place.ballot() >= self.promised && (place > self.place() || is_repeat);
         if may_sign {
-            *self = Self { promised: place.ballot(), offer: None, mark: Some(signed.clone()) };
+            let last = self.mark.replace(signed.clone()).map(|last| last.mark.era_place());
+            self.earlier.extend(last.filter(|last| !last.is_in_era_of(signed.mark.era_place())));
+            (self.promised, self.offer) = (place.ballot(), None);
         }
         may_sign
     }

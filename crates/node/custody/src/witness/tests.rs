@@ -13,7 +13,8 @@ fn place(era: u32, index: u64) -> Place {
 }
 
 fn mark(era: u32, index: u64) -> SignedMark {
-    let mark = Mark { place: place(era, index), digest: [0; 32], confirmed: place(era, index - 1) };
+    let mark =
+        Mark { place: place(era, index), digest: [0; 32], confirmed: place(era, index - 1), epoch_floor: 0 };
     SignedMark { mark, endorsements: Vec::new() }
 }
 

@@ -286,8 +286,7 @@ fn a_council_restarts_although_its_restart_is_cut_again_and_again() {
 
 /// Seven of nine go back by one save, which the run made as it paused. The other two stay away for five minutes.
 #[test]
-#[should_panic(expected = "a save has been deleted")]
-fn known_bug_a_single_forgotten_save_that_turns_up_is_kept_and_reported() {
+fn a_single_forgotten_save_that_turns_up_is_kept_and_reported() {
     run(647, async |bed| {
         let mut swarm = Swarm::training(bed, 9, 18).await;
         swarm.rest().await;
@@ -307,8 +306,76 @@ fn known_bug_a_single_forgotten_save_that_turns_up_is_kept_and_reported() {
             swarm.restart(node).await;
         }
         swarm.wait(180).await;
+        assert_are_kept_and_reported(&swarm, later.clone()).await;
+        black_out(&mut swarm).await;
+        swarm.wait(180).await;
         assert_are_kept_and_reported(&swarm, later).await;
     });
+}
+
+async fn black_out(swarm: &mut Swarm) {
+    let everyone = swarm.up();
+    swarm.kill(&everyone);
+    for node in everyone {
+        swarm.restart(node).await;
+    }
+}
+
+/// The seven disks were copied before a blackout, so the forgotten era and the new one have the same number.
+#[test]
+fn the_only_save_of_a_forgotten_era_is_kept() {
+    for seed in 650..654 {
+        run(seed, async |bed| {
+            let mut swarm = Swarm::training(bed, 9, 18).await;
+            swarm.rest().await;
+            let (voters, older) = (swarm.voters(), last_saves(&swarm));
+            let (fresh, disks) = (&voters[..2], copy_disks(&swarm, &voters[2..]));
+            let before = swarm.histories.lock().clone();
+            black_out(&mut swarm).await;
+            swarm.serve_all(120).await;
+            swarm.train(true);
+            swarm.wait(1).await;
+            swarm.rest().await;
+            let mut later = held_by(&swarm, fresh);
+            later.retain(|&(part, version, _)| Some(version) > older[part.0 as usize]);
+            swarm.kill(&voters);
+            *swarm.histories.lock() = before;
+            go_back(&mut swarm, &disks).await;
+            swarm.train(true);
+            swarm.wait(300).await;
+            println!("{} was forgotten, and the run is at {:?}", later[0].1, swarm.saved(later[0].0));
+            for &node in fresh {
+                swarm.restart(node).await;
+            }
+            for _ in 0..4 {
+                swarm.wait(180).await;
+                assert_are_kept_and_reported(&swarm, later.clone()).await;
+                black_out(&mut swarm).await;
+            }
+        });
+    }
+}
+
+/// The leader and another voter miss the restart, and return with attempts to save that the blackout cut short.
+#[test]
+fn a_blackout_leaves_no_abandoned_copies_even_on_those_who_miss_the_restart() {
+    let alarms = |&after_ms: &u64| {
+        run(654, async |bed| {
+            let mut swarm = Swarm::training(bed, 9, 18).await;
+            swarm.bed.sleep(Duration::from_millis(after_ms)).await;
+            let voters = swarm.voters();
+            swarm.kill(&voters);
+            for group in [&voters[2..], &voters[..2]] {
+                for &node in group {
+                    swarm.restart(node).await;
+                }
+                swarm.wait(100).await;
+            }
+            assert!(!swarm.leaders().is_empty());
+            voters.iter().any(|&node| !swarm.life(node).custody.status().abandoned.is_empty())
+        })
+    };
+    assert_eq!(Vec::from_iter((0..6000).step_by(100).filter(alarms)), [0; 0]);
 }
 
 /// Four of nine are cut off, and miss some saves. The power then fails for the other five alone. Three return with old disks, and

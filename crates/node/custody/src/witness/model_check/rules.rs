@@ -155,7 +155,8 @@ impl Rules {
         let mut record = self.records[usize::from(from)].clone();
         let agrees = match request {
             Request::Sign(place) => {
-                let mark = Mark { place, digest: Default::default(), confirmed: Place::default() };
+                let mark =
+                    Mark { place, digest: Default::default(), confirmed: Place::default(), epoch_floor: 0 };
                 record.sign(&SignedMark { mark, endorsements: Vec::new() })
             }
             Request::Promise { era, from, draw } => self.promise(&mut record, era, from, draw),
