@@ -350,8 +350,10 @@ impl Custody {
                 membership.notices();
             status.unplaced += unplaced;
             status.waiting.extend(waiting);
-            status.lost.extend(lost);
-            status.lost_count = status.lost_count.saturating_add(lost_count);
+            let mut known_lost = holder.passed_over(council);
+            known_lost.extend(lost);
+            status.lost_count = status.lost_count.saturating_add(lost_count.max(known_lost.len() as u32));
+            status.lost.extend(known_lost);
             // The leader lists only a few of this node's abandoned copies, and the holder knows them all.
             let me = context.id();
             status.abandoned.extend(abandoned.into_iter().filter(|copy| copy.holder != me));

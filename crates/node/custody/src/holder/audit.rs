@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use hivemesh_ids::{PartId, Version};
 use hivemesh_trust::LeaderCertificate;
+use hivemesh_world::history::Event;
 use parking_lot::MutexGuard;
 
 use super::CopyHolder;
@@ -14,7 +15,7 @@ use super::CopyHolder;
 use crate::checkpoint_store::{ObsoleteCopy, StoreMark};
 use crate::limits::{AUDIT_EVERY, LEADER_MISSED};
 use crate::state_machine::Command;
-use crate::wire::{AskSaveStatus, Audit};
+use crate::wire::{AskSaveStatus, Audit, SaveStatus};
 
 #[derive(Default)]
 pub struct AuditState {
@@ -23,6 +24,8 @@ pub struct AuditState {
     last: Option<(Instant, u64)>,
     /// The copies here of versions that their parts went on without, as of the last audit.
     abandoned: Vec<(PartId, Version)>,
+    /// The saves of earlier generations that this node has reported as lost, until they are discarded.
+    passed_over: BTreeSet<(PartId, Version)>,
 }
 
 impl CopyHolder {
@@ -55,6 +58,29 @@ impl CopyHolder {
         self.audit_state(council).abandoned.clone()
     }
 
+    /// The parts of which this node knows a save that the council's present generation went on without.
+    pub fn passed_over(&self, council: u16) -> BTreeSet<PartId> {
+        self.audit_state(council).passed_over.iter().map(|&(part, _)| part).collect()
+    }
+
+    /// A council that was founded anew can't know what it has passed over, nor take one member's word for that. So each
+    /// member reports those of the `known` saves that are missing from their parts' lineages.
+    fn report_passed_over(&self, council: u16, known: &[(PartId, Version)], statuses: &[SaveStatus]) {
+        let passed_over = &mut self.audit_state(council).passed_over;
+        let reported = std::mem::take(passed_over);
+        for &(part, lost) in known {
+            let Some(status) = statuses.iter().find(|status| status.part == part) else { continue };
+            let resumed = status.lineage.last_before(lost);
+            let is_lost = lost.generation < status.current.0
+                && status.lineage.has_abandoned(lost)
+                && resumed != Some(Version::default());
+            if is_lost && passed_over.insert((part, lost)) && !reported.contains(&(part, lost)) {
+                tracing::error!(part = part.0, %lost, ?resumed, "a part has gone on without a later save");
+                self.world().record(Event::Lost { part, lost, resumed });
+            }
+        }
+    }
+
     fn audit_state(&self, council: u16) -> MutexGuard<'_, AuditState> {
         self.audits[usize::from(council)].lock()
     }
@@ -75,11 +101,13 @@ impl CopyHolder {
         let (context, mut missing) = (&self.context, Vec::new());
         let generation = context.directory.generation(council);
         let membership = &self.memberships[usize::from(council)];
+        let remembered = membership.saves_before(generation);
         loop {
             let (mark, labels) = (context.store.mark(), context.store.labels());
             let held = labels
                 .into_iter()
                 .map(|(part, _)| part)
+                .chain(remembered.iter().map(|&(part, _)| part))
                 .filter(|&part| context.layout.council_of(part) == council);
             let signature = (!missing.is_empty()).then(|| {
                 let report = Command::ReportLostCopies { holder: context.id(), copies: missing.clone() };
@@ -114,6 +142,7 @@ impl CopyHolder {
                 if audit.abandoned.is_empty() { self.world().spawn(dropping) } else { dropping.await }
             }
             let abandoned = context.store.abandoned(&statuses);
+            self.report_passed_over(council, &[&remembered[..], &abandoned].concat(), &statuses);
             let has_reported_all = missing.is_empty() && abandoned == audit.abandoned;
             self.audit_state(council).abandoned = abandoned;
             if has_reported_all {

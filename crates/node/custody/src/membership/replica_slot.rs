@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_trust::{Chain, FoundingKey, LeaderCertificate, Signers};
 use hivemesh_world::format::Format;
 use hivemesh_world::{Disk, Task};
@@ -64,6 +64,8 @@ pub struct ReplicaSlot {
     /// The log on disk is false, or of another history, and must not be loaded again.
     is_discarded: bool,
     first_council: FirstCouncil,
+    /// The confirmed saves in the logs of its replicas that have stopped. A census may have passed over them.
+    remembered: BTreeMap<PartId, Version>,
 }
 
 impl ReplicaNews {
@@ -74,7 +76,11 @@ impl ReplicaNews {
 
 impl ReplicaSlot {
     fn stop(&mut self) {
-        (self.running, self.unwritten) = (None, None);
+        let unwritten = self.unwritten.take().map(|(log, _)| log);
+        let log = self.running.take().map(|running| running.replica.log()).or(unwritten);
+        let records = log.and_then(|log| log.base).into_iter().flat_map(|base| base.state.machine.records);
+        let confirmed = records.filter(|(_, record)| !record.salvaged);
+        self.remembered.extend(confirmed.filter_map(|(part, record)| Some((part, record.saved_version()?))));
     }
 }
 
@@ -96,6 +102,12 @@ impl CouncilMembership {
         } else {
             replica::peek(self.world().disk(), self.council).await.ok()?
         }
+    }
+
+    /// The last saves that this node knows to have been confirmed before that generation.
+    pub fn saves_before(&self, generation: u32) -> Vec<(PartId, Version)> {
+        let saves = self.slot.lock().remembered.clone().into_iter();
+        saves.filter(|(_, saved)| saved.generation < generation).collect()
     }
 
     /// Whether the council counts on a replica here, running or not.

@@ -34,6 +34,12 @@ impl Lineage {
         !self.includes(version) && self.earlier.first().is_none_or(|&(first, _)| first < version)
     }
 
+    /// What the part went on from instead of an abandoned version. That is `None` for the initial weights, and the default
+    /// version if it is no longer known.
+    pub fn last_before(&self, version: Version) -> Option<Version> {
+        self.earlier.iter().map(|&(_, last)| last).rfind(|&last| last < version)
+    }
+
     /// From now on every earlier version counts as an ancestor, so that its copies are dropped.
     pub fn adopt_all(&mut self) {
         self.earlier = vec![(Version::default(), self.since)];

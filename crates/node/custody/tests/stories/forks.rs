@@ -206,8 +206,40 @@ fn the_saves_of_a_council_that_was_given_up_while_it_ran_are_kept_and_reported()
         swarm.settle(180).await;
         swarm.train(true);
         swarm.wait(120).await;
+        for &(part, version, _) in &passed_over {
+            let history = swarm.history(part);
+            let resumed = history.epochs.iter().find(|(first, _)| first.generation == 1).unwrap().1;
+            assert_eq!(history.lost.get(&version), Some(resumed), "{part:?} lost {version}");
+        }
         assert_are_kept_and_reported(&swarm, passed_over).await;
         assert!(swarm.up().into_iter().all(|node| !swarm.life(node).custody.status().abandoned.is_empty()));
+    });
+}
+
+/// The holders of a part go back by a save, so only the replicas' logs know of the last one.
+#[test]
+fn a_save_that_a_census_finds_on_no_disk_is_reported_as_lost() {
+    run(655, async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 18).await;
+        swarm.wait(60).await;
+        swarm.rest().await;
+        let (part, _) = swarm.ordinary_part();
+        let (older, holders) = (swarm.saved(part), swarm.holders(part));
+        let disks = copy_disks(&swarm, &holders);
+        swarm.train(true);
+        swarm.save_all(40).await;
+        swarm.rest().await;
+        let last = swarm.saved(part).unwrap();
+        assert_eq!(swarm.holders(part), holders);
+        swarm.isolate(&holders);
+        go_back(&mut swarm, &disks).await;
+        swarm.give_up_council(holders[0], 1).await.unwrap();
+        swarm.wait(5).await;
+        swarm.bed.heal();
+        swarm.train(true);
+        swarm.wait(180).await;
+        assert_eq!(swarm.history(part).lost, [(last, older)].into());
+        assert!(swarm.up().into_iter().any(|node| swarm.life(node).custody.status().lost.contains(&part)));
     });
 }
 
