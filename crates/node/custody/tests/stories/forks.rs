@@ -51,10 +51,8 @@ fn a_founders_early_disk_and_two_empty_ones_start_no_second_history() {
     return_with_the_first_two_members(true);
 }
 
-/// Until the first save, they are taken for newcomers that have yet to sign.
 #[test]
-#[should_panic(expected = "began from None")]
-fn known_bug_a_founders_disk_from_before_the_first_save_and_two_empty_ones_start_no_second_history() {
+fn a_founders_disk_from_before_the_first_save_and_two_empty_ones_start_no_second_history() {
     return_with_the_first_two_members(false);
 }
 
@@ -84,6 +82,29 @@ fn return_with_the_first_two_members(had_saved: bool) {
         swarm.wait(180).await;
         assert!(swarm.leaders().iter().all(|(leader, _)| rest.contains(leader)), "it has a second council");
     });
+}
+
+/// The disk is copied at each moment of the swarm's first seconds, in which it names its witnesses.
+#[test]
+fn a_founders_disk_of_any_early_moment_and_two_empty_ones_restart_no_council() {
+    let restarts = |&after_ms: &u64| {
+        run(641, async |bed| {
+            let mut swarm = Swarm::new(bed, 16);
+            swarm.grow(3).await;
+            swarm.bed.sleep(Duration::from_millis(after_ms)).await;
+            let early_disk = copy_disks(&swarm, &[0]);
+            swarm.settle(60).await;
+            swarm.kill(&[0, 1, 2]);
+            go_back(&mut swarm, &early_disk).await;
+            for node in [1, 2] {
+                swarm.machine(node).disk().wipe();
+                swarm.restart(node).await;
+            }
+            swarm.wait(120).await;
+            !swarm.leaders().is_empty()
+        })
+    };
+    assert_eq!(Vec::from_iter((0..8000).step_by(40).filter(restarts)), [0; 0]);
 }
 
 /// Newcomers that have yet to sign anything must not be taken for witnesses that have forgotten.
