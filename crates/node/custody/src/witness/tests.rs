@@ -80,3 +80,26 @@ fn one_genuine_mark_vetoes_a_state_from_before_the_last_that_was_confirmed() {
     assert!(!canvass.is_vetoed(&state(7), |_| false) && !canvass.is_vetoed(&state(8), |_| true));
     assert!(canvass.is_vetoed(&OfferedState { mark: None, ..state(20) }, |_| true));
 }
+
+/// The releases without witnesses called a version saved once a majority of the voters had synced its entry.
+#[test]
+fn an_upgrade_passes_over_an_entry_only_if_no_majority_had_it_or_three_have_forgotten_it() {
+    let (before, entry) = (place(0, 7), place(0, 8));
+    // Every voter answers, and all that lack the entry accept. An absent or a discounted one only takes a promise away.
+    let is_passed_over = |voters: u8, synced: u8, forgetful: u8| {
+        let stance = |voter| {
+            let log_end = Some(if (forgetful..synced).contains(&voter) { entry } else { before });
+            Stance { log_end, life: Some(1), ..Stance::default() }
+        };
+        let canvass = Canvass(peers(0..voters).into_iter().zip((0..voters).map(stance)).collect());
+        let offered = OfferedState { place: before, state: "".into(), mark: None };
+        Electorate::default().and(peers(0..voters)).lack_to_restart(|peer| canvass.accepts(peer, &offered))
+            == 0
+    };
+    for voters in 2..=13 {
+        for synced in voters / 2 + 1..=voters {
+            assert!((0..=2.min(synced - 1)).all(|forgetful| !is_passed_over(voters, synced, forgetful)));
+        }
+    }
+    assert!(is_passed_over(9, 4, 2) && is_passed_over(9, 5, 3));
+}
