@@ -154,7 +154,6 @@ impl CouncilMembership {
         let own = log.as_ref().and_then(|log| offered_from(log, None));
         self.advance(point, own, true);
         let at_end = log
-            .as_ref()
             .and_then(|log| log.replay(log.end()))
             .map(|state| state.machine.witnesses.electorate().members());
         let peers =
@@ -167,7 +166,7 @@ impl CouncilMembership {
             let unasked: Vec<_> = wanted.iter().copied().filter(|&peer| asked.insert(peer)).collect();
             if unasked.is_empty() {
                 if let Some(point) = point {
-                    canvass.discount_the_blank(&point.established_witnesses(log.as_ref()), self.context.id());
+                    canvass.discount_the_blank(&point.established_witnesses(), self.context.id());
                 }
                 return canvass;
             }

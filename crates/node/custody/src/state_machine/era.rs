@@ -140,27 +140,16 @@ impl RestartPoint {
         self.state.configuration.voters().all(|(_, voter)| voter == peer)
     }
 
-    /// Those of whom a majority has signed, or has a log. Newcomers in a change that is under way may not have yet, nor may anybody
-    /// until the first list is confirmed. A save shows that it was, and so may the candidate's own `log`.
-    pub fn established_witnesses(&self, log: Option<&PersistentState<CouncilState>>) -> Vec<PeerId> {
+    /// Those of whom a majority has signed, or has a log. Newcomers in a change that is under way may not have yet. Before the
+    /// first save, only the voters are sure to.
+    pub fn established_witnesses(&self) -> Vec<PeerId> {
         let CouncilState { witnesses, records, .. } = &self.state.machine;
         let has_saved = records.values().any(|record| record.saved.is_some() && !record.is_imported());
-        let confirmed = log.and_then(|log| self.last_confirmed(log));
-        match has_saved || confirmed.is_some_and(|state| !state.witnesses.is_empty()) {
-            false => Vec::new(),
-            true if witnesses.is_empty() => {
-                self.state.configuration.established_voters().map(|(_, peer)| peer).collect()
-            }
-            true => witnesses.present().to_vec(),
+        if has_saved && !witnesses.is_empty() {
+            witnesses.present().to_vec()
+        } else {
+            self.state.configuration.established_voters().map(|(_, peer)| peer).collect()
         }
-    }
-
-    /// The latest state in `log` that is known to be confirmed, by the log itself or by the offered mark.
-    fn last_confirmed(&self, log: &PersistentState<CouncilState>) -> Option<CouncilState> {
-        let is_confirmed = matches!(log.base.as_ref()?.basis, Basis::Confirmed(_));
-        let by_log = is_confirmed.then(|| Place::new(log.generation, log.base_at));
-        let by_mark = self.offered.mark.as_ref().map(|signed| signed.mark.confirmed);
-        Some(log.replay(by_log.max(by_mark)?.log_id())?.machine)
     }
 
     pub fn has_most_voters(&self, is_there: impl Fn(PeerId) -> bool) -> bool {
