@@ -132,17 +132,23 @@ impl Replica {
     }
 
     /// Waits for a majority, however long that takes.
+    ///
+    /// The leader is not the first to sign. A blackout would often leave the mark on its disk alone, and if it then missed the
+    /// restart, it would have to keep and report its copies of saves that were never confirmed.
     async fn gather_witnesses(self: &Arc<Self>, signed: &SignedMark, round: &Round) -> Vec<Endorsement> {
         let (sender, mut replies) = mpsc::unbounded();
         let shared = Arc::new((signed.clone(), round.chain.clone()));
-        for witness in round.electorate.members() {
-            self.world().spawn(self.clone().ask_witness(witness, shared.clone(), sender.clone()));
-        }
+        let ask =
+            |witness| self.world().spawn(self.clone().ask_witness(witness, shared.clone(), sender.clone()));
+        let (mut own, others): (Vec<_>, Vec<_>) =
+            round.electorate.members().into_iter().partition(|&peer| peer == self.directory.net.id());
+        others.into_iter().for_each(ask);
         let mut given = Vec::<Endorsement>::new();
         while round.electorate.lack_to_confirm(|peer| given.iter().any(|one| one.signer == peer)) > 0 {
             let is_genuine =
                 |one: &Endorsement| round.mark.as_witness(|statement| self.scope.verify(statement, one));
             given.extend(replies.next().await.filter(is_genuine));
+            own.drain(..).for_each(ask);
         }
         given
     }
