@@ -25,7 +25,7 @@ use crate::outage::Lack;
 use crate::state_machine::{RestartPoint, offered_from};
 use crate::wire::{AskStance, BeginEra, FetchState, Promise};
 use crate::witness::restart::LATECOMERS_AWAITED;
-use crate::witness::{Canvass, Offer, OfferedState, SignedMark};
+use crate::witness::{Canvass, Offer, OfferedState, SignedMark, Stance};
 
 /// After a start, a witness that knows better has this long to be found. Each member looks for its council at least every 6 s.
 const VETOES_AWAITED: Duration = Duration::from_secs(12);
@@ -166,7 +166,16 @@ impl CouncilMembership {
             let unasked: Vec<_> = wanted.iter().copied().filter(|&peer| asked.insert(peer)).collect();
             if unasked.is_empty() {
                 if let Some(point) = point {
-                    canvass.discount_the_blank(&point.established_witnesses(), self.context.id());
+                    let (me, members) = (self.context.id(), point.electorate.members());
+                    // A leader is never the first to sign, so even the first mark has left a trace on two disks.
+                    let is_mine_alone = point.offered.mark.is_some()
+                        && members
+                            .iter()
+                            .all(|peer| *peer == me || canvass.0.get(peer).is_none_or(Stance::is_blank));
+                    canvass.discount_the_blank(&point.established_witnesses(), me);
+                    if is_mine_alone {
+                        canvass.discount_the_blank(&members, me);
+                    }
                 }
                 return canvass;
             }
@@ -291,9 +300,16 @@ impl CouncilMembership {
             && (ordered.is_some() || point.chain().signers().has(me));
         // One disk is a quorum only on the organiser's word, and in its own generation, or it would outrank a true council.
         if electorate.rests_on_one() && !(ordered.is_none() && is_alone && self.is_confirmed_alone()) {
-            let has_its_log = |peer| canvass.0.get(peer).is_some_and(|stance| stance.log_end.is_some());
+            let has_its_log =
+                |peer: &PeerId| canvass.0.get(peer).is_some_and(|stance| stance.log_end.is_some());
             let lack =
-                if electorate.members().iter().all(has_its_log) { Lack::Confirmation } else { Lack::Log };
+                if electorate.members().iter().any(|peer| point.has_no_voter_but(*peer) && has_its_log(peer))
+                    || electorate.members().iter().all(has_its_log)
+                {
+                    Lack::Confirmation
+                } else {
+                    Lack::Log
+                };
             (outage.lacking(lack, 1, signers_away()), None)
         } else if can_sign && electorate.lack_to_restart(is_free) == 0 {
             (outage, Some(voters))

@@ -272,11 +272,14 @@ impl Replica {
             .is_none_or(|at_end| at_end.revision() > 0 || self.era() > 0)
     }
 
-    /// Whether its log makes it the only voter, and names no witnesses.
-    pub fn rests_on_this_disk(&self) -> bool {
+    /// Whether its log makes it the only voter, and names no witnesses. Those that it named just before it restarted count
+    /// only if it `has_signed` a mark.
+    pub fn rests_on_this_disk(&self, has_signed: bool) -> bool {
+        let is_unmarked = !has_signed && !self.is_sure();
         let raft = &self.state.lock().raft;
         let is_alone = |configuration: &Configuration, state: &CouncilState| {
-            state.witnesses.is_empty() && configuration.voters().all(|(replica, _)| replica == self.id)
+            (is_unmarked || state.witnesses.is_empty())
+                && configuration.voters().all(|(replica, _)| replica == self.id)
         };
         raft.state().is_some_and(|(configuration, state)| is_alone(configuration, state))
             && raft.state_at_end().is_some_and(|at_end| is_alone(&at_end.configuration, &at_end.machine))

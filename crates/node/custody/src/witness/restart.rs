@@ -84,6 +84,11 @@ impl Offer {
 }
 
 impl Stance {
+    /// Whether it could promise, but shows neither a mark nor a log.
+    pub fn is_blank(&self) -> bool {
+        self.life.is_some() && self.mark.is_none() && self.log_end.is_none()
+    }
+
     /// Whether it knows of nothing that a restart from there would pass over. Anyone could make up a state that has no mark, so
     /// such a one is refused by all who have seen a mark.
     pub fn accepts(&self, from: Place, is_marked: bool) -> bool {
@@ -120,10 +125,11 @@ impl Canvass {
     /// Of these witnesses, a majority has signed something. Those that show no trace of it may have lost their disks, so no more of
     /// them count than we assume to be unreliable, and never a majority. The others are treated as unable. `first` is kept first.
     pub fn discount_the_blank(&mut self, witnesses: &[PeerId], first: PeerId) {
-        let is_blank =
-            |stance: &Stance| stance.life.is_some() && stance.mark.is_none() && stance.log_end.is_none();
-        let mut blank: Vec<_> =
-            self.0.iter_mut().filter(|(peer, stance)| witnesses.contains(peer) && is_blank(stance)).collect();
+        let mut blank: Vec<_> = self
+            .0
+            .iter_mut()
+            .filter(|(peer, stance)| witnesses.contains(peer) && stance.is_blank())
+            .collect();
         blank.sort_by_key(|(peer, _)| **peer != first);
         let counted = UNRELIABLE_MAX.min(majority(witnesses.len()) - 1);
         blank.into_iter().skip(counted).for_each(|(_, stance)| stance.life = None);

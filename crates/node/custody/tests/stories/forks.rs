@@ -107,6 +107,23 @@ fn a_founders_disk_of_any_early_moment_and_two_empty_ones_restart_no_council() {
     assert_eq!(Vec::from_iter((0..8000).step_by(40).filter(restarts)), [0; 0]);
 }
 
+/// The same moments, but every disk is sound.
+#[test]
+fn a_blackout_as_the_first_witnesses_are_named_needs_no_more_than_a_confirmation() {
+    for after_ms in (5000..8000).step_by(40) {
+        println!("{after_ms} ms after the start");
+        run(641, async |bed| {
+            let mut swarm = Swarm::new(bed, 16);
+            swarm.grow(3).await;
+            swarm.bed.sleep(Duration::from_millis(after_ms)).await;
+            black_out(&mut swarm).await;
+            swarm.life(0).custody.confirm_alone();
+            swarm.train(true);
+            swarm.save_all(150).await;
+        });
+    }
+}
+
 /// Newcomers that have yet to sign anything must not be taken for witnesses that have forgotten.
 #[test]
 fn a_blackout_at_any_moment_of_a_swarms_growth_needs_no_more_than_a_confirmation() {
