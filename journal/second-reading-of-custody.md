@@ -11,13 +11,13 @@ Each fault was found by reading, and then told as a story in `tests/stories/fork
 | what happens | result | on rc.2 | now |
 | --- | --- | --- | --- |
 | Three witnesses of nine return with empty disks, or without their records and logs | They promised like any other, and saves were passed over. | kept | At most two blank witnesses count. |
-| A founder's early disk meets its first two members, with empty disks | A second history | none | The same, but **open** if that disk is from before the first save. |
+| A founder's early disk meets its first two members, with empty disks | A second history | none | The same. A disk from before the first save was [dealt with later](forgotten-saves.md). |
 | Three old disks of nine, beside four members that lag but never restarted | No wait for latecomers, since that went by the candidate's uptime. The history forked. | kept | It goes by the witnesses' uptimes. |
 | Three members restart every 40 s, after that fix | The wait never ended, though a quorum ran. | not run | It ends 61 s after the quorum was first there. |
 | `export --from-folders` of five voters that their council has restarted without | Old saves passed for the last, with no warning. | can't arise | It also takes enough witnesses' records to rule out a restart. |
 | `order recover` after seven disks of nine have gone back | Holders deleted the forgotten saves when they returned. | kept | A recovery branches lineages, as a restart does. |
 | A rollback after a restart, with an owner that slept through a forgotten history | An epoch was begun twice. | not twice | A rollback's epoch leaps too. |
-| Seven disks of nine go back by exactly one save | Its holders take it for an attempt that was cut short, and delete it. | kept | **Open.** To keep it, every ordinary blackout would leave warnings. |
+| Seven disks of nine go back by exactly one save | Its holders take it for an attempt that was cut short, and delete it. | kept | [Kept](forgotten-saves.md) by the holders that signed its mark. |
 
 The leader also listed snapshots from its applied state. That now comes from the confirmed one, and has no story, since a second replica had to agree anyway.
 
