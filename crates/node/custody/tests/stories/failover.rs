@@ -23,7 +23,11 @@ fn a_killed_owners_part_returns_at_its_saved_weights() {
 #[test]
 #[should_panic(expected = "waited 15 s until every part is served")]
 fn known_bug_a_leader_whose_tasks_are_often_held_up_fails_over_as_soon_as_any() {
-    run(10, async |bed| {
+    (10..20).for_each(fail_over_under_a_leader_that_is_held_up);
+}
+
+fn fail_over_under_a_leader_that_is_held_up(seed: u64) {
+    run(seed, async |bed| {
         let swarm = Swarm::training(bed, 12, 24).await;
         let world = swarm.life(swarm.voters()[0]).net.world().clone();
         world.clone().spawn(async move {
