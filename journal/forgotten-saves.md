@@ -41,6 +41,7 @@ founder's disk at 200 moments of the first 8 s.
 | --- | --- | --- |
 | Limit the blank once the first list is known to be confirmed ("Discount blank witnesses from the first confirmed list on") | fails, since only the next mark shows that | from 5.92 s on |
 | Limit blank voters, who must have had logs | passes | 39, from 6.44 s on: witnesses are named before they vote |
+| The same, and a mark must have left a trace on a disk other than the candidate's | passes | the same 39: an empty disk was the candidate |
 | **The same, and a mark must have left a trace on a second disk** | passes | none |
 
 The last rule holds because the leader never signs first. That also lengthens the moment in which a founder has named witnesses but signed nothing. Such

@@ -25,7 +25,7 @@ use crate::outage::Lack;
 use crate::state_machine::{RestartPoint, offered_from};
 use crate::wire::{AskStance, BeginEra, FetchState, Promise};
 use crate::witness::restart::LATECOMERS_AWAITED;
-use crate::witness::{Canvass, Offer, OfferedState, SignedMark, Stance};
+use crate::witness::{Canvass, Offer, OfferedState, SignedMark};
 
 /// After a start, a witness that knows better has this long to be found. Each member looks for its council at least every 6 s.
 const VETOES_AWAITED: Duration = Duration::from_secs(12);
@@ -168,12 +168,10 @@ impl CouncilMembership {
                 if let Some(point) = point {
                     let (me, members) = (self.context.id(), point.electorate.members());
                     // A leader is never the first to sign, so even the first mark has left a trace on two disks.
-                    let is_mine_alone = point.offered.mark.is_some()
-                        && members
-                            .iter()
-                            .all(|peer| *peer == me || canvass.0.get(peer).is_none_or(Stance::is_blank));
+                    let stances = members.iter().filter_map(|peer| canvass.0.get(peer));
+                    let traces = stances.filter(|stance| !stance.is_blank()).count();
                     canvass.discount_the_blank(&point.established_witnesses(), me);
-                    if is_mine_alone {
+                    if point.offered.mark.is_some() && traces < 2 {
                         canvass.discount_the_blank(&members, me);
                     }
                 }
