@@ -27,7 +27,7 @@ const HOLDERS_CHECKED_EVERY: Duration = Duration::from_secs(1);
 const GIVES_WAY_AFTER: Duration = Duration::from_secs(5);
 /// Repairs that take this long for each further copy make only three.
 const SPARING_FROM: Duration = Duration::from_secs(3);
-/// On a slow link each attempt gets twice the time of the one that failed, so many times. That is enough at 0.06 Mbps.
+/// Each attempt gets twice the time of the one that failed, so many times. That is enough at 0.06 Mbps.
 const DOUBLINGS_MAX: u32 = 4;
 /// A partner whose transfers have failed is asked last for this long.
 const PARTNER_BACKOFF: Duration = Duration::from_secs(60);
@@ -73,9 +73,10 @@ impl PartOwner {
             .iter()
             .flat_map(|(peer, places)| places.iter().map(|&place| drafts[place].extra_bytes_for(*peer)));
         let upload_bytes = unsent.iter().map(|(_, places)| bytes_of(drafts, places)).chain(bases).sum();
-        // Each attempt begins again from nothing, so a link that is too slow for one would otherwise never save.
-        let misses = drafts.iter().map(|draft| draft.misses).max().filter(|_| was_slow).unwrap_or(0);
-        let (began, timeout) = (world.now(), transfer_time(upload_bytes) * (1 << misses.min(DOUBLINGS_MAX)));
+        // Each attempt begins again from nothing, so a link or a disk that is too slow for one would otherwise never save.
+        let misses = drafts.iter().map(|draft| draft.misses).max().unwrap_or(0);
+        let usual_timeout = transfer_time(upload_bytes);
+        let (began, timeout) = (world.now(), usual_timeout * (1 << misses.min(DOUBLINGS_MAX)));
         let (mut deadline, mut has_enough) = (began + timeout, false);
         let (mut sending, mut refusers) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut unanswered, mut dropped_out) = (BTreeMap::<PeerId, usize>::new(), Vec::new());
@@ -128,7 +129,9 @@ impl PartOwner {
             let has_dropped_out =
                 |peer: &PeerId| refusers.contains(peer) || context.directory.net.is_silent(*peer);
             dropped_out = candidates.iter().copied().filter(has_dropped_out).collect();
-            if has_enough
+            // The extra time is not for holders that have fallen silent, unless that may be this link's doing.
+            let is_overtime = !was_slow && world.since(began) >= usual_timeout;
+            if (has_enough || is_overtime)
                 && unanswered.iter().all(|(peer, &bundles)| bundles == 0 || dropped_out.contains(peer))
             {
                 break;
