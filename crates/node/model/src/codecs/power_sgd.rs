@@ -48,38 +48,73 @@ impl ShardGradient {
         Self { tokens, residual_age: 0, numbers: Encoding::Whole(gradient) }
     }
 
-    /// Compresses a matrix with so many `columns` to about `bytes`. It is only quantized if that is small enough, or
-    /// if a low rank would save little.
-    fn compress(bytes: usize, gradient: &[f32], columns: usize, tokens: u32) -> Self {
-        let (len, rows) = (gradient.len(), gradient.len() / columns);
+    /// From `[rank, rows]` and `[rank, columns]`.
+    pub fn low_rank([left, right]: [&[f32]; 2], rank: usize, tokens: u32) -> Self {
+        let left = Quantized::new(left, left.len() / rank, LEFT_BITS);
+        let right = Quantized::new(right, right.len() / rank, RIGHT_BITS);
+        Self { tokens, residual_age: 0, numbers: Encoding::LowRank { left, right } }
+    }
+
+    pub fn with_residual_age(self, residual_age: u8) -> Self {
+        Self { residual_age, ..self }
+    }
+
+    /// Those of [`Self::low_rank`], as its owner will read them.
+    pub fn factors(&self) -> Option<[Vec<f32>; 2]> {
+        match &self.numbers {
+            Encoding::Whole(_) => None,
+            Encoding::LowRank { left, right } => Some([left.values(), right.values()]),
+        }
+    }
+
+    /// The rank at which a matrix takes about `bytes`. `None` if it is only to be quantized, since that is small enough, or
+    /// since a low rank would save little.
+    pub fn rank_for(bytes: usize, rows: usize, columns: usize) -> Option<usize> {
         let each_rank =
             Quantized::bytes_for(1, rows, LEFT_BITS) + Quantized::bytes_for(1, columns, RIGHT_BITS);
-        let rank = (bytes / each_rank).clamp(1, RANK_MAX);
-        let (width, bits) = match columns {
+        let (rank, (width, bits)) =
+            ((bytes / each_rank).clamp(1, RANK_MAX), Self::whole_format(bytes, rows, columns));
+        (Quantized::bytes_for(rows * columns / width, width, bits) > bytes && 2 * rank <= rows.min(columns))
+            .then_some(rank)
+    }
+
+    fn whole_format(bytes: usize, rows: usize, columns: usize) -> (usize, Bits) {
+        let len = rows * columns;
+        match columns {
             32.. => (columns, Bits::Four),
             // The head's bias differs a thousandfold from token to token, and a rotation would drown the rare ones.
             _ if len > bytes && len.is_multiple_of(VECTOR_ROW) => (VECTOR_ROW, Bits::Four),
             _ => (len, Bits::Eight),
-        };
-        if Quantized::bytes_for(len / width, width, bits) <= bytes || 2 * rank > rows.min(columns) {
-            return Self::whole(Quantized::new(gradient, width, bits), tokens);
         }
+    }
+
+    /// Where subspace iteration begins.
+    pub fn random_start(seed: u32, len: usize) -> Vec<f32> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed.into());
+        (0..len).map(|_| rng.random_range(-1.0..1.0)).collect()
+    }
+
+    /// An orthonormal basis for these vectors, each of which has `len` numbers of any size.
+    pub fn orthonormalize(vectors: &[f32], len: usize) -> Vec<f32> {
+        let basis = view(&at_most_one(vectors.to_vec()), len).transpose().qr().compute_thin_Q();
+        basis.col_iter().flat_map(|column| column.iter().copied()).collect()
+    }
+
+    /// Compresses a matrix with so many `columns` to about `bytes`.
+    fn compress(bytes: usize, gradient: &[f32], columns: usize, tokens: u32) -> Self {
+        let (matrix, rows) = (view(gradient, columns), gradient.len() / columns);
+        let Some(rank) = Self::rank_for(bytes, rows, columns) else {
+            let (width, bits) = Self::whole_format(bytes, rows, columns);
+            return Self::whole(Quantized::new(gradient, width, bits), tokens);
+        };
 
         // One round of subspace iteration from a random start, which the gradient's own bits seed.
-        let matrix = view(gradient, columns);
-        let mut rng = ChaCha8Rng::seed_from_u64(dot(gradient, gradient).to_bits().into());
-        let mut left: Vec<f32> = (0..rank * columns).map(|_| rng.random_range(-1.0..1.0)).collect();
-        for factor in [matrix.transpose(), matrix, matrix.transpose()] {
-            left = matmul(view(&left, factor.nrows()), factor);
-            let size = max_abs(&left).max(f32::MIN_POSITIVE);
-            scale(&mut left, size.recip());
+        let mut thin = Self::random_start(dot(gradient, gradient).to_bits(), rank * columns);
+        for factor in [matrix.transpose(), matrix] {
+            thin = at_most_one(matmul(view(&thin, factor.nrows()), factor));
         }
-        let basis = view(&left, rows).transpose().qr().compute_thin_Q();
-        let left: Vec<f32> = basis.col_iter().flat_map(|column| column.iter().copied()).collect();
-        let right = matmul(view(&left, rows), matrix);
-        let (left, right) =
-            (Quantized::new(&left, rows, LEFT_BITS), Quantized::new(&right, columns, RIGHT_BITS));
-        Self { tokens, residual_age: 0, numbers: Encoding::LowRank { left, right } }
+        let left = Self::orthonormalize(&matmul(view(&thin, columns), matrix.transpose()), rows);
+        Self::low_rank([&left, &matmul(view(&left, rows), matrix)], rank, tokens)
     }
 
     /// The whole gradient, if it is `len` numbers that are finite and of a sane size.
@@ -131,27 +166,55 @@ impl ShardGradient {
     }
 }
 
+fn at_most_one(mut values: Vec<f32>) -> Vec<f32> {
+    let size = max_abs(&values).max(f32::MIN_POSITIVE);
+    scale(&mut values, size.recip());
+    values
+}
+
+/// The version that the oldest gradient in a residual was computed from. The default is that of an empty one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ResidualAge(Option<Version>);
+
+impl ResidualAge {
+    /// Notes a gradient from the weights at `version`. Returns the share of the residual to add to it, which is 0 if that is
+    /// older than `age_max`, and the push's `residual_age`.
+    pub fn admit(&mut self, version: Version, age_max: u8) -> (f32, u8) {
+        let is_recent = |oldest: &Version| {
+            version.same_epoch(*oldest) && version.step.abs_diff(oldest.step) <= age_max.into()
+        };
+        // Steps overlap, so this gradient may be the older.
+        let (decay, oldest) =
+            self.0.filter(is_recent).map_or((0.0, version), |oldest| (RESIDUAL_DECAY, oldest.min(version)));
+        self.0 = Some(oldest);
+        (decay, (version.step - oldest.step) as u8)
+    }
+}
+
 /// Error feedback for one shard: what compression has dropped from a trainer's gradients so far.
 #[derive(Clone, Debug)]
 pub struct ErrorFeedback {
     columns: usize,
     /// In bfloat16, since there is one for every weight of the trunk.
     residual: Vec<u16>,
-    /// The version that the oldest gradient in the residual was computed from.
-    oldest: Version,
+    age: ResidualAge,
     age_max: u8,
 }
 
 impl ErrorFeedback {
     /// For a shard whose matrix has so many `columns`.
     pub fn new(columns: usize) -> Self {
-        Self { columns, residual: Vec::new(), oldest: Version::default(), age_max: RESIDUAL_AGE_MAX }
+        Self { columns, residual: Vec::new(), age: ResidualAge::default(), age_max: RESIDUAL_AGE_MAX }
     }
 
     /// Says how many more versions late the last push could have been. A slow trainer then keeps its residual for
     /// less long, so that its pushes aren't refused for it.
     pub fn note_versions_to_spare(&mut self, versions: u8) {
         self.age_max = (versions - versions / 4).min(RESIDUAL_AGE_MAX);
+    }
+
+    pub fn age_max(&self) -> u8 {
+        self.age_max
     }
 
     /// Compresses the sum of the residual and a gradient over `tokens` to about `bytes`. A sum that no owner would
@@ -165,22 +228,13 @@ impl ErrorFeedback {
         bytes: usize,
     ) -> Option<ShardGradient> {
         charge_shard(Kernel::ShardCompress, 1.0, gradient.len());
-        let is_recent =
-            version.same_epoch(self.oldest) && version.step.abs_diff(self.oldest.step) <= self.age_max.into();
-        if !is_recent {
-            self.residual.clear();
-        }
-        // Steps overlap, so this gradient may be the older.
-        self.oldest = if self.residual.is_empty() { version } else { self.oldest.min(version) };
+        let (decay, residual_age) = self.age.admit(version, self.age_max);
         self.residual.resize(gradient.len(), 0);
         let widen = |residual: u16| f32::from_bits(u32::from(residual) << 16);
         let residual = &mut self.residual;
-        gradient
-            .iter_mut()
-            .zip(&*residual)
-            .for_each(|(value, &residual)| *value += RESIDUAL_DECAY * widen(residual));
+        gradient.iter_mut().zip(&*residual).for_each(|(value, &residual)| *value += decay * widen(residual));
         if max_abs(&gradient).partial_cmp(&MAGNITUDE_MAX).is_none_or(|order| order.is_gt()) {
-            residual.clear();
+            self.age = ResidualAge::default();
             return None;
         }
         let push = ShardGradient::compress(bytes, &gradient, self.columns, tokens);
@@ -190,6 +244,6 @@ impl ErrorFeedback {
             .iter_mut()
             .zip(gradient)
             .for_each(|(residual, value)| *residual = (flush_denormal(value).to_bits() >> 16) as u16);
-        Some(ShardGradient { residual_age: (version.step - self.oldest.step) as u8, ..push })
+        Some(push.with_residual_age(residual_age))
     }
 }

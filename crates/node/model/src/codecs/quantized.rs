@@ -215,7 +215,7 @@ impl Quantized {
         Fingerprint(std::array::from_fn(|byte| hash.as_bytes()[byte]))
     }
 
-    pub(crate) fn bytes(&self) -> &[u8] {
+    pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }
 

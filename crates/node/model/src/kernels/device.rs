@@ -8,7 +8,11 @@ use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::{Mamba, Quantized};
+use hivemesh_ids::{PartId, Version};
+
+pub use crate::codecs::power_sgd::ResidualAge;
+pub use crate::costs::bench::DeviceSpeed;
+use crate::{LazyGradient, Mamba, ModelSpec, Pass, Quantized, ShardGradient};
 
 /// What a norm adds to the mean square.
 pub const NORM_EPSILON: f32 = 1e-6;
@@ -88,6 +92,33 @@ pub trait Device: Send + 'static {
 pub trait WeightGradient: Any + Send + Sync {
     /// These rows of it, as plain numbers.
     fn rows(&self, rows: Range<usize>) -> Vec<f32>;
+
+    /// A device that keeps error feedback of its own gives what [`crate::ErrorFeedback::compress`] would for each shard.
+    /// `None` leaves them all to that.
+    fn compress(&self, _shards: &EqualShards) -> Option<Vec<Option<ShardGradient>>> {
+        None
+    }
+}
+
+/// Consecutive shards of one matrix that have the same size, and how their gradients are to be compressed.
+pub struct EqualShards {
+    pub first: PartId,
+    /// The first one's.
+    pub rows: Range<usize>,
+    pub tokens: u32,
+    /// Of each push.
+    pub bytes: usize,
+    /// For each shard that is to be pushed, the version of its weights and the most that its residual's age may be.
+    pub wanted: Vec<Option<(Version, u8)>>,
+}
+
+impl EqualShards {
+    /// Divides a stage's gradients into such runs.
+    pub fn runs(gradients: &[(PartId, LazyGradient)]) -> impl Iterator<Item = &[(PartId, LazyGradient)]> {
+        gradients.chunk_by(|(_, a), (_, b)| {
+            Arc::ptr_eq(&a.of_matrix, &b.of_matrix) && a.rows.len() == b.rows.len()
+        })
+    }
 }
 
 /// One of the trunk's matrices, as its owners serve it. A shard never changes behind its `Arc`, so a device may keep a
@@ -143,4 +174,18 @@ pub struct Mixer<'a> {
     pub vectors: StoredMatrix<'a>,
     /// Of each sequence.
     pub length: usize,
+}
+
+/// Hardware beside the processor, to which a trainer offers its steps.
+pub trait Accelerator: std::fmt::Debug + Send + Sync {
+    /// Takes a pass over so many `tokens`, which has read nothing yet. Without a lease it stays on the processor.
+    fn offer(&self, pass: Pass, spec: &ModelSpec, tokens: usize) -> (Pass, Option<Arc<dyn Lease>>);
+}
+
+/// One step's use of an [`Accelerator`]. Keep it until the step's gradients have been read.
+pub trait Lease: Send + Sync {
+    /// Runs a job that uses the pass or its gradients. Hardware may hang, so that must not be a thread that others need.
+    fn run(&self, job: Box<dyn FnOnce() + Send>);
+    /// Whether anything that the pass has given may be wrong. Nothing of it may be sent after that.
+    fn has_failed(&self) -> bool;
 }
