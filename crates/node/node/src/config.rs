@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use hivemesh_corpus::{Batches, Mirror, Token};
+use hivemesh_model::device::Accelerator;
 use hivemesh_net::{BackOff, Identity};
 use hivemesh_run::{Invite, MemberKey, Organiser, RunFile};
 use hivemesh_train::TrainConfig;
@@ -28,6 +29,8 @@ pub struct NodeConfig {
     /// Hosts at once, but trains only after [`crate::Node::set_training`].
     pub start_paused: bool,
     pub steps: TrainConfig,
+    /// A graphics card is outside the node's world, so it is handed in.
+    pub accelerator: Option<Arc<dyn Accelerator>>,
     /// Text of the node's own. Without it the node shares the run's corpus with its peers.
     pub batches: Option<Arc<dyn Batches>>,
     /// What such a node scores, if the run has `[validation]`.
@@ -53,6 +56,7 @@ impl NodeConfig {
             train: true,
             start_paused: false,
             steps: TrainConfig::default(),
+            accelerator: None,
             batches: None,
             held_out: None,
             corpus_originals: None,

@@ -5,6 +5,7 @@
 //! - `pacing/` decides how large a step is and when it starts.
 //! - `trunk/` keeps this trainer's copy of the trunk, and pushes its gradients.
 
+mod accelerator;
 #[cfg(feature = "hostile")]
 mod attack;
 mod bad_gradients;
@@ -24,6 +25,7 @@ use std::time::{Duration, Instant};
 use hivemesh_client::Client;
 use hivemesh_corpus::Batches;
 use hivemesh_ids::{PartId, Version};
+use hivemesh_model::device::Accelerator;
 use hivemesh_model::{Batch, Footprint, OutputFilter, Quantized};
 
 use hivemesh_world::Task;
@@ -99,6 +101,7 @@ struct Shared {
     client: Client,
     batches: Arc<dyn Batches>,
     saves: Option<SavedParts>,
+    accelerator: Mutex<Option<Arc<dyn Accelerator>>>,
     planner: Mutex<StepPlanner>,
     /// While the trainer is enabled, once the trunk has been built.
     exchange: Mutex<Weak<TrunkExchange>>,
@@ -133,6 +136,7 @@ impl Trainer {
         client.watch_all();
         let shared = Arc::new(Shared {
             planner: Mutex::new(StepPlanner::new(client.spec(), config.step_tokens_max)),
+            accelerator: Mutex::default(),
             exchange: Mutex::default(),
             slots: Arc::new(Semaphore::new(steps_in_flight_max(client.spec()))),
             instalments: Arc::default(),
@@ -169,6 +173,11 @@ impl Trainer {
     /// How many cores' worth of time the whole node may use. Training takes what the rest leaves.
     pub fn set_cpu_share(&self, cores: f32) {
         *self.shared.cores.lock() = cores.max(CORES_MIN);
+    }
+
+    /// Each later step is offered to it. Scoring stays on the processor.
+    pub fn set_accelerator(&self, accelerator: Option<Arc<dyn Accelerator>>) {
+        *self.shared.accelerator.lock() = accelerator;
     }
 
     /// While on, every gradient sent is NaN, infinite or enormous.

@@ -8,6 +8,7 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::{Batch, ModelSpec, Pass, Quantized};
 
 use crate::Shared;
+use crate::accelerator::Hardware;
 use crate::pacing::StepStats;
 use crate::round;
 use crate::saved_experts::Patience;
@@ -22,6 +23,7 @@ struct Step<'a> {
     trainer: &'a Arc<Shared>,
     /// For its calls forward.
     client: Client,
+    hardware: Hardware,
     /// An estimate for each of its jobs of arithmetic.
     job_flops: f64,
     /// Its jobs' processor time, and their time by the clock.
@@ -31,9 +33,18 @@ struct Step<'a> {
 }
 
 pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) {
-    let (world, tokens) = (trainer.client.world(), batch.tokens());
-    let mut step = Step::new(trainer, trainer.client.clone(), &batch);
-    let (mut pass, tickets) = step.forward(exchange, exchange.begin(batch)).await;
+    let (step, tokens) = (Step::new(trainer, trainer.client.clone(), &batch), batch.tokens());
+    let (pass, lease) = match &*trainer.accelerator.lock() {
+        Some(accelerator) => accelerator.offer(exchange.begin(batch), trainer.client.spec(), tokens),
+        None => (exchange.begin(batch), None),
+    };
+    let hardware = Hardware::new(lease);
+    hardware.until_failure(learn(Step { hardware: hardware.clone(), ..step }, exchange, pass, tokens)).await;
+}
+
+async fn learn(mut step: Step<'_>, exchange: &Arc<TrunkExchange>, pass: Pass, tokens: usize) {
+    let (trainer, world) = (step.trainer, step.trainer.client.world());
+    let (mut pass, tickets) = step.forward(exchange, pass).await;
     let StepTickets { began, first_tickets, expert_tickets, shard_tickets } = tickets;
     let turn = exchange.memory.turn_for_loss().await;
     let (nats, mut pass) = step.compute(move || (pass.loss(), pass)).await;
@@ -44,13 +55,18 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Ba
     for (for_experts, for_shards) in expert_tickets.into_iter().zip(shard_tickets).rev() {
         let calls;
         (pass, calls) = step.call_backward(pass, for_experts).await;
-        exchange.push(pass.take_gradients(), for_shards, tokens);
+        exchange.push(step.hardware.clone(), pass.take_lazy_gradients().collect(), for_shards, tokens);
         pass = step.take_input_gradients(pass, calls).await;
     }
-    exchange.push(pass.take_gradients(), first_tickets, tokens);
+    exchange.push(step.hardware.clone(), pass.take_lazy_gradients().collect(), first_tickets, tokens);
 
-    let Step { cpu_time, elapsed, missed_share, .. } = step;
-    let stalled_share = (1.0 - cpu_time.div_duration_f64(elapsed)).max(0.0);
+    let Step { cpu_time, elapsed, missed_share, hardware, .. } = step;
+    // Waiting for a card is not waiting for a core.
+    let stalled_share =
+        if hardware.is_processor() { (1.0 - cpu_time.div_duration_f64(elapsed)).max(0.0) } else { 0.0 };
+    if !hardware.is_processor() {
+        world.meter().count("gpu_tokens", "", tokens as u64);
+    }
     world.meter().observe("stalled_share", stalled_share);
     world.meter().observe("step_cpu_s", cpu_time.as_secs_f64());
     let cores = *trainer.cores.lock();
@@ -121,6 +137,7 @@ impl<'a> Step<'a> {
         Self {
             trainer,
             client,
+            hardware: Hardware::default(),
             job_flops,
             cpu_time: Duration::ZERO,
             elapsed: Duration::ZERO,
@@ -328,7 +345,8 @@ impl<'a> Step<'a> {
         let world = self.trainer.client.world();
         let (timer, flops) = (world.clone(), self.job_flops);
         let began = world.now();
-        let ((result, spent), ended) = world.compute(move || (timer.timed(flops, job), timer.now())).await;
+        let ((result, spent), ended) =
+            self.hardware.compute(world, move || (timer.timed(flops, job), timer.now())).await;
         self.cpu_time += spent;
         self.elapsed += ended - began;
         result

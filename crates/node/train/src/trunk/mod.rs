@@ -7,6 +7,7 @@
 pub mod catch_up;
 mod congestion;
 mod copies;
+mod on_device;
 mod reference;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +17,7 @@ use std::time::{Duration, Instant};
 use hivemesh_client::{Answer, CallError, Client, Gradient, Payload, Replies, ShardPull, Ticket};
 use hivemesh_ids::PartId;
 use hivemesh_ids::stand_in::scaled;
-use hivemesh_model::{Batch, Bits, ErrorFeedback, Pass, Quantized, Trunk};
+use hivemesh_model::{Batch, Bits, ErrorFeedback, LazyGradient, Pass, Quantized, Trunk};
 use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::trunk::{delta_bytes_per_s, is_sent_whole};
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ use rand::Rng as _;
 
 use self::congestion::Congestion;
 use self::copies::ShardCopy;
+use crate::accelerator::Hardware;
 use crate::memory::TrainerMemory;
 use crate::round;
 use crate::{BadGradients, Instalments, SavedParts};
@@ -317,32 +319,43 @@ impl TrunkExchange {
     /// Sends a stage's gradients, which sum over `tokens`. The step doesn't wait for it.
     pub fn push(
         self: &Arc<Self>,
-        gradients: impl Iterator<Item = (PartId, Vec<f32>)> + Send + 'static,
-        mut tickets: ShardTickets,
+        hardware: Hardware,
+        gradients: Vec<(PartId, LazyGradient)>,
+        tickets: ShardTickets,
         tokens: usize,
     ) {
-        let (exchange, spec) = (self.clone(), self.client.spec());
+        let (exchange, compressor) = (self.clone(), self.clone());
+        let compress = move || compressor.compress(gradients, tickets, tokens);
+        self.client.world().spawn(async move {
+            let push =
+                async { exchange.deliver(hardware.compute(exchange.client.world(), compress).await).await };
+            hardware.until_failure(push).await;
+        });
+    }
+
+    fn compress(
+        &self,
+        gradients: Vec<(PartId, LazyGradient)>,
+        mut tickets: ShardTickets,
+        tokens: usize,
+    ) -> Vec<Gradient> {
+        let spec = self.client.spec();
         let numbers = tokens * spec.visits_per_token() * spec.expert_width;
         let bytes = (numbers / NUMBERS_PER_PUSHED_BYTE).max(scaled(PUSHED_BYTES_MIN));
-        let compress = move |(part, gradient): (PartId, Vec<f32>)| {
-            let (ticket, shard) = (tickets.remove(&part)?, &exchange.shards[&part]);
-            let bytes = (bytes as f64 * shard.share) as usize;
-            #[cfg(feature = "hostile")]
-            let (gradient, tokens) = crate::attack::push(exchange.client.world(), gradient, tokens);
-            let mut payload = Payload::Shard(shard.feedback.lock().compress(
-                gradient,
-                ticket.version,
-                tokens as u32,
-                bytes,
-            )?);
-            exchange.bad_gradients.spoil(&mut payload, shard.len, shard.len);
+        let mut compressed = self.compress_on_device(&gradients, &tickets, tokens, bytes);
+        let compress = |(part, gradient): (PartId, LazyGradient)| {
+            let (ticket, shard) = (tickets.remove(&part)?, &self.shards[&part]);
+            let on_processor = || {
+                let (gradient, bytes) = (gradient.values(), (bytes as f64 * shard.share) as usize);
+                #[cfg(feature = "hostile")]
+                let (gradient, tokens) = crate::attack::push(self.client.world(), gradient, tokens);
+                shard.feedback.lock().compress(gradient, ticket.version, tokens as u32, bytes)
+            };
+            let mut payload = Payload::Shard(compressed.remove(&part).unwrap_or_else(on_processor)?);
+            self.bad_gradients.spoil(&mut payload, shard.len, shard.len);
             Some(Gradient { ticket, payload })
         };
-        let exchange = self.clone();
-        self.client.world().spawn(async move {
-            let pushes = exchange.client.world().compute(|| gradients.filter_map(compress).collect()).await;
-            exchange.deliver(pushes).await;
-        });
+        gradients.into_iter().filter_map(compress).collect()
     }
 
     async fn deliver(&self, mut pushes: Vec<Gradient>) {

@@ -1,0 +1,37 @@
+//! Has gradients compressed by the device that they are on, so that only the pushes leave it.
+
+use std::collections::BTreeMap;
+
+use hivemesh_ids::PartId;
+use hivemesh_model::device::EqualShards;
+use hivemesh_model::{LazyGradient, ShardGradient};
+
+use super::{ShardTickets, TrunkExchange};
+
+impl TrunkExchange {
+    /// Shards that the device leaves to the processor are not in the result. `bytes` is for the whole trunk.
+    pub(super) fn compress_on_device(
+        &self,
+        gradients: &[(PartId, LazyGradient)],
+        tickets: &ShardTickets,
+        tokens: usize,
+        bytes: usize,
+    ) -> BTreeMap<PartId, Option<ShardGradient>> {
+        let mut pushes = BTreeMap::new();
+        for equal in EqualShards::runs(gradients) {
+            let (first, LazyGradient { of_matrix, rows }) = &equal[0];
+            let wanted = |(part, _): &(PartId, _)| {
+                Some((tickets.get(part)?.version, self.shards[part].feedback.lock().age_max()))
+            };
+            let compressed = of_matrix.compress(&EqualShards {
+                first: *first,
+                rows: rows.clone(),
+                tokens: tokens as u32,
+                bytes: (bytes as f64 * self.shards[first].share) as usize,
+                wanted: equal.iter().map(wanted).collect(),
+            });
+            pushes.extend(equal.iter().map(|(part, _)| *part).zip(compressed.unwrap_or_default()));
+        }
+        pushes
+    }
+}
