@@ -1,0 +1,106 @@
+//! PowerSGD's products and its error feedback, for all of a matrix's shards at once. The gradient and the residual stay on
+//! the card, and only the thin factors come and go. `power_sgd.rs` in `hivemesh-model` makes all the decisions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hivemesh_ids::PartId;
+use hivemesh_model::device::{Device, EqualShards, ResidualAge};
+use hivemesh_model::{MAGNITUDE_MAX, ShardGradient};
+use parking_lot::Mutex;
+
+use super::product::{Product, View};
+use super::{Gpu, Tensor};
+
+/// By the first of the shards.
+pub type Residuals = Mutex<BTreeMap<PartId, Arc<Mutex<Residual>>>>;
+
+pub struct Residual {
+    sums: Tensor,
+    ages: Vec<ResidualAge>,
+}
+
+impl Gpu {
+    pub(super) fn compress(
+        &self,
+        gradient: &Tensor,
+        shards: &EqualShards,
+    ) -> Option<Vec<Option<ShardGradient>>> {
+        let (count, rows, columns) = (shards.wanted.len(), shards.rows.len(), gradient.columns);
+        let rank = ShardGradient::rank_for(shards.bytes, rows, columns)?;
+        let new = || Residual {
+            sums: self.zeros(count * rows, columns),
+            ages: vec![ResidualAge::default(); count],
+        };
+        let residual =
+            self.residuals.lock().entry(shards.first).or_insert_with(|| Arc::new(new().into())).clone();
+        let residual = &mut *residual.lock();
+        let (ages, seed) = self.add_gradient(residual, gradient, shards);
+
+        let sums = residual.sums.stack(0, count, rows);
+        let start = self.upload(&ShardGradient::random_start(seed, rank * columns), columns);
+        let mut left = self
+            .product(View { batch: sums.batch, batch_strides: [0, 0], ..start.view() }, sums.transposed());
+        for factor in [sums, sums.transposed()] {
+            left = self.product(left.stack(0, count, rank), factor);
+        }
+        let left = self.download(left);
+        let left = Vec::from_iter(
+            left.chunks(rank * rows).flat_map(|left| ShardGradient::orthonormalize(left, rows)),
+        );
+        let right = self.download(self.product(self.upload(&left, rows).stack(0, count, rank), sums));
+
+        let push = |((left, right), age): ((&[f32], &[f32]), Option<u8>)| {
+            age.map(|age| ShardGradient::low_rank([left, right], rank, shards.tokens).with_residual_age(age))
+        };
+        let pushes =
+            Vec::from_iter(left.chunks(rank * rows).zip(right.chunks(rank * columns)).zip(ages).map(push));
+        self.subtract(sums, &pushes, rank);
+        Some(pushes)
+    }
+
+    /// Returns each push's `residual_age`, for the shards that will have one, and a seed from the sums' bits.
+    fn add_gradient(
+        &self,
+        residual: &mut Residual,
+        gradient: &Tensor,
+        shards: &EqualShards,
+    ) -> (Vec<Option<u8>>, u32) {
+        let (Residual { sums, ages }, mut factors, mut push_ages) = (residual, Vec::new(), Vec::new());
+        for (age, wanted) in ages.iter_mut().zip(&shards.wanted) {
+            let admitted = wanted.map(|(version, age_max)| age.admit(version, age_max));
+            factors.extend(admitted.map_or([1.0, 0.0], |(decay, _)| [decay, 1.0]));
+            push_ages.push(admitted.map(|(_, age)| age));
+        }
+        let (largest, place) = (self.tensor(sums.rows, 1), [shards.rows.len(), shards.rows.start]);
+        self.for_each_row(
+            "add_to_residual",
+            &[gradient, &self.upload(&factors, 2)],
+            &[sums, &largest],
+            &place,
+        );
+
+        let largest = self.download(largest);
+        for ((age, push_age), largest) in ages.iter_mut().zip(&mut push_ages).zip(largest.chunks(place[0])) {
+            if !largest.iter().all(|&magnitude| magnitude <= MAGNITUDE_MAX) {
+                (*age, *push_age) = (ResidualAge::default(), None);
+            }
+        }
+        (push_ages, largest.iter().fold(0, |seed, magnitude| seed ^ magnitude.to_bits()))
+    }
+
+    /// Leaves in `sums` what the pushes don't carry.
+    fn subtract(&self, sums: View, pushes: &[Option<ShardGradient>], rank: usize) {
+        let factors = |push: &Option<ShardGradient>| {
+            push.as_ref()
+                .and_then(ShardGradient::factors)
+                .unwrap_or_else(|| sums.stored.map(|len| vec![0.0; rank * len]))
+        };
+        let (left, right): (Vec<_>, Vec<_>) = pushes.iter().map(factors).map(<(_, _)>::from).unzip();
+        let (left, right) =
+            (self.upload(&left.concat(), sums.stored[0]), self.upload(&right.concat(), sums.stored[1]));
+        let sent =
+            Product::of(left.stack(0, pushes.len(), rank).transposed(), right.stack(0, pushes.len(), rank));
+        self.multiply(sums, Product { factor: -1.0, adds: true, ..sent });
+    }
+}

@@ -1,0 +1,148 @@
+//! Times matrix products and the trunk on this machine's card, with several sizes of tile. The crate's tests use it as
+//! their driver's process.
+//!
+//! ```sh
+//! cargo run --release -p hivemesh-card -- loom --sequences 1,4
+//! ```
+
+#![allow(clippy::disallowed_methods, reason = "it measures real time")]
+
+use std::error::Error;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use hivemesh_card::{Gpu, Tile, Trial};
+use hivemesh_ids::Version;
+use hivemesh_model::device::{Device, EqualShards};
+use hivemesh_model::{ErrorFeedback, LazyGradient, ModelSpec};
+
+/// As in `hivemesh`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const TILES: [Tile; 6] = [
+    Tile::SMALL,
+    Tile::LARGE,
+    Tile { threads: [16, 16], blocks: [2, 2], depth: 8 },
+    Tile { threads: [16, 8], blocks: [2, 2], depth: 8 },
+    Tile { threads: [8, 8], blocks: [2, 2], depth: 8 },
+    Tile { threads: [16, 16], blocks: [1, 1], depth: 32 },
+];
+
+#[derive(Parser)]
+struct Options {
+    /// `tiny` or `loom`
+    #[arg(default_value = "loom")]
+    preset: String,
+    /// Sizes of a step
+    #[arg(long, value_delimiter = ',', default_value = "1")]
+    sequences: Vec<usize>,
+    /// Steps that run side by side, each on a thread
+    #[arg(long, value_delimiter = ',', default_value = "1,4")]
+    in_flight: Vec<usize>,
+    /// Also times products and steps with each size of tile
+    #[arg(long)]
+    tiles: bool,
+    /// Also compares a step with the processor's
+    #[arg(long)]
+    compare: bool,
+    /// Accepts a software driver
+    #[arg(long)]
+    software: bool,
+    #[arg(long, hide = true)]
+    driver: bool,
+}
+
+/// Of a weight's gradient over so many tokens.
+fn teraflops(gpu: &Gpu, [tokens, inputs, outputs]: [usize; 3]) -> f64 {
+    let rows =
+        |width| gpu.upload(&Vec::from_iter((0..tokens * width).map(|at| (at % 1013) as f32 / 1013.0)), width);
+    let (x, d_y) = (rows(inputs), rows(outputs));
+    let time = |repeats: usize| {
+        let began = Instant::now();
+        (0..repeats).for_each(|_| drop(gpu.weight_gradient(&x, &d_y)));
+        gpu.download(gpu.upload(&[0.0], 1));
+        began.elapsed().as_secs_f64() / repeats as f64
+    };
+    let _compiling = time(1);
+    let seconds = time((0.2 / time(1)).ceil() as usize);
+    2e-12 * (tokens * inputs * outputs) as f64 / seconds
+}
+
+/// The time that a step's pushes take, at the rank of 2 that a node on a home link has.
+fn time_pushes(gpu: &Gpu, spec: &ModelSpec, trial: &Trial, is_on_card: bool) -> Duration {
+    const BYTES: usize = 1400;
+    let mut feedback = Vec::from_iter(spec.shard_columns().into_iter().map(ErrorFeedback::new));
+    let [_warming, spent] = [(); 2].map(|()| {
+        let mut spent = Duration::ZERO;
+        trial.step(trial.begin().on(gpu.clone()), |gradients| {
+            let began = Instant::now();
+            for equal in EqualShards::runs(&gradients) {
+                let (first, LazyGradient { of_matrix, rows }) = &equal[0];
+                let wanted = vec![Some((Version::default(), 16)); equal.len()];
+                let shards =
+                    EqualShards { first: *first, rows: rows.clone(), tokens: 1, bytes: BYTES, wanted };
+                if !is_on_card || of_matrix.compress(&shards).is_none() {
+                    for (part, gradient) in equal {
+                        let feedback = &mut feedback[(part.0 - spec.experts()) as usize];
+                        feedback.compress(gradient.values(), Version::default(), 1, BYTES);
+                    }
+                }
+            }
+            spent += began.elapsed();
+        });
+        spent
+    });
+    spent
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let options = Options::parse();
+    if options.driver {
+        hivemesh_card::serve(options.software);
+    }
+    tracing_subscriber::fmt::fmt().init();
+    let open = || -> Result<Gpu, Box<dyn Error>> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("--driver").args(options.software.then_some("--software"));
+        Ok(Gpu::open(command, Duration::from_secs(600), u64::MAX)?)
+    };
+    let (tiles, began, gpu) = (if options.tiles { &TILES[..] } else { &[] }, Instant::now(), open()?);
+    println!("{}, opened in {:.2?}", gpu.name(), began.elapsed());
+    for &tile in tiles {
+        let shapes = [[1024, 1024, 768], [1024, 1024, 4096], [4096; 3]];
+        let rates = shapes.map(|shape| teraflops(&gpu.clone().with_tiles([tile; 2]), shape));
+        println!("{tile:?}: {rates:.3?} TFLOP/s at {shapes:?}");
+    }
+    for spec in ModelSpec::forms_of_preset(&options.preset).ok_or("give tiny or loom")? {
+        for &sequences in &options.sequences {
+            println!("{}, {sequences} sequences a step", spec.architecture.kind());
+            let (gpu, trial, second) = (open()?, Trial::new(&spec, sequences), Duration::from_secs(1));
+            println!("  the first step: {:.0} tokens/s", trial.tokens_per_s(&gpu, 1, Duration::ZERO)?);
+            for &in_flight in &options.in_flight {
+                let _allocating = trial.tokens_per_s(&gpu, in_flight, Duration::ZERO)?;
+                let rate = trial.tokens_per_s(&gpu, in_flight, second)?;
+                println!(
+                    "  {in_flight} in flight: {rate:.0} tokens/s, {} MB",
+                    gpu.allocated_bytes() / 1_000_000
+                );
+            }
+            for (&tile, &in_flight) in tiles.iter().zip(options.in_flight.last().into_iter().cycle()) {
+                let gpu = gpu.clone().with_tiles([tile; 2]);
+                let _compiling = trial.tokens_per_s(&gpu, 1, Duration::ZERO)?;
+                println!("  {tile:?}: {:.0} tokens/s", trial.tokens_per_s(&gpu, in_flight, second)?);
+            }
+            let [on_card, on_processor] =
+                [true, false].map(|is_on_card| time_pushes(&gpu, &spec, &trial, is_on_card));
+            let megabytes = gpu.allocated_bytes() / 1_000_000;
+            println!(
+                "  a step's pushes: {on_card:.2?} on the card, {on_processor:.2?} on the processor; {megabytes} MB"
+            );
+            if options.compare && sequences == options.sequences[0] {
+                println!("  {:?}", trial.compare(&gpu));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,314 @@
+//! When a node's steps run on its card.
+//!
+//! The card is opened at the first step that is offered. It must agree with the processor on small models of noise, and
+//! then on one of the node's own steps, on which it must also be the faster. Only then does a step depend on it, and
+//! now and then one is checked again. After any failure the node trains on the processor, and later starts over.
+
+use std::process::Command;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use hivemesh_model::device::{Accelerator, Lease};
+use hivemesh_model::{Footprint, ModelSpec, Pass};
+use parking_lot::Mutex;
+
+use crate::{Checked, Comparison, Failure, Gpu, Trial};
+
+/// A guess at the width under which starting the card's kernels takes longer than the processor's whole step.
+const WIDTH_MIN: usize = 256;
+/// The first checked step also compiles shaders, so it alone doesn't show that a card is slow.
+const SLOW_STEPS_MAX: u32 = 2;
+/// A wait doubles at most this many times.
+const DOUBLINGS_MAX: u32 = 5;
+/// A card that has had no step for this long is closed, which frees its memory.
+const UNUSED_MAX: Duration = Duration::from_secs(300);
+/// For what [`Footprint`] leaves out, such as buffers' rounding.
+const SLACK_BYTES: u64 = 64 << 20;
+
+#[derive(Clone)]
+pub struct CardConfig {
+    /// Starts a process that calls [`crate::serve`].
+    pub command: Arc<dyn Fn() -> Command + Send + Sync>,
+    /// How long the driver may take over any one result.
+    pub timeout: Duration,
+    /// From the first check to the second, and from the first failure to the next try. Later waits are longer.
+    pub first_wait: Duration,
+    /// Uses a card that is right even where it doesn't pay. It gains nothing, and is for tests on a software driver
+    /// (journal/gpu.md).
+    pub ignores_speed: bool,
+    /// Called on each thread that runs a step's jobs.
+    pub on_thread_start: Arc<dyn Fn() + Send + Sync>,
+}
+
+impl CardConfig {
+    pub fn new(command: impl Fn() -> Command + Send + Sync + 'static) -> Self {
+        Self {
+            command: Arc::new(command),
+            timeout: Duration::from_secs(30),
+            first_wait: Duration::from_secs(60),
+            ignores_speed: false,
+            on_thread_start: Arc::new(|| ()),
+        }
+    }
+
+    fn wait_after(&self, count: u32) -> Instant {
+        Instant::now() + self.first_wait * (1 << count.min(DOUBLINGS_MAX))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum CardStatus {
+    /// No step has been offered lately, or the card may not be used.
+    Closed,
+    /// Why the last step that was offered could never run on it.
+    Unsuited(String),
+    Checking,
+    /// With the card's name.
+    InUse(String),
+    Failed(Failure),
+}
+
+/// Starts with no leave to use the card; see [`Card::allow`]. Cheap to clone.
+#[derive(Clone)]
+pub struct Card {
+    config: CardConfig,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    memory_limit_bytes: Option<u64>,
+    is_opening: bool,
+    open: Option<Open>,
+    unsuited: Option<String>,
+    /// The last one, and when to try again.
+    failure: Option<(Failure, Instant)>,
+    failures: u32,
+}
+
+struct Open {
+    gpu: Gpu,
+    leases: Vec<Weak<StepLease>>,
+    last_used: Instant,
+    /// The step that is being checked.
+    check: Option<(Checked, Weak<StepLease>)>,
+    next_check: Instant,
+    checks_passed: u32,
+    slow_steps: u32,
+}
+
+struct StepLease {
+    gpu: Gpu,
+    is_checked: bool,
+    bytes: u64,
+    on_thread_start: Arc<dyn Fn() + Send + Sync>,
+}
+
+impl Lease for StepLease {
+    fn run(&self, job: Box<dyn FnOnce() + Send>) {
+        let on_thread_start = self.on_thread_start.clone();
+        std::thread::spawn(move || {
+            on_thread_start();
+            job();
+        });
+    }
+
+    fn has_failed(&self) -> bool {
+        !self.is_checked && self.gpu.failure().is_some()
+    }
+}
+
+impl Card {
+    pub fn new(config: CardConfig) -> Self {
+        Self { config, state: Arc::default() }
+    }
+
+    /// Says how much of the card's memory may be used, if any. A change kills the driver's process at once, and so drops
+    /// the steps on it. Call it every few seconds.
+    pub fn allow(&self, memory_limit_bytes: Option<u64>) {
+        let mut state = self.state.lock();
+        state.memory_limit_bytes = memory_limit_bytes;
+        state.review(&self.config);
+    }
+
+    pub fn status(&self) -> CardStatus {
+        let state = &mut *self.state.lock();
+        state.review(&self.config);
+        match (&state.unsuited, &state.open, &state.failure) {
+            (Some(reason), ..) => CardStatus::Unsuited(reason.clone()),
+            (_, Some(open), _) if open.checks_passed > 0 => CardStatus::InUse(open.gpu.name().into()),
+            (_, Some(_), _) => CardStatus::Checking,
+            (.., Some((failure, _))) => CardStatus::Failed(failure.clone()),
+            _ if state.is_opening => CardStatus::Checking,
+            _ => CardStatus::Closed,
+        }
+    }
+
+    /// How long the card has had work of ours since it was last opened.
+    pub fn busy(&self) -> Duration {
+        self.state.lock().open.as_ref().map(|open| open.gpu.session.busy()).unwrap_or_default()
+    }
+
+    /// Sends the card no new work for a moment, which shows whether others are using it.
+    pub fn pause_for(&self, duration: Duration) {
+        self.state.lock().open.iter().for_each(|open| open.gpu.session.pause_for(duration));
+    }
+
+    fn open_and_try(&self, memory_limit_bytes: u64) {
+        (self.config.on_thread_start)();
+        match Gpu::open((self.config.command)(), self.config.timeout, memory_limit_bytes) {
+            Err(failure) => self.state.lock().note_failure(failure, &self.config),
+            Ok(gpu) => {
+                self.state.lock().open = Some(Open::new(gpu.clone()));
+                for spec in [ModelSpec::tiny(), ModelSpec::tiny_nemotron_h()] {
+                    let _the_card_keeps_its_failure = Trial::new(&spec, 2).compare(&gpu);
+                }
+            }
+        }
+        self.state.lock().is_opening = false;
+    }
+}
+
+impl std::fmt::Debug for Card {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.status().fmt(f)
+    }
+}
+
+impl Accelerator for Card {
+    fn offer(&self, pass: Pass, spec: &ModelSpec, tokens: usize) -> (Pass, Option<Arc<dyn Lease>>) {
+        let (state, needs, now) = (&mut *self.state.lock(), Needs::of(spec, tokens), Instant::now());
+        state.review(&self.config);
+        let Some(limit) = state.memory_limit_bytes else { return (pass, None) };
+        let buffer_bytes_max =
+            state.open.as_ref().map_or(u64::MAX, |open| open.gpu.session.adapter.buffer_bytes_max);
+        state.unsuited = if spec.width < WIDTH_MIN && !self.config.ignores_speed {
+            Some("this model is too small for a graphics card to help".into())
+        } else if spec.mamba().state > 0 {
+            Some("a graphics card can't run Mamba blocks that have a state".into())
+        } else if needs.shared + needs.step > limit {
+            let megabytes = (needs.shared + needs.step).div_ceil(1_000_000);
+            Some(format!(
+                "a step needs {megabytes} MB of the graphics card's memory, which is over its limit"
+            ))
+        } else {
+            (needs.largest_buffer > buffer_bytes_max)
+                .then(|| "a step is too large for this graphics card".into())
+        };
+        if state.unsuited.is_some() || state.is_opening {
+            return (pass, None);
+        }
+        let Some(open) = &mut state.open else {
+            state.is_opening = state.failure.as_ref().is_none_or(|(_, retry)| now >= *retry);
+            if state.is_opening {
+                let card = self.clone();
+                std::thread::spawn(move || card.open_and_try(limit));
+            }
+            return (pass, None);
+        };
+
+        let is_checked = open.check.is_none() && now >= open.next_check;
+        let leased: u64 = open.leases.iter().filter_map(Weak::upgrade).map(|lease| lease.bytes).sum();
+        if needs.shared + leased + needs.step > limit || (open.checks_passed == 0 && !is_checked) {
+            return (pass, None);
+        }
+        let (gpu, on_thread_start) = (open.gpu.clone(), self.config.on_thread_start.clone());
+        let lease = Arc::new(StepLease { gpu: gpu.clone(), is_checked, bytes: needs.step, on_thread_start });
+        open.leases.push(Arc::downgrade(&lease));
+        let pass = if is_checked {
+            pass.on(open.check.insert((Checked::new(gpu), Arc::downgrade(&lease))).0.clone())
+        } else {
+            pass.on(gpu)
+        };
+        (pass, Some(lease))
+    }
+}
+
+impl State {
+    fn review(&mut self, config: &CardConfig) {
+        let Some(open) = &mut self.open else { return };
+        open.review_check(config);
+        if !open.leases.is_empty() {
+            open.last_used = Instant::now();
+        }
+        open.leases.retain(|lease| lease.strong_count() > 0);
+        let session = &open.gpu.session;
+        if self.memory_limit_bytes != Some(session.memory_limit_bytes)
+            || open.last_used.elapsed() > UNUSED_MAX
+        {
+            session.process.end(Failure::Released);
+        }
+        if let Some(failure) = open.gpu.failure() {
+            self.note_failure(failure, config);
+        }
+    }
+
+    fn note_failure(&mut self, failure: Failure, config: &CardConfig) {
+        (self.open, self.failure) = (None, None);
+        let count = match failure {
+            Failure::Released => return,
+            Failure::NoCard | Failure::Slower => DOUBLINGS_MAX,
+            _ => {
+                tracing::warn!("training goes on with the processor: {failure}");
+                // A card that was wrong once may pass the next check by luck.
+                if matches!(failure, Failure::Disagreed(_)) { DOUBLINGS_MAX } else { self.failures }
+            }
+        };
+        (self.failure, self.failures) = (Some((failure, config.wait_after(count))), self.failures + 1);
+    }
+}
+
+impl Open {
+    fn new(gpu: Gpu) -> Self {
+        let now = Instant::now();
+        Self {
+            gpu,
+            leases: Vec::new(),
+            last_used: now,
+            check: None,
+            next_check: now,
+            checks_passed: 0,
+            slow_steps: 0,
+        }
+    }
+
+    /// A checked step that was dropped half way shows nothing, and the next is checked in its place.
+    fn review_check(&mut self, config: &CardConfig) {
+        let Some((checked, _)) = self.check.take_if(|(_, lease)| lease.strong_count() == 0) else { return };
+        let comparison @ Comparison { is_complete: true, .. } = checked.comparison() else { return };
+        tracing::info!("checked a step on {}: {comparison:?}", self.gpu.name());
+        // Later checks share the card with other steps, so their times say nothing.
+        if comparison.card_time < comparison.processor_time || self.checks_passed > 0 || config.ignores_speed
+        {
+            (self.next_check, self.checks_passed) =
+                (config.wait_after(self.checks_passed), self.checks_passed + 1);
+        } else {
+            self.slow_steps += 1;
+        }
+        if self.slow_steps == SLOW_STEPS_MAX {
+            self.gpu.session.process.end(Failure::Slower);
+        }
+    }
+}
+
+/// Of the card's memory, in bytes.
+struct Needs {
+    /// However many steps are in flight.
+    shared: u64,
+    step: u64,
+    largest_buffer: u64,
+}
+
+impl Needs {
+    fn of(spec: &ModelSpec, tokens: usize) -> Self {
+        let (footprint, bytes) = (Footprint::of(spec), |floats: usize| 4 * floats as u64);
+        let (logits, probabilities) = (bytes(tokens * spec.vocab), bytes(tokens * spec.heads * spec.context));
+        let head = bytes(spec.vocab * spec.width);
+        Self {
+            // Error feedback as floats, the latest weights at 8 bits, the head as floats, and two such gradients.
+            shared: 5 * spec.trunk_params() as u64 + 3 * head + SLACK_BYTES,
+            step: tokens.div_ceil(spec.context) as u64 * footprint.sequence + logits.max(2 * probabilities),
+            largest_buffer: logits.max(probabilities).max(head),
+        }
+    }
+}

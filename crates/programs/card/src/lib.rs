@@ -1,0 +1,24 @@
+//! The trunk's arithmetic on a graphics card, through the Vulkan driver that games use.
+//!
+//! | for | read |
+//! | --- | --- |
+//! | when a node uses its card, and when it stops | `card.rs` |
+//! | the comparison with the processor | `checked.rs` |
+//! | the shaders | `arithmetic/` |
+//! | the child process that loads the driver | `driver/` |
+
+#![allow(clippy::disallowed_methods, reason = "it faces the real machine, and the simulator never runs it")]
+
+mod arithmetic;
+mod card;
+mod checked;
+mod driver;
+mod session;
+mod trial;
+
+pub use arithmetic::{Gpu, Tile};
+pub use card::{Card, CardConfig, CardStatus};
+pub use checked::{Checked, Comparison, ERROR_MAX};
+pub use driver::child::serve;
+pub use driver::process::{Failure, hide_window};
+pub use trial::Trial;

@@ -1,0 +1,152 @@
+//! All that one driver's process holds for us: its buffers, its shaders and the commands that it is yet to be sent.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::driver::commands::{Adapter, Command, Run};
+use crate::driver::process::{DriverProcess, Failure, Message};
+
+/// Buffers that nothing uses, by their size in words. Commands take effect in order, so one can be used again at once.
+type Spares = Arc<Mutex<BTreeMap<usize, Vec<u32>>>>;
+
+/// Memory on the card. A new one holds whatever it held before.
+pub struct Buffer {
+    id: u32,
+    words: usize,
+    spares: Spares,
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        self.spares.lock().entry(self.words).or_default().push(self.id);
+    }
+}
+
+pub struct Shader<'a> {
+    /// Shaders with the same name are compiled once.
+    pub name: &'a str,
+    pub entry: &'a str,
+    pub source: &'a dyn Fn() -> String,
+}
+
+pub struct Session {
+    pub process: DriverProcess,
+    pub adapter: Adapter,
+    pub memory_limit_bytes: u64,
+    spares: Spares,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// They are sent when something is read, so no other call ever waits for the card.
+    unsent: Vec<Message>,
+    shaders: Vec<String>,
+    last_buffer: u32,
+    allocated_bytes: u64,
+    /// The card counts as busy while anyone waits to read from it.
+    readers: usize,
+    busy_since: Option<Instant>,
+    busy_before: Duration,
+    paused_until: Option<Instant>,
+}
+
+impl Session {
+    pub fn start(
+        command: std::process::Command,
+        timeout: Duration,
+        memory_limit_bytes: u64,
+    ) -> Result<Self, Failure> {
+        let (process, adapter) = DriverProcess::start(command, timeout)?;
+        Ok(Self { process, adapter, memory_limit_bytes, spares: Spares::default(), state: Mutex::default() })
+    }
+
+    /// Ends the session rather than pass its limit.
+    pub fn allocate(&self, words: usize) -> Buffer {
+        // Sizes are rounded up by at most an eighth, so that there are few of them.
+        let words = words.next_multiple_of((words.next_power_of_two() / 16).max(64));
+        let spare = self.spares.lock().get_mut(&words).and_then(Vec::pop);
+        Buffer { id: spare.unwrap_or_else(|| self.allocate_anew(words)), words, spares: self.spares.clone() }
+    }
+
+    fn allocate_anew(&self, words: usize) -> u32 {
+        let (state, bytes) = (&mut *self.state.lock(), 4 * words as u64);
+        state.allocated_bytes += bytes;
+        if state.allocated_bytes > self.memory_limit_bytes {
+            for (words, buffers) in std::mem::take(&mut *self.spares.lock()) {
+                state.allocated_bytes -= (4 * words * buffers.len()) as u64;
+                state.unsent.extend(buffers.into_iter().map(|buffer| (Command::Free { buffer }, Vec::new())));
+            }
+        }
+        if state.allocated_bytes > self.memory_limit_bytes || bytes > self.adapter.buffer_bytes_max {
+            self.process.end(Failure::OverLimit);
+        }
+        state.last_buffer += 1;
+        state.unsent.push((Command::Allocate { buffer: state.last_buffer, words }, Vec::new()));
+        state.last_buffer
+    }
+
+    pub fn upload(&self, words: Vec<u32>) -> Buffer {
+        let buffer = self.allocate(words.len());
+        self.state.lock().unsent.push((Command::Write { buffer: buffer.id, words: words.len() }, words));
+        buffer
+    }
+
+    pub fn run(
+        &self,
+        shader: Shader,
+        [inputs, outputs]: [&[&Buffer]; 2],
+        arguments: Vec<u32>,
+        workgroups: [usize; 3],
+    ) {
+        let state = &mut *self.state.lock();
+        let shader = state.shaders.iter().position(|name| name == shader.name).unwrap_or_else(|| {
+            let [inputs, outputs] = [inputs, outputs].map(|buffers| buffers.len() as u32);
+            let compile =
+                Command::Compile { source: (shader.source)(), entry: shader.entry.into(), inputs, outputs };
+            state.unsent.push((compile, Vec::new()));
+            state.shaders.push(shader.name.into());
+            state.shaders.len() - 1
+        });
+        let buffers = inputs.iter().chain(outputs).map(|buffer| buffer.id).collect();
+        let workgroups = workgroups.map(|count| count as u32);
+        state.unsent.push((Command::Run(Run { shader, buffers, arguments, workgroups }), Vec::new()));
+    }
+
+    /// Waits for all the commands so far. Gives NaN if the session has ended.
+    pub fn read(&self, buffer: &Buffer, range: Range<usize>) -> Vec<f32> {
+        let paused_until = self.state.lock().paused_until;
+        std::thread::sleep(paused_until.map_or(Duration::ZERO, |until| until - Instant::now()));
+        let words = range.len();
+        let reply = {
+            let mut state = self.state.lock();
+            state.readers += 1;
+            state.busy_since.get_or_insert_with(Instant::now);
+            state.unsent.push((Command::Read { buffer: buffer.id, offset: range.start, words }, Vec::new()));
+            self.process.ask(std::mem::take(&mut state.unsent), words)
+        };
+        let numbers = self.process.wait_for(&reply).unwrap_or_else(|_| vec![f32::NAN; words]);
+        let State { readers, busy_since, busy_before, .. } = &mut *self.state.lock();
+        *readers -= 1;
+        *busy_before += busy_since.take_if(|_| *readers == 0).map_or(Duration::ZERO, |since| since.elapsed());
+        numbers
+    }
+
+    pub fn pause_for(&self, duration: Duration) {
+        self.state.lock().paused_until = Some(Instant::now() + duration);
+    }
+
+    pub fn allocated_bytes(&self) -> u64 {
+        self.state.lock().allocated_bytes
+    }
+
+    /// How long the card has had work of ours.
+    pub fn busy(&self) -> Duration {
+        let state = self.state.lock();
+        state.busy_before + state.busy_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+}
