@@ -102,7 +102,7 @@ enum Command {
     Eval(sample::EvalArgs),
     /// Sample text from an exported model
     Generate(sample::GenerateArgs),
-    /// Time the full-size model's arithmetic on this computer's processor
+    /// Time the full-size model's arithmetic on this computer's processor and graphics card
     Bench(commands::bench::Args),
     /// Put a swarm through a scenario of links and faults, and judge it
     // The demo starts its processes with `lab member`, so a build with only the demo hides this and keeps it.
@@ -113,6 +113,8 @@ enum Command {
     Background(join::Args),
     #[command(hide = true)]
     Watch(home::Home),
+    #[command(hide = true)]
+    GpuDriver,
 }
 
 fn main() -> ExitCode {
@@ -137,6 +139,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => return hivemesh_lab::demo::main(args),
         #[cfg(feature = "demo")]
         Command::Lab(args) => return hivemesh_lab::main(args, commands::export::for_lab::export),
+        Command::GpuDriver => graphics::serve(),
         Command::Open(args) => open::main(args),
         Command::Watch(home) => open::watch(&home),
         Command::Background(args) => join::in_background(args),

@@ -1,8 +1,19 @@
 //! `hivemesh bench`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use cpu_time::ProcessTime;
+use hivemesh_card::{Failure, Gpu, Trial};
+use hivemesh_model::device::DeviceSpeed;
 use hivemesh_model::{Bench, ModelSpec};
+
+use crate::graphics;
+
+/// A node's steps overlap, so the card works on one while the processor routes another.
+const STEPS_IN_FLIGHT: usize = 3;
+/// A software driver takes minutes over one of `loom`'s stages.
+const CARD_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -12,9 +23,22 @@ pub struct Args {
 }
 
 pub fn main(args: Args) -> Result<()> {
-    eprintln!("Timing `loom` on one core. This takes about a minute, and 2 GB of memory.");
-    let bench = Bench::run(&ModelSpec::loom(), || ProcessTime::now().as_duration());
+    eprintln!(
+        "Timing `loom` on one core, and on the graphics card. This takes about a minute, and 2 GB of memory."
+    );
+    let mut bench = Bench::run(&ModelSpec::loom(), || ProcessTime::now().as_duration());
+    let card = time_card(&bench.costs.model);
+    bench.devices.extend(card.iter().map(|(_, speed)| speed.clone()));
+    let of_card = match card {
+        Ok((name, DeviceSpeed { trunk_tokens_per_s: rate, gradient_error, .. })) => format!(
+            "{name} takes {rate:.0} tokens a second through the trunk, where one core takes {:.0}.\n\
+             Their gradients differ by {gradient_error:.0e} of their size.",
+            bench.devices[0].trunk_tokens_per_s
+        ),
+        Err(failure) => format!("No graphics card was timed: {failure}."),
+    };
     if args.json {
+        eprintln!("{of_card}");
         println!("{}", serde_json::to_string(&bench)?);
         return Ok(());
     }
@@ -23,6 +47,15 @@ pub fn main(args: Args) -> Result<()> {
     println!("  {:5.1} ms for the trunk", each.trunk);
     println!("  {:5.1} ms for experts, at 8 rows a call", each.experts);
     println!("  {:5.1} ms for optimizers, which step once in a million tokens", each.optimizers);
-    println!("Graphics cards are not timed.");
+    println!("{of_card}");
     Ok(())
+}
+
+/// Also returns the card's name.
+fn time_card(spec: &ModelSpec) -> Result<(String, DeviceSpeed), Failure> {
+    let gpu = Gpu::open((graphics::config().command)(), CARD_TIMEOUT, u64::MAX)?;
+    let trial = Trial::new(spec, 1);
+    let gradient_error = trial.compare(&gpu)?.error;
+    let trunk_tokens_per_s = trial.tokens_per_s(&gpu, STEPS_IN_FLIGHT, Duration::from_secs(5))?;
+    Ok((gpu.name().into(), DeviceSpeed { kind: "gpu".into(), trunk_tokens_per_s, gradient_error }))
 }

@@ -146,7 +146,7 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
         config.corpus_originals = subfolder(folder.as_ref(), CORPUS)?;
         config.machine = volunteer::machine_id(invite.organiser());
         config.import = subfolder(folder.as_ref(), WEIGHTS)?;
-        let plan = NodePlan {
+        let mut plan = NodePlan {
             config,
             address: SocketAddr::new(args.bind, wished),
             any_port_will_do: port.is_none(),
@@ -159,6 +159,7 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
         let control = Control::publish(listener, &args.home)?;
         let volunteer =
             Volunteer::new(args.home.clone(), settings, identity.id(), page::caller::address(&control.url()));
+        plan.config.accelerator = Some(Arc::new(volunteer.card.clone()));
         tokio::select! {
             biased;
             outcome = volunteer::supervise(&volunteer, plan) => outcome,
@@ -166,6 +167,7 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
             never = confirm::ask_at_a_terminal(&volunteer) => never,
             outcome = volunteer::handle_signals(&volunteer) => outcome,
             never = volunteer::watch_input(&volunteer) => never,
+            never = volunteer::watch_card(&volunteer) => never,
             never = volunteer::check_date(&volunteer) => never,
             never = volunteer::show_progress(&volunteer) => never,
         }

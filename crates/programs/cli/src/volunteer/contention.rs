@@ -71,6 +71,10 @@ impl Contention {
         self.link.sample(now, others.packets_per_s > OTHERS_PACKETS_PER_S_MAX);
     }
 
+    pub fn wants_processor(&self) -> bool {
+        self.processor.holds()
+    }
+
     pub fn applied_to(&self, allowance: Allowance, policy: BackOffPolicy) -> Allowance {
         let back_off = match policy {
             BackOffPolicy::Never => return allowance,

@@ -66,18 +66,19 @@ impl Drop for Life {
 
 /// Arithmetic runs at the lowest priority, to give way to other programs. The node's own thread has deadlines to
 /// keep, and votes wait for the disk's threads, so those keep the usual priority.
+pub fn lower_priority(policy: BackOffPolicy) {
+    if policy != BackOffPolicy::Never
+        && let Err(error) = ThreadPriority::Min.set_for_current()
+    {
+        tracing::debug!("arithmetic keeps the usual priority: {error}");
+    }
+}
+
 fn arithmetic_pool(policy: BackOffPolicy) -> io::Result<Runtime> {
-    let lower = move || {
-        if policy != BackOffPolicy::Never
-            && let Err(error) = ThreadPriority::Min.set_for_current()
-        {
-            tracing::debug!("arithmetic keeps the usual priority: {error}");
-        }
-    };
     Builder::new_current_thread()
         .thread_name("arithmetic")
         .max_blocking_threads(WORKER_THREADS)
-        .on_thread_start(lower)
+        .on_thread_start(move || lower_priority(policy))
         .build()
 }
 

@@ -10,6 +10,9 @@ use serde_json::{Value, json};
 
 use super::Hours;
 
+/// Half of the commonest card's memory, and enough for three of `loom`'s steps at once.
+const GPU_MEMORY_MB: f64 = 4000.0;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -24,6 +27,9 @@ pub struct Limits {
     /// The node works only once the keyboard and the mouse have been left alone for this long.
     pub idle_minutes: Option<f64>,
     pub hours: Option<Hours>,
+    /// Whether the graphics card may be used. Without this it may.
+    pub gpu: Option<bool>,
+    pub gpu_memory_mb: Option<f64>,
 }
 
 /// New values for some of the limits, by their fields' names. A null lifts one.
@@ -31,7 +37,7 @@ pub type LimitChanges = serde_json::Map<String, Value>;
 
 impl Limits {
     /// Each with its flag, and the least with which a node is of any use.
-    fn each(&self) -> [(&'static str, Option<f64>, f64); 7] {
+    fn each(&self) -> [(&'static str, Option<f64>, f64); 8] {
         [
             ("upload-mbps", self.upload_mbps, 0.5),
             ("cpu-cores", self.cpu_cores, 0.05),
@@ -40,6 +46,7 @@ impl Limits {
             ("flows", self.flows, 20.0),
             ("monthly-gb", self.monthly_gb, 0.001),
             ("idle-minutes", self.idle_minutes, 0.1),
+            ("gpu-memory-mb", self.gpu_memory_mb, 100.0),
         ]
     }
 
@@ -71,6 +78,10 @@ impl Limits {
         bytes.min(super::control_group::memory_limit_bytes())
     }
 
+    pub fn gpu_memory_bytes(&self) -> u64 {
+        (self.gpu_memory_mb.unwrap_or(GPU_MEMORY_MB) * 1e6) as u64
+    }
+
     pub fn monthly_bytes(&self) -> Option<u64> {
         self.monthly_gb.map(|gb| (gb * 1e9) as u64)
     }
@@ -94,6 +105,7 @@ impl fmt::Display for Limits {
             Some(limit) => writeln!(f, "{flag:<12} {limit}"),
             None => writeln!(f, "{flag:<12} none"),
         })?;
+        writeln!(f, "{:<12} {}", "gpu", if self.gpu == Some(false) { "off" } else { "on" })?;
         writeln!(f, "{:<12} {}", "hours", self.hours.map_or("none".into(), |hours| hours.to_string()))?;
         writeln!(f, "{:<12} {}", "billing-day", self.billing_day.unwrap_or(1))
     }
@@ -129,6 +141,12 @@ pub struct LimitFlags {
     /// Work only between these hours of local time, such as 22-7
     #[arg(long, value_name = "FROM-UNTIL")]
     hours: Option<Flag<Hours>>,
+    /// Train on the graphics card while nothing else needs it [without it: on]
+    #[arg(long, value_name = "SWITCH", value_parser = ["on", "off", "none"])]
+    gpu: Option<String>,
+    /// The graphics card's memory, in megabytes [without it: 4000]
+    #[arg(long, value_name = "N")]
+    gpu_memory_mb: Option<Flag>,
 }
 
 #[derive(Clone, Copy)]
@@ -162,6 +180,8 @@ impl LimitFlags {
             ("billing_day", self.billing_day.map(Value::from)),
             ("idle_minutes", number(self.idle_minutes)),
             ("hours", self.hours.map(|Flag(hours)| json!(hours))),
+            ("gpu", self.gpu.as_ref().map(|switch| json!((switch != "none").then_some(switch == "on")))),
+            ("gpu_memory_mb", number(self.gpu_memory_mb)),
         ];
         flags.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
     }

@@ -3,6 +3,7 @@
 //! Resting is leaving. The node hands everything over and its thread ends, so a paused volunteer gives
 //! nothing at all; only this supervisor and the page stay, ready to start the node's next life.
 
+mod card;
 mod contention;
 mod control_group;
 mod date;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use hivemesh_card::Card;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{DialError, Duplicate};
 use hivemesh_node::{Allowance, Node, NodeStatus};
@@ -30,6 +32,7 @@ use parking_lot::Mutex;
 use time::OffsetDateTime;
 use tokio::sync::watch;
 
+pub use card::watch_card;
 pub use contention::BackOffPolicy;
 pub use date::check_date;
 pub use departure::{Departure, remove_files};
@@ -43,19 +46,21 @@ pub use supervisor::{NodePlan, supervise};
 pub use swarm_view::SwarmView;
 pub use usage::UsageTotals;
 
+use card::CardDemand;
 use contention::Contention;
 use memory::MemoryGuard;
 use swarm_view::SwarmWatcher;
 use traffic::Calendar;
 use usage::UsageTracker;
 
+use crate::compatibility;
 use crate::home::{Home, Settings};
 use crate::status::{Phase, Rest, Status};
 use crate::waiting::{Abandoned, Lost, Waiting};
-use crate::{compatibility, graphics};
 
 pub struct Volunteer {
     pub home: Home,
+    pub card: Card,
     id: PeerId,
     page_url: String,
     state: Mutex<VolunteerState>,
@@ -68,6 +73,7 @@ struct VolunteerState {
     usage: UsageTracker,
     memory: MemoryGuard,
     contention: Contention,
+    card_demand: CardDemand,
     phase: Phase,
     /// From when a life has joined until it ends.
     node: Option<Node>,
@@ -134,6 +140,7 @@ impl Volunteer {
         let state = VolunteerState {
             memory: MemoryGuard::new(Instant::now(), settings.limits.memory_bytes()),
             contention: Contention::default(),
+            card_demand: CardDemand::default(),
             usage: UsageTracker::open(home.usage_file(), calendar(&settings, id)),
             settings,
             phase: Phase::Joining { since: Instant::now() },
@@ -149,6 +156,7 @@ impl Volunteer {
         };
         Arc::new(Self {
             home,
+            card: card::new(state.settings.back_off),
             id,
             page_url,
             state: Mutex::new(state),
@@ -209,7 +217,7 @@ impl Volunteer {
             memory_bytes: memory::used_bytes(),
             memory_limit_bytes: state.settings.limits.memory_bytes(),
             next_share_in_s: state.usage.until_tomorrow_s(OffsetDateTime::now_utc()),
-            arithmetic: state.node.as_ref().map(|_| graphics::in_words()),
+            arithmetic: state.node.as_ref().map(|_| state.arithmetic_in_words(&self.card)),
             troubles: state.usage.troubles(),
             node: state.node.as_ref().map(Node::status),
             ..Status::default()

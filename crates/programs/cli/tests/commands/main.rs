@@ -4,6 +4,8 @@
 #![allow(clippy::unwrap_used, clippy::disallowed_methods)]
 
 mod browser;
+#[cfg(target_os = "linux")]
+mod card;
 mod corpus;
 mod credit;
 mod desktop;
@@ -122,9 +124,19 @@ impl Workspace {
 
     /// Starts a node in the folder `name`.
     fn start(&self, name: &str, flags: &str) -> Node<'_> {
+        self.start_with(name, flags, &[])
+    }
+
+    fn start_with(&self, name: &str, flags: &str, variables: &[(&str, &str)]) -> Node<'_> {
         let log = File::create(self.path(&format!("{name}.log"))).unwrap();
         let line = format!("join {flags} --dir {name} --bind 127.0.0.1 --page-port 0 --cpu-cores 0.1");
-        let process = self.command(&line).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+        let mut command = self.command(&line);
+        let process = command
+            .envs(variables.iter().copied())
+            .stdout(log.try_clone().unwrap())
+            .stderr(log)
+            .spawn()
+            .unwrap();
         Node { workspace: self, name: name.into(), process }
     }
 

@@ -3,12 +3,18 @@
 
 const numberIn = (field) => (field.value === "" ? null : Number(field.value));
 const isEdited = (field) => field.value !== field.defaultValue;
+const isFlipped = (field) => field.checked !== field.defaultChecked;
+
+function showSwitch(field, isOn) {
+  Object.assign(field, { checked: isFlipped(field) ? field.checked : isOn, defaultChecked: isOn });
+}
 
 export function showLimits({ elements }, limits) {
   const values = { ...limits, from: limits.hours?.from, until: limits.hours?.until };
   for (const [name, value] of Object.entries(values)) {
     const [field, text] = [elements[name], String(value ?? "")];
-    if (!field || field.defaultValue === text) continue;
+    if (field?.type === "checkbox") showSwitch(field, value ?? true);
+    if (field?.type !== "number" || field.defaultValue === text) continue;
     const shown = isEdited(field) ? field.value : text;
     Object.assign(field, { defaultValue: text, value: shown });
   }
@@ -18,6 +24,7 @@ export function showLimits({ elements }, limits) {
 export function readChanges({ elements }) {
   const edited = [...elements].filter((field) => field.type === "number" && isEdited(field));
   const { from, until, ...changes } = Object.fromEntries(edited.map((field) => [field.name, numberIn(field)]));
+  if (elements.gpu && isFlipped(elements.gpu)) changes.gpu = elements.gpu.checked;
   if (from === undefined && until === undefined) return changes;
   return { ...changes, hours: { from: numberIn(elements.from) ?? 0, until: numberIn(elements.until) ?? 24 } };
 }
