@@ -144,14 +144,14 @@ impl Card {
         }
     }
 
-    /// How long the card has had work of ours since it was last opened.
-    pub fn busy(&self) -> Duration {
-        self.state.lock().open.as_ref().map(|open| open.gpu.session.busy()).unwrap_or_default()
+    /// Whether the card has had any work of ours since then.
+    pub fn has_worked_since(&self, since: Instant) -> bool {
+        self.state.lock().open.as_ref().is_some_and(|open| open.gpu.session.has_worked_since(since))
     }
 
-    /// Sends the card no new work for a moment, which shows whether others are using it.
-    pub fn pause_for(&self, duration: Duration) {
-        self.state.lock().open.iter().for_each(|open| open.gpu.session.pause_for(duration));
+    /// While it is paused, steps wait and the card gets no new work. That shows whether others are using it.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.state.lock().open.iter().for_each(|open| open.gpu.session.set_paused(is_paused));
     }
 
     fn open_and_try(&self, memory_limit_bytes: u64) {
@@ -255,6 +255,13 @@ impl State {
             }
         };
         (self.failure, self.failures) = (Some((failure, config.wait_after(count))), self.failures + 1);
+    }
+}
+
+impl Drop for Open {
+    /// Steps that wait for a pause to end must come to see that the card is gone.
+    fn drop(&mut self) {
+        self.gpu.session.set_paused(false);
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use crate::driver::commands::{Adapter, Command, Run};
 use crate::driver::process::{DriverProcess, Failure, Message};
@@ -39,6 +39,7 @@ pub struct Session {
     pub memory_limit_bytes: u64,
     spares: Spares,
     state: Mutex<State>,
+    resumed: Condvar,
 }
 
 #[derive(Default)]
@@ -50,9 +51,8 @@ struct State {
     allocated_bytes: u64,
     /// The card counts as busy while anyone waits to read from it.
     readers: usize,
-    busy_since: Option<Instant>,
-    busy_before: Duration,
-    paused_until: Option<Instant>,
+    last_reply: Option<Instant>,
+    is_paused: bool,
 }
 
 impl Session {
@@ -62,7 +62,14 @@ impl Session {
         memory_limit_bytes: u64,
     ) -> Result<Self, Failure> {
         let (process, adapter) = DriverProcess::start(command, timeout)?;
-        Ok(Self { process, adapter, memory_limit_bytes, spares: Spares::default(), state: Mutex::default() })
+        Ok(Self {
+            process,
+            adapter,
+            memory_limit_bytes,
+            spares: Spares::default(),
+            state: Mutex::default(),
+            resumed: Condvar::new(),
+        })
     }
 
     /// Ends the session rather than pass its limit.
@@ -119,34 +126,31 @@ impl Session {
 
     /// Waits for all the commands so far. Gives NaN if the session has ended.
     pub fn read(&self, buffer: &Buffer, range: Range<usize>) -> Vec<f32> {
-        let paused_until = self.state.lock().paused_until;
-        std::thread::sleep(paused_until.map_or(Duration::ZERO, |until| until - Instant::now()));
         let words = range.len();
         let reply = {
             let mut state = self.state.lock();
+            self.resumed.wait_while(&mut state, |state| state.is_paused);
             state.readers += 1;
-            state.busy_since.get_or_insert_with(Instant::now);
             state.unsent.push((Command::Read { buffer: buffer.id, offset: range.start, words }, Vec::new()));
             self.process.ask(std::mem::take(&mut state.unsent), words)
         };
         let numbers = self.process.wait_for(&reply).unwrap_or_else(|_| vec![f32::NAN; words]);
-        let State { readers, busy_since, busy_before, .. } = &mut *self.state.lock();
-        *readers -= 1;
-        *busy_before += busy_since.take_if(|_| *readers == 0).map_or(Duration::ZERO, |since| since.elapsed());
+        let state = &mut *self.state.lock();
+        (state.readers, state.last_reply) = (state.readers - 1, Some(Instant::now()));
         numbers
     }
 
-    pub fn pause_for(&self, duration: Duration) {
-        self.state.lock().paused_until = Some(Instant::now() + duration);
+    pub fn set_paused(&self, is_paused: bool) {
+        self.state.lock().is_paused = is_paused;
+        self.resumed.notify_all();
     }
 
     pub fn allocated_bytes(&self) -> u64 {
         self.state.lock().allocated_bytes
     }
 
-    /// How long the card has had work of ours.
-    pub fn busy(&self) -> Duration {
+    pub fn has_worked_since(&self, since: Instant) -> bool {
         let state = self.state.lock();
-        state.busy_before + state.busy_since.map_or(Duration::ZERO, |since| since.elapsed())
+        state.readers > 0 || state.last_reply > Some(since)
     }
 }

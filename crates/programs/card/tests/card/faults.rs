@@ -158,6 +158,7 @@ fn a_card_that_its_owner_wants_is_let_go_at_once_and_checked_again_afterwards() 
     let node = Node::new(HONEST, |_| ());
     node.train_until(in_use);
     let in_flight = node.offer();
+    node.card.set_paused(true);
     node.card.allow(None);
     node.wait_for_the_process_to_end();
     assert!(!node.finish(in_flight) && node.offer().1.is_none());

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hivemesh_card::{Card, CardConfig, CardStatus};
 
@@ -31,12 +31,18 @@ pub struct CardDemand {
 }
 
 impl CardDemand {
-    fn sample(&mut self, is_wanted: bool) {
-        self.busy_samples = if is_wanted { self.busy_samples + 1 } else { 0 };
-        self.samples_until_return = match self.busy_samples {
-            SAMPLES_TO_YIELD.. => QUIET_SAMPLES_TO_RETURN,
-            _ => self.samples_until_return.saturating_sub(1),
+    /// A driver tells only the card's whole load, which `may_be_own`.
+    fn sample(&mut self, is_busy: bool, may_be_own: bool) {
+        self.busy_samples = if is_busy { self.busy_samples + 1 } else { 0 };
+        self.samples_until_return = match self.is_suspected() && !may_be_own {
+            true => QUIET_SAMPLES_TO_RETURN,
+            false => self.samples_until_return.saturating_sub(1),
         };
+    }
+
+    /// While it is, the node stands aside, to see whether the load goes on without it.
+    fn is_suspected(&self) -> bool {
+        self.busy_samples >= SAMPLES_TO_YIELD
     }
 
     fn holds(&self) -> bool {
@@ -70,20 +76,17 @@ pub async fn watch_card(volunteer: &Volunteer) -> ! {
                 && (state.card_demand.holds()
                     || matches!(card.status(), CardStatus::Checking | CardStatus::InUse(_)))
         };
-        let busy_before = card.busy();
+        let began = Instant::now();
         tokio::time::sleep(SAMPLE_EVERY).await;
-        let own_share = card.busy().saturating_sub(busy_before).div_duration_f64(SAMPLE_EVERY);
         let load = if must_sample { load().await } else { Some(0.0) };
 
         let state = &mut *volunteer.state.lock();
-        // Where the driver doesn't say, a game shows in the processor's load.
-        let is_wanted =
-            load.map_or(state.contention.wants_processor(), |all| all - own_share > OTHERS_SHARE_MAX);
-        state.card_demand.sample(is_wanted);
-        // The driver's samples may have fallen on the node's own bursts. So it stands aside for the one that decides.
-        if state.card_demand.busy_samples == SAMPLES_TO_YIELD - 1 {
-            card.pause_for(SAMPLE_EVERY.mul_f64(1.3));
+        match load {
+            Some(share) => state.card_demand.sample(share > OTHERS_SHARE_MAX, card.has_worked_since(began)),
+            // Where the driver doesn't say, a game shows in the processor's load.
+            None => state.card_demand.sample(state.contention.wants_processor(), false),
         }
+        card.set_paused(state.card_demand.is_suspected());
     }
 }
 
@@ -120,12 +123,23 @@ fn largest_share(percentages: &str) -> Option<f64> {
 fn a_game_gets_the_card_in_three_samples_and_keeps_it_through_a_lull() {
     let mut demand = CardDemand::default();
     let mut holds_after = |is_wanted: bool, samples: u32| {
-        (0..samples).for_each(|_| demand.sample(is_wanted));
+        (0..samples).for_each(|_| demand.sample(is_wanted, false));
         demand.holds()
     };
     assert!(!holds_after(true, 2) && !holds_after(false, 1) && !holds_after(true, 2));
     assert!(holds_after(true, 1) && holds_after(false, 29) && holds_after(true, 3));
     assert!(holds_after(false, 29) && !holds_after(false, 1));
+}
+
+#[test]
+fn a_load_that_ends_when_the_node_stands_aside_was_its_own() {
+    for goes_on in [false, true] {
+        let mut demand = CardDemand::default();
+        (0..10).for_each(|_| demand.sample(true, true));
+        assert!(demand.is_suspected() && !demand.holds());
+        demand.sample(goes_on, false);
+        assert_eq!([demand.is_suspected(), demand.holds()], [goes_on; 2]);
+    }
 }
 
 #[test]
