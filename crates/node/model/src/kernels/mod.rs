@@ -2,5 +2,9 @@
 
 pub mod cpu;
 pub mod device;
+#[cfg(target_arch = "x86_64")]
+mod int16;
 pub mod matrix;
+pub mod product;
 pub mod simd;
+pub mod threads;

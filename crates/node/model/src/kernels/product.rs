@@ -1,0 +1,168 @@
+//! Large matrix products, of floats or of stored weights, at either of two precisions.
+
+use faer::linalg::matmul::matmul;
+use faer::{Accum, MatMut, MatRef, Par};
+
+#[cfg(target_arch = "x86_64")]
+use super::int16::InstructionSet;
+use super::matrix::view;
+use super::threads;
+use crate::codecs::quantized::GROUP_SIZE;
+use crate::{Bits, Quantized};
+
+/// Rounding costs more than it saves in a product of floats with a side shorter than this.
+const ROUNDED_SIDE_MIN: usize = 64;
+/// Nor does it pay if the result, or a matrix of weights, has fewer numbers than this.
+const ROUNDED_LEN_MIN: usize = 1 << 15;
+/// The rows that a thread takes at once in a product of floats.
+const FLOAT_ROWS: usize = 256;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Precision {
+    /// 32-bit floats, for scores and samples.
+    #[default]
+    Full,
+    /// 16-bit integers where they are faster, for training. The error is under a thousandth of the result's size.
+    Half,
+}
+
+/// A stored scale and its codes.
+pub(crate) type Group = [u8; 2 + GROUP_SIZE];
+
+/// The right side of a product.
+#[derive(Clone, Copy)]
+pub(crate) enum Operand<'a> {
+    Floats(MatRef<'a, f32>),
+    /// The rows come from [`Precision::stored_rows`].
+    Codes {
+        rows: &'a [&'a [Group]],
+        is_transposed: bool,
+    },
+}
+
+/// A matrix of weights, in the form in which it is multiplied.
+pub(crate) enum Weights<'a> {
+    Floats { values: std::borrow::Cow<'a, [f32]>, columns: usize },
+    Codes(Vec<&'a [Group]>),
+}
+
+impl Weights<'_> {
+    pub fn operand(&self) -> Operand<'_> {
+        match self {
+            Self::Floats { values, columns } => view(values, *columns).into(),
+            Self::Codes(rows) => Operand::Codes { rows, is_transposed: false },
+        }
+    }
+}
+
+impl<'a> From<MatRef<'a, f32>> for Operand<'a> {
+    fn from(matrix: MatRef<'a, f32>) -> Self {
+        Self::Floats(matrix)
+    }
+}
+
+impl Operand<'_> {
+    pub fn transpose(self) -> Self {
+        match self {
+            Self::Floats(matrix) => Self::Floats(matrix.transpose()),
+            Self::Codes { rows, is_transposed } => Self::Codes { rows, is_transposed: !is_transposed },
+        }
+    }
+
+    pub fn columns(self) -> usize {
+        match self {
+            Self::Floats(matrix) => matrix.ncols(),
+            Self::Codes { rows, is_transposed: true } => rows.len(),
+            Self::Codes { rows, is_transposed: false } => rows[0].len() * GROUP_SIZE,
+        }
+    }
+}
+
+impl Precision {
+    /// The rows of the matrix that these parts make up, unless it has to be dequantized to be multiplied.
+    pub fn stored_rows<'a>(
+        self,
+        parts: impl Iterator<Item = &'a Quantized> + Clone,
+        columns: usize,
+    ) -> Option<impl Iterator<Item = &'a [Group]>> {
+        let is_whole_groups =
+            columns.is_multiple_of(GROUP_SIZE) && parts.clone().all(|part| part.bits() == Bits::Eight);
+        let is_large = parts.clone().map(Quantized::width).sum::<usize>() >= ROUNDED_LEN_MIN;
+        let rows = parts.flat_map(move |part| part.bytes().as_chunks().0.chunks(columns / GROUP_SIZE));
+        (is_whole_groups && is_large && self.instruction_set().is_some()).then_some(rows)
+    }
+
+    /// In row order.
+    pub fn product<'a>(self, left: MatRef<f32>, right: impl Into<Operand<'a>>) -> Vec<f32> {
+        let right = right.into();
+        let mut result = vec![0.0; left.nrows() * right.columns()];
+        let place = MatMut::from_row_major_slice_mut(&mut result, left.nrows(), right.columns());
+        self.multiply(place, Accum::Replace, left, right, 1.0);
+        result
+    }
+
+    pub fn add_product<'a>(
+        self,
+        sum: &mut [f32],
+        scale: f32,
+        left: MatRef<f32>,
+        right: impl Into<Operand<'a>>,
+    ) {
+        let right = right.into();
+        let sum = MatMut::from_row_major_slice_mut(sum, left.nrows(), right.columns());
+        self.multiply(sum, Accum::Add, left, right, scale);
+    }
+
+    /// `result` must be in row order, and the other two in row or column order.
+    pub fn multiply<'a>(
+        self,
+        result: MatMut<f32>,
+        accum: Accum,
+        left: MatRef<f32>,
+        right: impl Into<Operand<'a>>,
+        scale: f32,
+    ) {
+        let (rows, columns) = result.shape();
+        let is_small =
+            rows.min(columns).min(left.ncols()) < ROUNDED_SIDE_MIN || rows * columns < ROUNDED_LEN_MIN;
+        match (right.into(), self.instruction_set()) {
+            _ if rows == 0 => {}
+            (Operand::Floats(right), set) if is_small || set.is_none() => {
+                in_floats(result, accum, left, right, scale)
+            }
+            (right, set) => set.expect("`stored_rows` found one").multiply(result, accum, left, right, scale),
+        }
+    }
+
+    fn instruction_set(self) -> Option<InstructionSet> {
+        InstructionSet::available().next().filter(|_| self == Self::Half)
+    }
+}
+
+fn in_floats(mut result: MatMut<f32>, accum: Accum, mut left: MatRef<f32>, right: MatRef<f32>, scale: f32) {
+    let mut shares = Vec::new();
+    while left.nrows() > FLOAT_ROWS && right.nrows() * right.ncols() >= ROUNDED_LEN_MIN {
+        let (results, lefts) = (result.split_at_row_mut(FLOAT_ROWS), left.split_at_row(FLOAT_ROWS));
+        shares.push((results.0, lefts.0));
+        (result, left) = (results.1, lefts.1);
+    }
+    let shares = shares.into_iter().chain([(result, left)]);
+    threads::for_each(shares, |(result, left)| matmul(result, accum, left, right, scale, Par::Seq));
+}
+
+/// Other processors multiply floats at either precision.
+#[cfg(not(target_arch = "x86_64"))]
+#[derive(Clone, Copy, Debug)]
+enum InstructionSet {}
+
+#[cfg(not(target_arch = "x86_64"))]
+impl InstructionSet {
+    fn available() -> impl Iterator<Item = Self> {
+        std::iter::empty()
+    }
+
+    fn multiply(self, _: MatMut<f32>, _: Accum, _: MatRef<f32>, _: Operand, _: f32) {}
+}
+
+#[cfg(test)]
+mod tests;
