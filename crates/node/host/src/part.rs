@@ -329,7 +329,7 @@ impl TrainingState {
             let (accumulated, is_nonzero) = match (&gradient.ticket.input, &gradient.payload, rows) {
                 (ForwardInput::Pull { .. }, Payload::Shard(shard), _) => {
                     let values =
-                        shard.decompress(self.trainable.weights().len()).map_err(|_| Refusal::Invalid)?;
+                        shard.decompress(self.trainable.quantized().width()).map_err(|_| Refusal::Invalid)?;
                     self.trainable.add_gradient_from(gradient.member, &values, shard.tokens);
                     (Accumulated { input_gradient: InputGradient::Push, visits: 0 }, shard.tokens > 0)
                 }

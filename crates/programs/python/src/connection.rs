@@ -201,7 +201,7 @@ impl Connection {
             })?,
             None => TrainablePart::initial(spec, part),
         };
-        Ok((trainable.weights().to_vec().into_pyarray(py), saved.map(|saved| triple(saved.version))))
+        Ok((trainable.weights().into_pyarray(py), saved.map(|saved| triple(saved.version))))
     }
 
     /// Refuses what no message could carry, before the time is spent that would make other threads' calls late.

@@ -1,23 +1,34 @@
 //! One expert: `y = relu(x · inputᵀ)² · outputᵀ`.
 
-use faer::MatRef;
+use std::borrow::Cow;
 
-use crate::kernels::matrix::{add_matmul, matmul, view};
+use crate::kernels::matrix::{root_mean_square, view};
+use crate::kernels::product::{Group, Operand, Precision};
+use crate::kernels::simd::with_simd;
 use crate::{ModelSpec, Quantized};
 
-/// A view of an expert's weights.
+/// A view of an expert's weights: its input matrix `[hidden, width]`, then its output matrix `[width, hidden]`.
 pub(crate) struct Expert<'a> {
-    /// `[hidden, width]`
-    input: MatRef<'a, f32>,
-    /// `[width, hidden]`
-    output: MatRef<'a, f32>,
+    weights: Weights<'a>,
+    width: usize,
+    hidden: usize,
+    precision: Precision,
+}
+
+enum Weights<'a> {
+    Floats(Cow<'a, [f32]>),
+    /// Each matrix's rows.
+    Codes([Vec<&'a [Group]>; 2]),
 }
 
 /// Adding to the weights' gradient rewrites all of it, however few rows are added, so this many are buffered first.
-pub(crate) const ROWS_BUFFERED: usize = 64;
+pub(crate) const ROWS_BUFFERED: usize = 128;
 
 /// The activations and gradients of rows that have yet to be added to the weights' gradient. Among thousands of
 /// experts, a call has only a few rows.
+///
+/// All callers' rows are rounded together. So `x` and `dy` are kept at unit size, and the other two carry each row's
+/// weight. Otherwise an enormous row that counts for nothing would round the rest to zero.
 #[derive(Default)]
 pub(crate) struct GradientFactors {
     x: Vec<f32>,
@@ -37,8 +48,8 @@ impl GradientFactors {
             (std::mem::take(self), spec.expert_width, spec.expert_hidden);
         if !x.is_empty() {
             let (d_input, d_output) = gradient.split_at_mut(hidden * width);
-            add_matmul(d_input, 1.0, view(&d_hidden, hidden).transpose(), view(&x, width));
-            add_matmul(d_output, 1.0, view(&dy, width).transpose(), view(&active, hidden));
+            Precision::Half.add_product(d_input, 1.0, view(&d_hidden, hidden).transpose(), view(&x, width));
+            Precision::Half.add_product(d_output, 1.0, view(&dy, width).transpose(), view(&active, hidden));
         }
     }
 }
@@ -46,21 +57,51 @@ impl GradientFactors {
 impl ModelSpec {
     /// What an expert with these saved `weights` answers to `rows`.
     pub fn expert_output(&self, weights: &Quantized, rows: &[f32]) -> Vec<f32> {
-        Expert::new(self, &weights.values()).forward(rows)
+        Expert::stored(self, weights).forward(rows)
     }
 }
 
 impl<'a> Expert<'a> {
+    /// At full precision.
     pub fn new(spec: &ModelSpec, weights: &'a [f32]) -> Self {
-        let (input, output) = weights.split_at(weights.len() / 2);
-        Self { input: view(input, spec.expert_width), output: view(output, spec.expert_hidden) }
+        Self::of(spec, Weights::Floats(weights.into()), Precision::Full)
+    }
+
+    /// As a host serves it: at half precision, and from the 8-bit weights themselves if they are many.
+    pub fn stored(spec: &ModelSpec, weights: &'a Quantized) -> Self {
+        let rows = |half: usize, columns| {
+            let rows = Precision::Half.stored_rows([weights].into_iter(), columns)?;
+            let count = weights.width() / columns / 2;
+            Some(rows.skip(half * count).take(count).collect())
+        };
+        let weights = match rows(0, spec.expert_width).zip(rows(1, spec.expert_hidden)) {
+            Some(matrices) => Weights::Codes(matrices.into()),
+            None => Weights::Floats(weights.values().into()),
+        };
+        Self::of(spec, weights, Precision::Half)
+    }
+
+    fn of(spec: &ModelSpec, weights: Weights<'a>, precision: Precision) -> Self {
+        Self { weights, width: spec.expert_width, hidden: spec.expert_hidden, precision }
+    }
+
+    fn matrices(&self) -> [Operand<'_>; 2] {
+        match &self.weights {
+            Weights::Floats(values) => {
+                let (input, output) = values.split_at(values.len() / 2);
+                [view(input, self.width).into(), view(output, self.hidden).into()]
+            }
+            Weights::Codes(matrices) => {
+                matrices.each_ref().map(|rows| Operand::Codes { rows, is_transposed: false })
+            }
+        }
     }
 
     pub fn forward(&self, x: &[f32]) -> Vec<f32> {
-        let (hidden, width) = self.input.shape();
-        let mut active = matmul(view(x, width), self.input.transpose());
+        let [input, output] = self.matrices();
+        let mut active = self.precision.product(view(x, self.width), input.transpose());
         active.iter_mut().for_each(|value| *value = value.max(0.0).powi(2));
-        matmul(view(&active, hidden), self.output.transpose())
+        self.precision.product(view(&active, self.hidden), output.transpose())
     }
 
     /// Returns the gradient of `x`, and buffers each row in `factors`, scaled by its entry in `row_weights`.
@@ -71,26 +112,86 @@ impl<'a> Expert<'a> {
         row_weights: &[f32],
         factors: &mut GradientFactors,
     ) -> Vec<f32> {
-        let (hidden, width) = self.input.shape();
-        factors.x.extend_from_slice(x);
-        factors.dy.extend_from_slice(dy);
-        let (x, dy) = (view(x, width), view(dy, width));
-        let mut active = matmul(x, self.input.transpose());
-        let mut d_hidden = matmul(dy, self.output);
-        for (active, d_hidden) in active.iter_mut().zip(&mut d_hidden) {
-            *d_hidden *= 2.0 * active.max(0.0);
-            *active = active.max(0.0).powi(2);
-        }
-        let dx = matmul(view(&d_hidden, hidden), self.input);
+        let (Self { width, hidden, precision, .. }, [input, output]) = (self, self.matrices());
+        let mut active = precision.product(view(x, *width), input.transpose());
+        let mut d_hidden = precision.product(view(dy, *width), output);
+        with_simd(
+            #[inline(always)]
+            || {
+                for (active, d_hidden) in active.iter_mut().zip(&mut d_hidden) {
+                    *d_hidden *= 2.0 * active.max(0.0);
+                    *active = active.max(0.0).powi(2);
+                }
+                let rows = x.chunks(*width).zip(dy.chunks(*width));
+                let hidden_rows = active.chunks(*hidden).zip(d_hidden.chunks(*hidden));
+                for (((x, dy), (active, d_hidden)), &weight) in rows.zip(hidden_rows).zip(row_weights) {
+                    let (x_size, dy_size) = (root_mean_square(x), root_mean_square(dy));
+                    if weight != 0.0 && x_size != 0.0 && dy_size != 0.0 {
+                        push_row(&mut factors.x, x_size.recip(), x);
+                        push_row(&mut factors.d_hidden, weight * x_size, d_hidden);
+                        push_row(&mut factors.dy, dy_size.recip(), dy);
+                        push_row(&mut factors.active, weight * dy_size, active);
+                    }
+                }
+            },
+        );
+        precision.product(view(&d_hidden, *hidden), input)
+    }
+}
 
-        for (row, &weight) in row_weights.iter().enumerate().filter(|(_, weight)| **weight != 1.0) {
-            crate::kernels::matrix::scale(&mut active[row * hidden..][..hidden], weight);
-            crate::kernels::matrix::scale(&mut d_hidden[row * hidden..][..hidden], weight);
+#[inline(always)]
+fn push_row(buffer: &mut Vec<f32>, scale: f32, row: &[f32]) {
+    if buffer.is_empty() {
+        // The call that fills the buffer usually goes a little over.
+        buffer.reserve((ROWS_BUFFERED + ROWS_BUFFERED / 4) * row.len());
+    }
+    buffer.extend(row.iter().map(|value| scale * value));
+}
+
+#[cfg(test)]
+mod tests {
+    use hivemesh_ids::PartId;
+
+    use super::*;
+    use crate::kernels::matrix::{add_scaled, dot};
+
+    fn assert_near(mut values: Vec<f32>, expected: &[f32]) {
+        add_scaled(&mut values, -1.0, expected);
+        let error = root_mean_square(&values[..expected.len()]) / root_mean_square(expected);
+        assert!(error < 2e-3, "{error}");
+    }
+
+    #[test]
+    fn a_stored_expert_follows_the_formulas_beside_an_enormous_row_that_hardly_counts() {
+        const ROWS: usize = 70;
+        let (width, hidden) = (128, 320);
+        let spec = ModelSpec { expert_width: width, expert_hidden: hidden, ..ModelSpec::tiny() };
+        let stored = spec.initial_weights(PartId(0));
+        let [mut x, mut dy] = [0.3, 0.7]
+            .map(|phase| Vec::from_iter((0..ROWS * width).map(|at| (at as f32 + phase).powi(2).sin())));
+
+        let weights = stored.values();
+        let [mut y, mut dx, mut gradient] = [x.len(), x.len(), weights.len()].map(|len| vec![0.0; len]);
+        for (row, (x, dy)) in x.chunks(width).zip(dy.chunks(width)).enumerate() {
+            for (unit, input) in weights.chunks(width).take(hidden).enumerate() {
+                let (relu, mut d_active) = (dot(x, input).max(0.0), 0.0);
+                for column in 0..width {
+                    let at = (width + column) * hidden + unit;
+                    y[row * width + column] += relu * relu * weights[at];
+                    gradient[at] += 0.5 * relu * relu * dy[column];
+                    d_active += dy[column] * weights[at];
+                }
+                add_scaled(&mut dx[row * width..], 2.0 * relu * d_active, input);
+                add_scaled(&mut gradient[unit * width..], relu * d_active, x);
+            }
         }
-        for (kept, rows) in [(&mut factors.active, active), (&mut factors.d_hidden, d_hidden)] {
-            // A large call's rows are not worth copying.
-            if kept.is_empty() { *kept = rows } else { kept.extend(rows) }
-        }
-        dx
+
+        [&mut x, &mut dy].into_iter().for_each(|rows| rows.resize((ROWS + 1) * width, 1e6));
+        let (expert, mut factors) = (Expert::stored(&spec, &stored), GradientFactors::default());
+        assert_near(expert.forward(&x), &y);
+        assert_near(expert.backward(&x, &dy, &[&[0.5; ROWS][..], &[1e-24]].concat(), &mut factors), &dx);
+        let mut sum = vec![0.0; gradient.len()];
+        factors.add_to(&mut sum, &spec);
+        assert_near(sum, &gradient);
     }
 }

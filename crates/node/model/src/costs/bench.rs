@@ -19,8 +19,8 @@ use crate::{
 /// Calls go round this many experts, as a host's do, so that their weights come from memory and not from a cache.
 const EXPERTS: u32 = 20;
 const ROWS: [usize; 7] = [1, 2, 4, 8, 16, 64, 256];
-/// Each size of call has at least this many rows at each expert, since gradients are added up 64 rows at a time.
-const ROWS_EACH: usize = 64;
+/// Each size of call has at least this many rows at each expert, since gradients are added up so many at a time.
+const ROWS_EACH: usize = crate::architecture::expert::ROWS_BUFFERED;
 const STEPS: usize = 5;
 /// A trainer's pull brings a few deltas.
 const DELTAS: [usize; 3] = [0, 1, 4];

@@ -24,9 +24,9 @@ pub struct Footprint {
 
 impl Footprint {
     pub fn of(spec: &ModelSpec) -> Self {
-        // Four floats a weight: the weights, the master weights, the momentum and the gradient. And a byte each
+        // Three floats a weight: the master weights, the momentum and the gradient. And a byte each
         // for the quantized weights, the last save and a shard's deltas.
-        let block = |len: usize, columns| len * (4 * FLOAT + 3) + Preconditioner::bytes(columns);
+        let block = |len: usize, columns| len * (3 * FLOAT + 3) + Preconditioner::bytes(columns);
         let factors = ROWS_BUFFERED * 2 * (spec.expert_width + spec.expert_hidden) * FLOAT;
         let matrices = spec.blocks(PartId(0)).into_iter().map(|matrix| block(matrix.len(), matrix.columns));
         let expert = factors + matrices.sum::<usize>();

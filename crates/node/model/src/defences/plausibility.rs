@@ -85,12 +85,12 @@ pub struct SizeMark(f32);
 impl SizeMark {
     /// `None` for a shard, whose matrices differ too much in size to be measured together.
     pub fn of(part: &TrainablePart) -> Option<Self> {
-        part.is_expert().then(|| Self(root_mean_square(part.weights())))
+        part.is_expert().then(|| Self(root_mean_square(&part.weights())))
     }
 
     /// If so, it counts from here.
     pub fn has_doubled(&mut self, part: &TrainablePart) -> bool {
-        let size = root_mean_square(part.weights());
+        let size = root_mean_square(&part.weights());
         let has_doubled = size > 2.0 * self.0;
         self.0 = if has_doubled { size } else { self.0.min(size) };
         has_doubled

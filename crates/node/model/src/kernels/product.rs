@@ -5,7 +5,6 @@ use faer::{Accum, MatMut, MatRef, Par};
 
 #[cfg(target_arch = "x86_64")]
 use super::int16::InstructionSet;
-use super::matrix::view;
 use super::threads;
 use crate::codecs::quantized::GROUP_SIZE;
 use crate::{Bits, Quantized};
@@ -38,21 +37,6 @@ pub(crate) enum Operand<'a> {
         rows: &'a [&'a [Group]],
         is_transposed: bool,
     },
-}
-
-/// A matrix of weights, in the form in which it is multiplied.
-pub(crate) enum Weights<'a> {
-    Floats { values: std::borrow::Cow<'a, [f32]>, columns: usize },
-    Codes(Vec<&'a [Group]>),
-}
-
-impl Weights<'_> {
-    pub fn operand(&self) -> Operand<'_> {
-        match self {
-            Self::Floats { values, columns } => view(values, *columns).into(),
-            Self::Codes(rows) => Operand::Codes { rows, is_transposed: false },
-        }
-    }
 }
 
 impl<'a> From<MatRef<'a, f32>> for Operand<'a> {

@@ -43,8 +43,7 @@ pub struct TrainablePart {
     spec: Arc<ModelSpec>,
     hyper: Hyperparameters,
     served: Checkpoint,
-    /// `served.weights` dequantized, and their hash.
-    weights: Vec<f32>,
+    /// The hash of `served.weights`.
     fingerprint: Fingerprint,
     optimizer: Optimizer,
     /// A sum over the rows or tokens since the last step.
@@ -86,7 +85,6 @@ impl TrainablePart {
             influence: Influence::default(),
             updates_per_s: f64::INFINITY,
             moves_allowed: 0,
-            weights,
             served,
         }
     }
@@ -97,7 +95,7 @@ impl TrainablePart {
 
     /// How many weights it has, or stands for in the simulator's stand-in.
     pub fn full_len(&self) -> usize {
-        self.spec.full_len(self.served.part, self.weights.len())
+        self.spec.full_len(self.served.part, self.served.weights.width())
     }
 
     pub(crate) fn is_expert(&self) -> bool {
@@ -109,14 +107,15 @@ impl TrainablePart {
     }
 
     /// An expert's are its input matrix `[hidden, width]`, then its output matrix `[width, hidden]`.
-    pub fn weights(&self) -> &[f32] {
-        &self.weights
+    /// Each call dequantizes them all.
+    pub fn weights(&self) -> Vec<f32> {
+        self.served.weights.values()
     }
 
     /// An expert's output for whole rows of `expert_width`.
     pub fn forward(&self, x: &[f32]) -> Vec<f32> {
         charge(Kernel::ExpertForward, (x.len() / self.spec.expert_width) as f64);
-        Expert::new(&self.spec, &self.weights).forward(x)
+        Expert::stored(&self.spec, &self.served.weights).forward(x)
     }
 
     /// Several calls' outputs, from one pass over the weights.
@@ -168,7 +167,8 @@ impl TrainablePart {
 
     fn backward_weighted(&mut self, x: &[f32], dy: &[f32], row_weights: &[f32]) -> Vec<f32> {
         charge(Kernel::ExpertBackward, row_weights.len() as f64);
-        let dx = Expert::new(&self.spec, &self.weights).backward(x, dy, row_weights, &mut self.factors);
+        let dx =
+            Expert::stored(&self.spec, &self.served.weights).backward(x, dy, row_weights, &mut self.factors);
         if self.factors.is_full(&self.spec) {
             self.factors.add_to(&mut self.gradient, &self.spec);
         }
@@ -211,9 +211,10 @@ impl TrainablePart {
 
     /// How far the served weights are from the master weights, as a share of their size.
     pub fn lag(&self) -> f32 {
+        let weights = self.weights();
         let residual: Vec<f32> =
-            self.weights.iter().zip(self.optimizer.master()).map(|(served, own)| served - own).collect();
-        root_mean_square(&residual) / root_mean_square(&self.weights).max(f32::MIN_POSITIVE)
+            weights.iter().zip(self.optimizer.master()).map(|(served, own)| served - own).collect();
+        root_mean_square(&residual) / root_mean_square(&weights).max(f32::MIN_POSITIVE)
     }
 
     /// Applies the gradients kept since the last step. If all were zero, nothing changes. Nor does it if
@@ -230,7 +231,7 @@ impl TrainablePart {
         }
         match self.is_expert() {
             true => charge(Kernel::ExpertStep, 1.0),
-            false => charge_shard(Kernel::ShardStep, 1.0, self.weights.len()),
+            false => charge_shard(Kernel::ShardStep, 1.0, self.served.weights.width()),
         }
         self.time_per_row = timing.elapsed / (rows as u32).max(1);
         scale(&mut self.gradient, rows.recip());
@@ -238,14 +239,17 @@ impl TrainablePart {
         self.gradient.fill(0.0);
         self.moves_allowed = (self.updates_per_s * timing.elapsed.as_secs_f64().max(1e-3)).ceil() as usize;
         let mut stepped = self.served.weights.clone();
-        delta::apply_top_k(&mut stepped, &self.weights, self.optimizer.master(), self.moves_allowed);
-        match stepped.dequantize_row(self.weights.len()) {
-            Ok(weights) => {
-                (self.fingerprint, self.weights) = (stepped.fingerprint(), weights);
-                self.served.weights = stepped;
-            }
+        delta::apply_top_k(
+            &mut stepped,
+            &self.served.weights.values(),
+            self.optimizer.master(),
+            self.moves_allowed,
+        );
+        match stepped.check_row(self.served.weights.width()) {
+            Ok(()) => (self.fingerprint, self.served.weights) = (stepped.fingerprint(), stepped),
             Err(_) => {
-                self.optimizer = Optimizer::new(self.hyper, self.spec.blocks(self.served.part), &self.weights)
+                self.optimizer =
+                    Optimizer::new(self.hyper, self.spec.blocks(self.served.part), &self.weights())
             }
         }
     }
@@ -316,7 +320,7 @@ mod tests {
             expert.optimizer.master().to_vec()
         });
         let distance = |from: &[f32]| large.iter().zip(from).map(|(a, b)| (a - b).abs()).sum::<f32>();
-        assert!(distance(&small) < 0.01 * distance(TrainablePart::initial(&spec, PartId(0)).weights()));
+        assert!(distance(&small) < 0.01 * distance(&TrainablePart::initial(&spec, PartId(0)).weights()));
     }
 
     #[test]

@@ -62,7 +62,7 @@ proptest! {
         let spec = small();
         let part = PartId(spec.experts() + shard.index(spec.shards() as usize) as u32);
         let trainable = TrainablePart::initial(&spec, part);
-        let message = damage.done_to(postcard::to_stdvec(&Quantized::new(trainable.weights(), spec.shard_len(part), bits))?);
+        let message = damage.done_to(postcard::to_stdvec(&Quantized::new(&trainable.weights(), spec.shard_len(part), bits))?);
         if let Ok(quantized) = postcard::from_bytes::<Quantized>(&message) {
             let dequantized = quantized.dequantize_row(spec.shard_len(part)).map(drop);
             prop_assert_eq!(Trunk::initial(&spec).load_shard(part, quantized.into()), dequantized);
@@ -82,7 +82,7 @@ proptest! {
             prop_assert!(sane(&values) && values.len() == len);
             trainable.add_gradient(&values, gradient.tokens);
             trainable.step(crate::TIMING);
-            prop_assert!(sane(trainable.weights()));
+            prop_assert!(sane(&trainable.weights()));
         }
         let delta = Delta::between(&weights, trainable.quantized());
         if let Ok(delta) = postcard::from_bytes::<Delta>(&damage.done_to(postcard::to_stdvec(&delta)?)) {
@@ -98,7 +98,7 @@ proptest! {
         let restored = TrainablePart::restore(&spec, part, &bytes);
         prop_assert_eq!(Model::initial(&spec).load(part, &bytes).is_ok(), restored.is_ok());
         if let Ok(trainable) = restored {
-            prop_assert!(sane(trainable.weights()) && trainable.bias().is_finite());
+            prop_assert!(sane(&trainable.weights()) && trainable.bias().is_finite());
             prop_assert_eq!(trainable.weights().len(), spec.shard_len(part));
         }
     }

@@ -18,7 +18,7 @@ fn deltas_give_exactly_the_owners_weights_while_they_grow_from_nothing_or_shrink
         for step in 0..40 {
             let before = owner.quantized().clone();
             let gradient =
-                if step < 20 { moved(&drift, 1.0, &noise(&mut rng, len)) } else { owner.weights().to_vec() };
+                if step < 20 { moved(&drift, 1.0, &noise(&mut rng, len)) } else { owner.weights() };
             owner.add_gradient(&gradient, 10_000);
             owner.step(StepTiming { rate_scale: 4.0, ..TIMING });
             Delta::between(&before, owner.quantized()).apply(&mut copy).unwrap();

@@ -30,7 +30,7 @@ const DEPTH: usize = 256;
 const ROWS: usize = 128;
 const COLUMNS: usize = 512;
 /// The bytes of weights that are fetched ahead of a few rows, where there is a choice.
-const FETCHED_AHEAD: usize = 1 << 16;
+const FETCHED_AHEAD: usize = 1 << 18;
 
 /// A cache line of a panel. The first has the bits of each vector's scale, and each other two numbers of each vector.
 #[derive(Clone, Copy, Default)]

@@ -2,6 +2,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::kernels::matrix::view;
 
 /// Neighbouring groups differ in size, so that a scale from the wrong one shows.
 fn noise(len: usize, seed: u64) -> Vec<f32> {
