@@ -18,14 +18,21 @@ const HALF_LIFE: Duration = Duration::from_secs(5);
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// Nobody's rows count for more than this many times the median member's, as with gradients.
 const WEIGHT_MAX: f32 = 3.0;
-/// Experts must learn from three quarters of their rows. This leaves slack for gradients that are lost afterwards.
-const DROPPED_SHARE_MAX: f32 = 0.2;
+/// Experts must learn from three quarters of their rows. This leaves slack for gradients that never arrive, and
+/// for the member that is left out of the count.
+const DROPPED_SHARE_MAX: f32 = 0.15;
 /// A host bears more than that for this long before it gives experts up, so that a pause or a burst moves none.
 const BORNE_FOR: Duration = Duration::from_secs(20);
+const GOOD_SECONDS_PER_BAD: u32 = 2;
 /// With no report for this long, the counts say nothing of the present.
 const FRESH_FOR: Duration = Duration::from_secs(10);
 /// A host that drops too many no longer doubles its share of experts in this time. Only trying shows what it can serve.
 const SHARE_DOUBLES_IN: Duration = Duration::from_secs(300);
+/// A trial costs an expert half a minute of learning. So each cut after the first delays the next trial by that time
+/// again, up to so many.
+const CUTS_MAX: u32 = 7;
+/// With smaller cuts, a host that is a little too slow takes many minutes to get in time.
+const KEPT_MAX: f32 = 0.5;
 const EXPERT_SHARE_MIN: f32 = 1.0 / 256.0;
 
 pub struct DroppedRows {
@@ -33,6 +40,9 @@ pub struct DroppedRows {
     dropped_share: f32,
     too_many_for: Duration,
     expert_share: f32,
+    /// How often that has been cut since it was last whole, and for how long it may not yet grow.
+    cuts: u32,
+    held_for: Duration,
 }
 
 struct Counts {
@@ -43,7 +53,14 @@ struct Counts {
 
 impl Default for DroppedRows {
     fn default() -> Self {
-        Self { members: BTreeMap::new(), dropped_share: 0.0, too_many_for: Duration::ZERO, expert_share: 1.0 }
+        Self {
+            members: BTreeMap::new(),
+            dropped_share: 0.0,
+            too_many_for: Duration::ZERO,
+            expert_share: 1.0,
+            cuts: 0,
+            held_for: Duration::ZERO,
+        }
     }
 }
 
@@ -55,6 +72,11 @@ impl DroppedRows {
             counts.dropped += outcomes.dropped as f32;
             counts.heard = now;
         }
+    }
+
+    /// Rows whose gradients the host has refused taught nothing either, though their answers were used.
+    pub fn note_refused_gradients(&mut self, member: PeerId, rows: usize) {
+        self.members.entry(member).and_modify(|counts| counts.dropped += rows as f32);
     }
 
     /// Call it about once a second, with the time since the last call.
@@ -70,12 +92,17 @@ impl DroppedRows {
         if is_fresh && self.dropped_share > DROPPED_SHARE_MAX {
             self.too_many_for += elapsed;
         } else {
-            self.too_many_for = Duration::ZERO;
-            self.expert_share *= elapsed.div_duration_f32(SHARE_DOUBLES_IN).exp2();
+            // A host that has asked for fewer rows has good moments, which mustn't wipe out the bad ones.
+            self.too_many_for = self.too_many_for.saturating_sub(elapsed / GOOD_SECONDS_PER_BAD);
+            self.expert_share *=
+                elapsed.saturating_sub(self.held_for).div_duration_f32(SHARE_DOUBLES_IN).exp2();
+            self.held_for = self.held_for.saturating_sub(elapsed);
         }
         if self.too_many_for >= BORNE_FOR {
             self.too_many_for = Duration::ZERO;
-            self.expert_share *= 1.0 - self.dropped_share;
+            self.cuts = if self.expert_share < 1.0 { CUTS_MAX.min(self.cuts + 1) } else { 1 };
+            self.held_for = SHARE_DOUBLES_IN * (self.cuts - 1);
+            self.expert_share *= (1.0 - self.dropped_share).min(KEPT_MAX);
         }
         self.expert_share = self.expert_share.clamp(EXPERT_SHARE_MIN, 1.0);
     }
@@ -87,7 +114,7 @@ impl DroppedRows {
         let Some(median) = sent.get(sent.len().saturating_sub(1) / 2) else { return 0.0 };
         let bounded = |counts: &Counts| {
             let sent = counts.sent.min(WEIGHT_MAX * median);
-            (sent, sent * counts.dropped / counts.sent)
+            (sent, sent * (counts.dropped / counts.sent).min(1.0))
         };
         let mut members = Vec::from_iter(self.members.values().map(bounded));
         members.sort_by(|(_, dropped), (_, other)| dropped.total_cmp(other));
@@ -149,6 +176,33 @@ mod tests {
         assert_eq!(bench.run(600, &[(90, 10); 3]), 1.0);
         bench.run(5, &[(0, 100); 3]);
         assert_eq!(bench.run(40, &[]), 1.0);
+    }
+
+    #[test]
+    fn good_moments_dont_save_the_experts_of_a_host_that_mostly_drops_too_many() {
+        let mut bench = Bench::new();
+        for _ in 0..4 {
+            bench.run(12, &[(50, 50); 3]);
+            bench.run(8, &[(100, 0); 3]);
+        }
+        assert!(bench.0.expert_share() < 0.75, "{}", bench.0.expert_share());
+    }
+
+    #[test]
+    fn a_host_that_needed_two_cuts_waits_five_minutes_before_its_share_grows() {
+        let mut bench = Bench::new();
+        assert!((bench.run(40, &[(50, 50); 3]) - 0.25).abs() < 0.001);
+        assert!((bench.run(300, &[]) - 0.25).abs() < 0.001);
+        assert!((bench.run(310, &[]) - 0.5).abs() < 0.01);
+    }
+
+    #[test]
+    fn refused_gradients_count_as_dropped_rows() {
+        let Bench(mut rows, now) = Bench::new();
+        rows.note(PeerId([0; 32]), RowOutcomes { used: 85, dropped: 15 }, now);
+        rows.note_refused_gradients(PeerId([0; 32]), 15);
+        rows.review(now, SECOND);
+        assert!((rows.dropped_share() - 0.3).abs() < 1e-6);
     }
 
     #[test]

@@ -49,6 +49,11 @@ impl Host {
             .map(|item| self.cost(item.part, Op::Backward, item.gradient.rows(), message.reply_bits))
             .collect();
         let admitted = self.admit(caller, Op::Backward, message.items.iter().map(|item| item.part), &costs);
+        if admitted.is_none() {
+            let gradients = message.items.iter().filter_map(|item| item.gradient.rows());
+            let rows = gradients.map(|gradient| gradient.rows(self.spec.expert_width)).sum();
+            self.dropped_rows.lock().note_refused_gradients(self.net.member_behind(caller), rows);
+        }
 
         let mut results = Vec::with_capacity(costs.len());
         for (item, &cost) in message.items.into_iter().zip(&costs) {

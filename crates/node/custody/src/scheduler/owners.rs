@@ -372,10 +372,11 @@ impl OwnerPlanner {
         // The same goes for sparing starved hosts any part.
         let starved = members.available().filter(|(_, report)| report.is_starved).count();
         let spares_starved = 2 * starved <= members.available().count();
-        // If most hosts' answers are dropped, moving experts among them would mend nothing.
+        // The soundest quarter of the hosts keep their full share. Fewer couldn't serve the whole swarm, and liars
+        // who blame all the others could otherwise draw every expert to their own hosts.
         let mut expert_shares = Vec::from_iter(members.available().map(|(_, report)| report.expert_share()));
         expert_shares.sort_by(f32::total_cmp);
-        let usual_share = expert_shares.get(expert_shares.len() / 2).copied().unwrap_or(1.0);
+        let usual_share = expert_shares.get(expert_shares.len() * 3 / 4).copied().unwrap_or(1.0);
         let host = |(peer, report): (PeerId, &super::MemberReport)| HostLoad {
             peer,
             share: members.all.get(&peer).map_or(1.0, |member| member.weight)
