@@ -187,7 +187,13 @@ impl PartOwner {
                     && let Some(since) =
                         std::mem::replace(&mut owned.unsaved_since, has_stepped.then_some(draft.taken))
                 {
-                    self.world().meter().observe("unsaved_age_s", self.world().since(since).as_secs_f64());
+                    let (meter, age_s) = (self.world().meter(), self.world().since(since).as_secs_f64());
+                    meter.observe("unsaved_age_s", age_s);
+                    let is_shard = self.context.layout.is_shard(part);
+                    meter.observe(
+                        if is_shard { "shard_unsaved_age_s" } else { "expert_unsaved_age_s" },
+                        age_s,
+                    );
                 }
                 (owned.saved_taken, owned.cost, owned.repairs_begun) =
                     (Some(draft.taken), Some(draft.cost), 0);
