@@ -79,6 +79,10 @@ impl Solo {
         }
     }
 
+    pub fn checkpoint(&self, part: PartId) -> Vec<u8> {
+        self.trainables[part.0 as usize].checkpoint()
+    }
+
     /// The model as it would be saved now.
     pub fn model(&self) -> Model {
         let mut model = Model::initial(&self.spec);

@@ -17,12 +17,12 @@ use crate::stand_in::Ballast;
 use crate::{DequantizeError, Quantized};
 
 /// A group's scale, and then its codes.
-const GROUP_BYTES: usize = 2 + GROUP_SIZE;
+pub(super) const GROUP_BYTES: usize = 2 + GROUP_SIZE;
 
 /// A new scale changes all of a group's codes, so a group keeps its scale while its largest code is in this range. A
 /// new scale leaves room for growth.
-const LARGEST_CODE_RANGE: Range<f32> = 64.0..127.49;
-const LARGEST_CODE_TARGET: f32 = 110.0;
+pub(super) const LARGEST_CODE_RANGE: Range<f32> = 64.0..127.49;
+pub(super) const LARGEST_CODE_TARGET: f32 = 110.0;
 
 /// What turns one version of a part's weights into another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,18 +154,21 @@ pub(crate) fn apply_top_k(weights: &mut Quantized, values: &[f32], master: &[f32
 fn top_k_threshold(len: usize, count: usize, size: impl Fn(usize) -> f32) -> f32 {
     /// With this many of the sample above the threshold, the count is right to about an eighth.
     const SAMPLED_ABOVE: usize = 64;
-    /// A prime, so that the sample doesn't keep to a few columns of a matrix.
-    const STRIDE: u64 = 2_654_435_761;
     if count >= len {
         return 0.0;
     }
     let samples = (SAMPLED_ABOVE * len / count.max(1)).min(len);
-    let mut sizes: Vec<f32> =
-        (0..samples as u64).map(|at| size((at * STRIDE % len as u64) as usize)).collect();
+    let mut sizes: Vec<f32> = sampled_places(len, samples).map(size).collect();
     *sizes.select_nth_unstable_by(count * samples / len, |a, b| b.total_cmp(a)).1
 }
 
-fn scale(group: &[u8]) -> bf16 {
+pub(super) fn sampled_places(len: usize, count: usize) -> impl Iterator<Item = usize> {
+    /// A prime, so that the sample doesn't keep to a few columns of a matrix.
+    const STRIDE: u64 = 2_654_435_761;
+    (0..count as u64).map(move |at| (at * STRIDE % len as u64) as usize)
+}
+
+pub(super) fn scale(group: &[u8]) -> bf16 {
     bf16::from_le_bytes([group[0], group[1]])
 }
 

@@ -8,3 +8,4 @@ pub mod huffman;
 pub mod power_sgd;
 pub mod precision;
 pub mod quantized;
+pub mod resolution;

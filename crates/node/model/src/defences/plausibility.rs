@@ -160,7 +160,7 @@ impl ModelSpec {
         // Learning rates only fall with age, so taking each interval's first one overestimates their sum.
         const INTERVALS: u8 = 16;
         let (hyper, interval) = (Hyperparameters::of(self, part), turnarounds as f32 / f32::from(INTERVALS));
-        let mut end = 0;
+        let (mut end, rounding) = (0, ROUNDING + self.coarse_rounding(part));
         self.blocks(part).into_iter().map(move |block| {
             let own = end..end + block.len();
             let size = root_mean_square(&weights[own.clone()]);
@@ -171,7 +171,7 @@ impl ModelSpec {
             };
             let ages = (0..INTERVALS).map(|index| age.turnarounds as f32 + f32::from(index) * interval);
             let path = ages.map(step).sum::<f32>() * interval * rate_scale;
-            (own, path + ROUNDING * size + f32::MIN_POSITIVE)
+            (own, path + rounding * size + f32::MIN_POSITIVE)
         })
     }
 

@@ -10,6 +10,7 @@ use crate::architecture::balance;
 use crate::architecture::expert::{Expert, GradientFactors};
 use crate::codecs::checkpoint::{Checkpoint, CheckpointError};
 use crate::codecs::delta;
+use crate::codecs::resolution::Resolution;
 use crate::defences::influence::{Contribution, Influence};
 use crate::defences::outliers::OutlierWeights;
 use crate::kernels::matrix::{add_scaled, root_mean_square, scale};
@@ -55,6 +56,7 @@ pub struct TrainablePart {
     time_per_row: Duration,
     outliers: OutlierWeights,
     influence: Influence,
+    resolution: Option<Resolution>,
     updates_per_s: f64,
     /// How many of the served weights the last step was allowed to move.
     moves_allowed: usize,
@@ -83,6 +85,7 @@ impl TrainablePart {
             time_per_row: Duration::ZERO,
             outliers: OutlierWeights::default(),
             influence: Influence::default(),
+            resolution: Resolution::of(spec, served.part, &weights),
             updates_per_s: f64::INFINITY,
             moves_allowed: 0,
             served,
@@ -239,12 +242,13 @@ impl TrainablePart {
         self.gradient.fill(0.0);
         self.moves_allowed = (self.updates_per_s * timing.elapsed.as_secs_f64().max(1e-3)).ceil() as usize;
         let mut stepped = self.served.weights.clone();
-        delta::apply_top_k(
-            &mut stepped,
-            &self.served.weights.values(),
-            self.optimizer.master(),
-            self.moves_allowed,
-        );
+        let master = self.optimizer.master();
+        match &mut self.resolution {
+            Some(resolution) => resolution.follow(&mut stepped, master, timing.elapsed),
+            None => {
+                delta::apply_top_k(&mut stepped, &self.served.weights.values(), master, self.moves_allowed)
+            }
+        }
         match stepped.check_row(self.served.weights.width()) {
             Ok(()) => (self.fingerprint, self.served.weights) = (stepped.fingerprint(), stepped),
             Err(_) => {
