@@ -21,9 +21,13 @@ False alarms were counted over 60 blackouts of nine members in training, 100 ms 
 | Keep it if the restart passed over the holder's mark | kept | 2 of 60 |
 | **The same, and the leader is never the first to sign** | kept | 0 of 60 |
 
+A partition then raised false alarms, which we had expected and wrongly thought harmless: three stories of `order recover` got `lost` lines. The
+leader's side signs a mark that the others restart without. But a witness that has run since it last signed can't have forgotten. If every majority
+has such a one, the offer says so, and no mark of the old era is doubted.
+
 The leader's sync now begins with the first reply, and so may delay a mark where its own signature is needed. That was not timed.
 
-Two cases remain, and are in [the limits](../docs/limits.md#old-disks). A mark that reached only members who miss the restart still warns falsely. And a
+Two cases remain, and are in [the limits](../docs/limits.md#old-disks). After a blackout, a mark that reached only members who miss the restart still warns falsely. And a
 holder that never signed the mark drops its copy, since its disk is exactly as after an ordinary blackout.
 
 ## `give-up --all` wrote no `lost` line

@@ -44,6 +44,7 @@ fn no_witness_signs_a_mark_that_one_replica_has_made_up_and_no_such_mark_vetoes_
         let promised = Ballot { generation: 0, era: u32::MAX };
         let life = Some(swarm.life(liar).custody.life());
         let lie = Stance {
+            remembers: true,
             promised,
             mark: Some(signed),
             log_end: None,
@@ -79,6 +80,7 @@ async fn offer(
             .iter()
             .map(|&node| (swarm.life(node).net.id(), swarm.life(node).custody.life()))
             .collect(),
+        is_certain: false,
         draw: 0,
     };
     let request = &Promise { council: 0, offer: offer.clone(), chain: chain.clone() };
@@ -157,8 +159,15 @@ fn a_candidate_that_collects_promises_again_and_again_does_not_keep_a_council_fr
         swarm.wait(3).await;
         for era in 1..=40 {
             let (ballot, voters) = (Ballot { generation: 0, era: 2 * era }, Vec::new());
-            let offer =
-                Offer { ballot, from: last.place, digest: last.digest(), is_marked: true, voters, draw: 0 };
+            let offer = Offer {
+                ballot,
+                from: last.place,
+                digest: last.digest(),
+                is_marked: true,
+                voters,
+                is_certain: false,
+                draw: 0,
+            };
             let request = Promise { council: 0, offer, chain: chain.clone() };
             futures::future::join_all(swarm.up().into_iter().map(|node| call(&swarm, liar, node, &request)))
                 .await;

@@ -333,6 +333,7 @@ impl CouncilMembership {
             is_marked: offered.mark.is_some(),
             voters,
             draw: self.world().rng().random(),
+            is_certain: canvass.is_certain(&from.electorate, offered),
         };
         let (scope, request) = (chain.scope, Promise { council, offer: offer.clone(), chain: chain.clone() });
         let ask = async |signer| {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::channel::oneshot;
@@ -32,6 +33,8 @@ const TURN_ENDS_AFTER: Duration = Duration::from_secs(45);
 #[derive(Default)]
 pub struct WitnessState {
     record: Mutex<WitnessRecord>,
+    /// Whether it has signed a mark since it started.
+    has_signed: AtomicBool,
     /// Whom it last promised, and when that one's turn began.
     last_candidate: Mutex<Option<(PeerId, Instant)>>,
     /// What the file has, and how often it may still be appended to.
@@ -66,6 +69,7 @@ impl CouncilMembership {
             && context.directory.is_marked(*council, &signed, chain.as_ref())
             && witness.record.lock().sign(&signed))
         .then_some(())?;
+        witness.has_signed.store(true, Ordering::Relaxed);
         self.sync_record().await?;
         Some(signed.mark.as_witness(|statement| self.sign(generation, statement)))
     }
@@ -90,6 +94,7 @@ impl CouncilMembership {
         Stance {
             promised,
             mark,
+            remembers: self.witness.has_signed.load(Ordering::Relaxed),
             log_end: own.filter(|own| own.mark.is_none()).map(|own| own.place),
             uptime: self.context.uptime(),
             is_willing: self.is_willing(candidate),

@@ -41,7 +41,8 @@ pub struct CouncilState {
     pub catalog: Catalog,
     pub witnesses: WitnessList,
     pub era: Era,
-    /// Where each restart went on from, the oldest first. A year of nightly ones takes 5 KB.
+    /// Where each restart went on from, the oldest first. One that is certain to have passed over nothing has its era's last
+    /// possible term, and so covers every mark. A year of nightly ones takes 5 KB.
     pub era_ends: Vec<EraPlace>,
 }
 

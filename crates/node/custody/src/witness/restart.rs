@@ -33,6 +33,8 @@ pub struct Offer {
     pub voters: Vec<(PeerId, u64)>,
     /// A random number, for the leap of the epochs.
     pub draw: u64,
+    /// See [`Canvass::is_certain`].
+    pub is_certain: bool,
 }
 
 /// What a member tells a candidate that canvasses it.
@@ -40,6 +42,8 @@ pub struct Offer {
 pub struct Stance {
     pub promised: Ballot,
     pub mark: Option<SignedMark>,
+    /// It has signed that mark since it started, so its disk can't have gone back.
+    pub remembers: bool,
     /// The end of its log, if that has no witnesses yet. It stands in for a mark.
     pub log_end: Option<Place>,
     /// It knows of no working leader, and has not just promised another candidate.
@@ -150,6 +154,11 @@ impl Canvass {
             .get(UNRELIABLE_MAX)
             .filter(|_| is_close)
             .map_or(Duration::ZERO, |&uptime| LATECOMERS_AWAITED.saturating_sub(uptime))
+    }
+
+    /// Whether no later mark was confirmed, however many disks have gone back: every majority has a witness that would remember it.
+    pub fn is_certain(&self, electorate: &Electorate, state: &OfferedState) -> bool {
+        electorate.lack_to_confirm(|peer| !(self.accepts(peer, state) && self.0[&peer].remembers)) > 0
     }
 
     pub fn is_able(&self, peer: PeerId) -> bool {

@@ -20,7 +20,7 @@ fn mark(era: u32, index: u64) -> SignedMark {
 
 fn offer(era: u32, from: Place) -> Offer {
     let ballot = Ballot { generation: 0, era };
-    Offer { ballot, from, digest: [0; 32], is_marked: true, voters: Vec::new(), draw: 0 }
+    Offer { ballot, from, digest: [0; 32], is_marked: true, voters: Vec::new(), is_certain: false, draw: 0 }
 }
 
 #[test]

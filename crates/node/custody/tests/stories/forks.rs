@@ -448,6 +448,20 @@ fn a_blackout_leaves_no_abandoned_copies_even_on_those_who_miss_the_restart() {
     assert_eq!(Vec::from_iter((0..6000).step_by(100).filter(alarms)), [0; 0]);
 }
 
+/// The leader and four voters are cut off, and sign a mark that the others restart without.
+#[test]
+fn a_partition_leaves_no_abandoned_copies() {
+    run(656, async |bed| {
+        let swarm = Swarm::training(bed, 20, 40).await;
+        swarm.isolate(&swarm.voters()[..5]);
+        swarm.wait(120).await;
+        swarm.bed.heal();
+        swarm.wait(120).await;
+        assert!(swarm.leaders()[0].1.era > 0);
+        assert!(swarm.up().into_iter().all(|node| swarm.life(node).custody.status().abandoned.is_empty()));
+    });
+}
+
 /// Four of nine are cut off, and miss some saves. The power then fails for the other five alone. Three return with old disks, and
 /// two take a minute longer.
 #[test]

@@ -171,7 +171,8 @@ impl Rules {
 
     fn promise(&self, record: &mut WitnessRecord, era: u32, from: Place, draw: u64) -> bool {
         let (ballot, digest) = (Ballot { generation: 0, era }, Default::default());
-        let offer = Offer { ballot, from, digest, is_marked: true, voters: Vec::new(), draw };
+        let offer =
+            Offer { ballot, from, digest, is_marked: true, voters: Vec::new(), is_certain: false, draw };
         match self.without {
             Some(Without::KeepingPromises) => record.clone().promise(&offer),
             Some(Without::ComparingMarks) => {
