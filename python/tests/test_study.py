@@ -16,7 +16,7 @@ from study.report import bytes_per_token, with_tokens_needed
 from study.settings import PLAN as PLAN_PATH
 from study.settings import Settings, read_plan
 from study.train import score, train
-from study.wire import Pusher, follow, quantized
+from study.wire import Pusher, follow, follow_low_rank, quantized
 
 pytestmark = pytest.mark.skipif(
     CUDA, reason="on a card the study has only bfloat16; hide the card to run these"
@@ -169,6 +169,13 @@ def test_a_delta_moves_its_share_of_the_weights():
     moved = follow(torch.zeros_like(master), master, 0.05) != 0
     assert moved.float().mean().item() == pytest.approx(0.05, rel=0.1)
     assert master[moved].abs().min() > 1.8
+
+
+def test_a_low_rank_delta_takes_most_of_a_gap_of_rank_one():
+    torch.manual_seed(0)
+    master = torch.randn(4, 128, 1) @ torch.randn(4, 1, 128)
+    left = (master - follow_low_rank(torch.zeros_like(master), master, 1)).square().sum()
+    assert (left / master.square().sum()).item() == pytest.approx(1 - 0.88**2, abs=0.03)
 
 
 @pytest.mark.parametrize("file", ["plan.toml", "plan-small.toml"])

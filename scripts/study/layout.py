@@ -47,13 +47,14 @@ class Kind:
 def kinds(s: Settings) -> list[Kind]:
     width, attention, gated = s.width, s.heads * s.head_width, s.convolution_width
     expert_sites = s.sites if s.experts else 0
-    vocabulary_factor = min(max(s.vocab / 512, 1), 8)
+    attentions, time_steps = s.layers // s.attention_every, s.state_heads if s.state else 0
+    vocabulary_factor = min(max(s.vocab / 512, 1), 8) * s.vocabulary_rate
     every = [
         Kind("embedding", 1, s.vocab, width, width**0.5, 0.03 * vocabulary_factor * width**0.5),
-        Kind("query", s.layers, attention, width, 0.5, 0.08),
-        Kind("key", s.layers, attention, width, 0.5, 0.08),
-        Kind("value", s.layers, attention, width, 1, 0.04),
-        Kind("output", s.layers, width, attention, 0.1, 0.04),
+        Kind("query", attentions, attention, width, 0.5, 0.08),
+        Kind("key", attentions, attention, width, 0.5, 0.08),
+        Kind("value", attentions, attention, width, 1, 0.04),
+        Kind("output", attentions, width, attention, 0.1, 0.04),
         Kind("gate", expert_sites, sum(s.grid), width, len(s.grid) ** -0.5, 0.008),
         Kind("down", expert_sites, s.expert_width, width, 1, 0.012),
         Kind("up", expert_sites, width, s.expert_width, 1, 0.012),
@@ -64,9 +65,11 @@ def kinds(s: Settings) -> list[Kind]:
         # Nodes have none of these. They take the numbers of the most similar matrix, or else a guess.
         Kind("local_input", s.sites, s.local_hidden, width, 1, 0.07),
         Kind("local_output", s.sites, width, s.local_hidden, 0.05, 0.07),
-        Kind("convolution_input", s.convolutions, 2 * gated, width, 1, 0.04),
-        Kind("convolution_taps", s.convolutions, CONVOLUTION_TAPS * gated, 1, 0.5, 0.02),
-        Kind("convolution_output", s.convolutions, width, gated, 0.1, 0.04),
+        Kind("convolution_input", s.convolutions, 2 * (gated + s.state) + time_steps, width, 1, 0.04),
+        Kind(
+            "convolution_taps", s.convolutions, CONVOLUTION_TAPS * (gated + 2 * s.state), 1, 0.5, s.taps_rate
+        ),
+        Kind("convolution_output", s.convolutions, width, gated, s.convolution_spread, 0.04),
     ]
     return [kind for kind in every if kind.size]
 

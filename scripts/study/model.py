@@ -12,12 +12,13 @@ from torch.nn import functional
 
 from .device import DEVICE, HALF, compiled
 from .experts import call_experts
-from .layout import CONVOLUTION_TAPS, kinds
+from .layout import CONVOLUTION_TAPS, Kind, kinds
 from .settings import Settings
 
 NORM_EPSILON = 1e-6
 # The fused attention kernels take no bias, so ALiBi rides in extra channels of the queries and keys.
 ALIBI_CHANNELS = 8
+FOLDED_BIAS_GAIN = 2
 
 
 def norm(h: Tensor) -> Tensor:
@@ -67,16 +68,35 @@ def attend(
     return h + attended.transpose(1, 2)[..., :head_width].flatten(2) @ matrices[3].mT
 
 
+def with_state(mixed: Tensor, steps: Tensor, state: int) -> Tensor:
+    """Mamba-2's scan, as masked attention. `A` is -1, `D` is 1, and heads' steps run from 1 to 1/64."""
+    x, written, read = mixed.split([mixed.shape[2] - 2 * state, state, state], 2)
+    heads = steps.shape[2]
+    steps = functional.softplus(steps + torch.linspace(0.5, -4.2, heads, device=DEVICE)).mT  # [B, H, T]
+    ages = steps.cumsum(2)
+    decays = (ages[:, :, None] - ages[..., None]).clamp(-60, 0).exp()
+    weights = ((read @ written.mT).tril()[:, None] * decays).to(HALF)
+    by_head = (x.unflatten(2, (heads, -1)).transpose(1, 2) * steps[..., None]).to(HALF)
+    return torch.add(x, (weights @ by_head).transpose(1, 2).flatten(2))
+
+
 @compiled
-def convolve(h: Tensor, first: Tensor, taps: Tensor, second: Tensor) -> Tensor:
-    """A Mamba-2 block whose state is unused: its `B` and `C` are 0 and its `D` is 1."""
-    gate, x = (norm(h) @ first.mT).float().chunk(2, 2)
+def convolve(h: Tensor, first: Tensor, taps: Tensor, second: Tensor, state: int) -> Tensor:
+    """A Mamba-2 block. With no state, its `B` and `C` are 0."""
+    wide, width = (norm(h) @ first.mT).float(), second.shape[2]
+    gate, x, steps = wide.tensor_split([width, 2 * (width + state)], 2)
     padded = functional.pad(x, (0, 0, CONVOLUTION_TAPS - 1, 0))
     taps = taps.view(len(h), CONVOLUTION_TAPS, 1, -1)
     mixed = padded[:, : h.shape[1]] * taps[:, 0]
     for tap in range(1, CONVOLUTION_TAPS):
         mixed = mixed + padded[:, tap : tap + h.shape[1]] * taps[:, tap]
-    return h + norm(functional.silu(mixed) * functional.silu(gate)) @ second.mT
+    mixed = with_state(functional.silu(mixed), steps, state) if state else functional.silu(mixed)
+    return h + norm(mixed * functional.silu(gate)) @ second.mT
+
+
+def lagged(h: Tensor) -> Tensor:
+    runs = h.tensor_split([h.shape[2] * cut // 16 for cut in (6, 11, 14)], 2)
+    return torch.cat([functional.pad(run, (0, 0, lag, -lag)) for lag, run in enumerate(runs)], 2)
 
 
 @compiled
@@ -98,12 +118,28 @@ def join(h: Tensor, replies: Tensor, ups: list[Tensor]) -> Tensor:
 
 
 @compiled
-def predict(h: Tensor, head: Tensor, bias: Tensor | None, targets: Tensor) -> Tensor:
-    logits = (norm(h) @ head.mT).float()
-    logits = logits if bias is None else logits + bias.mT
+def predict(h: Tensor, head: Tensor, bias: Tensor | None, folded: bool, targets: Tensor) -> Tensor:
+    x = norm(h)
+    logits = (x @ head.mT).float()
+    if bias is not None:
+        logits = logits + bias.mT * (FOLDED_BIAS_GAIN * x.float().mean(2, keepdim=True) if folded else 1)
     return functional.cross_entropy(logits.flatten(0, 1), targets.flatten(), reduction="none").view_as(
         targets
     )
+
+
+def initial(s: Settings, kind: Kind) -> Tensor:
+    uniform = (torch.rand(kind.count, kind.rows, kind.columns, device=DEVICE) - 0.5) * 12**0.5
+    weights: Tensor = uniform * kind.spread * kind.columns**-0.5
+    if kind.name == "embedding":
+        weights += s.embedding_mean
+    if kind.name == "convolution_input" and s.gate_opening:
+        weights[:, : s.convolution_width] = s.gate_opening / s.width
+    if kind.name == "convolution_taps" and s.copying_taps:
+        taps = weights.zero_().view(kind.count, CONVOLUTION_TAPS, -1)
+        for first, lag in enumerate((1, 2, 1, 3, 1, 2, 1, 0)):
+            taps[:, -1 - lag, first::8] = 2
+    return weights
 
 
 class Model:
@@ -114,8 +150,7 @@ class Model:
         self.served: dict[str, Tensor] = {}
         self.leaves: dict[str, list[Tensor]] = {}
         for kind in self.kinds:
-            uniform = (torch.rand(kind.count, kind.rows, kind.columns, device=DEVICE) - 0.5) * 12**0.5
-            served = self.served[kind.name] = (uniform * kind.spread * kind.columns**-0.5).to(HALF)
+            served = self.served[kind.name] = initial(s, kind).to(HALF)
             views = (
                 served.chunk(s.rounds) if kind.is_expert else [one.expand(s.tick, -1, -1) for one in served]
             )
@@ -128,13 +163,20 @@ class Model:
         """Each token's loss, `[B, T]`, for `[B, T + 1]` tokens, with calls as lossy as `s` says."""
         w = self.leaves
         h = w["embedding"][0][torch.arange(s.tick, device=DEVICE)[:, None], tokens[:, :-1]].float()
+        h = lagged(h) if s.lagged_embedding else h
         asked: list[tuple[Tensor, Tensor]] = []
         for layer in range(s.layers):
             if s.convolutions and layer % (s.layers // s.convolutions) == 0:
                 number = layer // (s.layers // s.convolutions)
-                h = convolve(h, *(w[f"convolution_{name}"][number] for name in ("input", "taps", "output")))
-            matrices = [w[name][layer] for name in ("query", "key", "value", "output")]
-            h = attend(h, matrices, self.tables, s.heads, s.positions == "rope")
+                first, taps, second = (
+                    w[f"convolution_{name}"][number] for name in ("input", "taps", "output")
+                )
+                h = convolve(h, first, taps, second, s.state)
+            if (layer + 1) % s.attention_every == 0:
+                matrices = [
+                    w[name][layer // s.attention_every] for name in ("query", "key", "value", "output")
+                ]
+                h = attend(h, matrices, self.tables, s.heads, s.positions == "rope")
             if (layer + 1) % (s.layers // s.sites):
                 continue
             site = layer // (s.layers // s.sites)
@@ -144,9 +186,8 @@ class Model:
                 h = feed_forward(h, w["local_input"][site], w["local_output"][site])
             if len(asked) == s.sites // s.rounds:
                 h, asked = self.finish_round(h, asked, site // len(asked), s), []
-        return predict(
-            h, w["head"][0], w["head_bias"][0] if s.head_bias else None, tokens[:, 1:].contiguous()
-        )
+        bias = w["head_bias"][0] if s.head_bias else None
+        return predict(h, w["head"][0], bias, s.folded_bias, tokens[:, 1:].contiguous())
 
     def finish_round(self, h: Tensor, asked: list[tuple[Tensor, Tensor]], number: int, s: Settings) -> Tensor:
         sites = slice(number * len(asked), (number + 1) * len(asked))

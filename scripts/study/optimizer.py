@@ -8,7 +8,7 @@ from torch import Tensor
 from .device import DEVICE, HALF
 from .layout import Kind
 from .settings import Settings
-from .wire import follow, orthonormal, to_int8
+from .wire import follow, follow_low_rank, needs, orthonormal, to_int8
 
 NESTEROV_WEIGHT = 0.35
 SECOND_MOMENT_HORIZON = 5.0
@@ -62,8 +62,11 @@ class Owner:
         self.served = served.view(-1, kind.part_rows(s), kind.columns)
         self.master = self.served.to(torch.float32, copy=True)
         # The served weights before they are rounded to bfloat16, which would hide small gaps.
-        self.published = self.master.clone() if s.delta_share < 1 and not kind.is_expert else None
+        lags = s.delta_share < 1 and not kind.is_expert and kind.name not in s.exact_deltas
+        # A shard of one column is so small that its whole allowance covers it.
+        self.published = self.master.clone() if lags and kind.columns > 1 else None
         self.momentum = torch.zeros_like(self.master)
+        self.velocity = torch.zeros_like(self.master) if s.lead and not kind.is_expert else None
         self.second_moments = torch.zeros_like(self.master[:, :, :1])
         self.preconditioner = None
         if kind.columns > 1:
@@ -78,7 +81,10 @@ class Owner:
         update = self.whiten(self.momentum.lerp(gradient, NESTEROV_WEIGHT))
         update = self.adam(update, self.whiten(gradient)) if self.kind.uses_adam else orthogonalized(update)
         factor = self.rate_factor(progress)
-        self.master.mul_(1 - factor * WEIGHT_DECAY).sub_(self.whiten(update), alpha=factor * self.rate())
+        change = self.whiten(update).mul_(-factor * self.rate())
+        self.master.mul_(1 - factor * WEIGHT_DECAY).add_(change)
+        if self.velocity is not None:
+            self.velocity.lerp_(change / self.share, -math.expm1(-self.share))
         self.publish()
 
     def whiten(self, rows: Tensor) -> Tensor:
@@ -111,10 +117,14 @@ class Owner:
         return s.rate * self.share * min(1, self.age) * decay / math.sqrt(1 + critical / rows)
 
     def publish(self) -> None:
-        if self.published is not None:
-            self.published = follow(self.published, self.master, self.s.delta_share * self.share)
+        s = self.s
+        aim = self.master if self.velocity is None else self.master + s.lead * self.velocity
+        if self.published is not None and s.delta_rank:
+            self.published = follow_low_rank(self.published, aim, s.delta_rank)
+            self.served.copy_(self.published)
+        elif self.published is not None:
+            need = needs(self.momentum) if s.deltas_by_need and self.kind.uses_adam else 1.0
+            self.published = follow(self.published, aim, s.delta_share * self.share * need, s.stride)
             self.served.copy_(self.published)
         else:
-            self.served.copy_(
-                to_int8(self.master.flatten()).view_as(self.master) if self.s.int8 else self.master
-            )
+            self.served.copy_(to_int8(aim.flatten()).view_as(aim) if s.int8 else aim)

@@ -18,7 +18,7 @@ from .model import Model
 from .settings import PLAN, Settings, read_plan
 from .train import score, train
 
-HELD_OUT_WINDOWS = 1024
+HELD_OUT_BATCHES = 16
 
 
 def windows(corpus: Path, name: str, s: Settings) -> Tensor:
@@ -30,7 +30,7 @@ def measure(s: Settings, corpus: Path) -> dict[str, object]:
     """Losses are in nats a token. Runs with the same seed read the same text in the same order."""
     training, held_out = windows(corpus, "train", s), windows(corpus, "held-out", s)
     # Neighbouring windows are of one document, so these are spread over all of the text.
-    count = min(HELD_OUT_WINDOWS, len(held_out)) // s.tick * s.tick
+    count = min(HELD_OUT_BATCHES * s.batch, len(held_out)) // s.tick * s.tick
     held_out = held_out[torch.arange(count, device=DEVICE) * len(held_out) // count]
     if s.turnarounds * s.batch > len(training):
         raise ValueError(

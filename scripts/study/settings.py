@@ -28,9 +28,27 @@ class Settings:
     head_width: int = 48
     positions: Literal["alibi", "rope", "none"] = "alibi"
     head_bias: bool = True
+    # Whether that bias is multiplied by the channels' mean, so that an export can add it to the head's rows.
+    folded_bias: bool = False
+    # Whether some of a position's channels come from the three tokens before it, as in models of bytes.
+    lagged_embedding: bool = False
     # So many layers, evenly spaced from the first, begin with a short gated convolution of this width.
     convolutions: int = 0
     convolution_width: int = 384
+    # If set, each is a whole Mamba-2 block, whose channels have a state of this size, in so many heads.
+    state: int = 0
+    state_heads: int = 8
+    # The initial size of their output matrices, and the learning rate of their taps.
+    convolution_spread: float = 0.1
+    taps_rate: float = 0.02
+    # Whether each channel's taps start as a copy of one position, and not at random.
+    copying_taps: bool = False
+    # What all embeddings share at first, beside a spread of 1. Through it, a matrix can learn a bias.
+    embedding_mean: float = 0.0
+    # If set, the convolutions' gates start by reading only that shared part, and open this far.
+    gate_opening: float = 0.0
+    # Only the last of every so many layers has attention.
+    attention_every: int = 1
     # So many layers, evenly spaced up to the last, are *sites*: they call experts, or have a local
     # feed-forward block of this hidden width, or both.
     sites: int = 16
@@ -51,6 +69,8 @@ class Settings:
 
     # A factor on all the learning rates.
     rate: float = 1.0
+    # A further factor on those of the embedding and the head.
+    vocabulary_rate: float = 1.0
     preconditioner_rank: int = 64
     # Whether the optimizer sees the trunk's hidden matrices in shards, as their owners do, or whole.
     sharded: bool = True
@@ -67,6 +87,18 @@ class Settings:
     # Whether served weights have 8 bits, and then the share of the trunk's that may change in a turnaround.
     int8: bool = False
     delta_share: float = 1.0
+    # If set, every move is this many times the least gap that is moved for.
+    stride: float = 0.0
+    # If set, a step instead adds a matrix of this rank to served weights, with factors of two bits.
+    delta_rank: int = 0
+    # The trunk's served weights aim this many turnarounds ahead of the master weights.
+    lead: float = 0.0
+    # Whether the shards of the embedding and the head share those ranks and moves by their gradients' sizes.
+    pushes_by_need: bool = False
+    deltas_by_need: bool = False
+    # Kinds of matrix whose pushes are exact, and whose served weights all follow at once.
+    exact_pushes: tuple[str, ...] = ()
+    exact_deltas: tuple[str, ...] = ()
 
     @property
     def experts(self) -> int:

@@ -49,9 +49,9 @@ def train(model: Model, windows: Tensor) -> list[float]:
     inboxes = {kind: Inbox(s, kind, model.served[kind.name]) for kind in model.kinds}
     # A vector has no low rank, and is pushed whole.
     pushers = {
-        kind: Pusher(s.push_rank, kind.part_rows(s))
+        kind: Pusher(s.push_rank, kind.part_rows(s), s.pushes_by_need and kind.uses_adam)
         for kind in model.kinds
-        if s.push_rank and not kind.is_expert and kind.columns > 1
+        if s.push_rank and not kind.is_expert and kind.columns > 1 and kind.name not in s.exact_pushes
     }
     for tick, batch in enumerate(batches):
         loss, gradients = model.gradients(batch.long())

@@ -12,6 +12,7 @@ from .device import DEVICE, HALF, compiled
 # The Lloyd-Max levels for a standard normal number's magnitude, by bits.
 LEVELS = {1: (0.7979,), 2: (0.4528, 1.5104), 3: (0.2451, 0.7560, 1.3440, 2.1520)}
 PUSH_BITS = 3
+RANK_MAX = 32
 RESIDUAL_DECAY = 0.97
 # A residual is cleared after 16 versions, and a shard takes 4 steps between one trainer's pushes.
 RESIDUAL_PUSHES = 4
@@ -71,11 +72,17 @@ def orthonormal(columns: Tensor) -> tuple[Tensor, Tensor]:
     return (unit @ inverse.mT).float(), lengths * lower.diagonal(dim1=1, dim2=2)[:, None].float()
 
 
+def needs(shards: Tensor) -> Tensor:
+    """The size of each shard's gradient over the mean, as `[shards, 1, 1]`."""
+    sizes: Tensor = torch.linalg.vector_norm(shards, dim=(1, 2), keepdim=True).float()
+    return sizes / (sizes.mean() + 1e-30)
+
+
 class Pusher:
     """PowerSGD with error feedback, for each trainer and each shard of one kind of matrix."""
 
-    def __init__(self, rank: int, shard_rows: int) -> None:
-        self.rank, self.shard_rows = min(rank, shard_rows), shard_rows
+    def __init__(self, rank: int, shard_rows: int, by_need: bool = False) -> None:
+        self.rank, self.shard_rows, self.by_need = min(rank, shard_rows), shard_rows, by_need
         self.residuals: dict[int, Tensor] = {}
 
     def push(self, gradients: Tensor, cohort: int, turnaround: int) -> Tensor:
@@ -88,8 +95,10 @@ class Pusher:
         shards = gradients.view(-1, self.shard_rows, columns)
 
         # The card's kernels want a multiple of 8 columns, so the rest are zeros.
-        start = torch.randn(len(shards), columns, -(-self.rank // 8) * 8, device=DEVICE, dtype=HALF)
-        start[:, :, self.rank :] = 0
+        most = RANK_MAX if self.by_need else -(-self.rank // 8) * 8
+        start = torch.randn(len(shards), columns, most, device=DEVICE, dtype=HALF)
+        ranks = (self.rank * needs(shards)).round().clamp(min=1) if self.by_need else self.rank
+        start *= torch.arange(most, device=DEVICE) < ranks
         left = orthonormal((shards @ start).float())[0].to(HALF)
         left = orthonormal((shards @ (shards.mT @ left)).float())[0].to(HALF)
         right = quantized((left.mT @ shards).flatten(0, 1), PUSH_BITS).view(len(shards), -1, columns)
@@ -108,9 +117,28 @@ def to_int8(weights: Tensor) -> Tensor:
     return ((groups / step).round() * step).view_as(weights)
 
 
-def follow(served: Tensor, master: Tensor, share: float) -> Tensor:
+def follow(served: Tensor, master: Tensor, share: float | Tensor, stride: float = 0.0) -> Tensor:
     """Moves the share of each part's served weights that lag most, going by a sample of them."""
     gaps = (master - served).abs()
     sample = gaps.flatten(1)[:, torch.randint(gaps[0].numel(), (4096,), device=DEVICE)]
-    least = sample.topk(max(1, round(4096 * share)), sorted=False).values.amin(1)
-    return torch.where(gaps >= least[:, None, None], to_int8(master.flatten()).view_as(master), served)
+    counts = (4096 * torch.as_tensor(share, device=DEVICE)).round().clamp(1, 4096).long().reshape(-1, 1)
+    least = sample.topk(int(counts.max())).values.gather(1, (counts - 1).expand(len(sample), 1))[:, None]
+    moved = served + (master - served).sign() * stride * least if stride else master
+    return torch.where(gaps >= least, to_int8(moved.flatten()).view_as(master), served)
+
+
+def follow_low_rank(served: Tensor, master: Tensor, rank: int) -> Tensor:
+    """Adds the product of two vectors of four levels, `rank` times, each fitted to what is left."""
+
+    def levels(vector: Tensor) -> Tensor:
+        return vector.sign() * torch.where(vector.square() > vector.square().mean(1, keepdim=True), 3, 1)
+
+    gap = master - served
+    for _ in range(rank):
+        right = torch.randn(len(gap), gap.shape[2], 1, device=DEVICE)
+        for _ in range(3):
+            left = levels(gap @ right)
+            right = levels(gap.mT @ left)
+        lengths = left.square().sum(1, keepdim=True) * right.square().sum(1, keepdim=True)
+        gap.baddbmm_(left * (left.mT @ gap @ right) / (lengths + 1e-30), right.mT, alpha=-1)
+    return to_int8((master - gap).flatten()).view_as(master)
