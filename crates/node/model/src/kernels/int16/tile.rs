@@ -64,7 +64,7 @@ impl InstructionSet {
     }
 }
 
-/// A tile has at most `$rows` rows, each of two registers. `$add_products` adds two products to each 32-bit lane.
+/// A tile has at most `$rows` rows. `$add_products` adds two products to each 32-bit lane.
 macro_rules! kernel {
     ($name:ident, $features:literal, $register:ty, $rows:literal, $add_products:expr) => {
         mod $name {
@@ -100,40 +100,33 @@ macro_rules! kernel {
                 strip: &[Line],
                 upcoming: &mut Upcoming,
             ) -> usize {
-                const PASSES: usize = PANEL / LANES;
                 target.prefetch(first_row..first_row + ROWS);
                 let (low, high) = strip.split_at(panel.len());
                 let (mut address, fetches) =
-                    (upcoming.address, (upcoming.pace * ROWS).div_ceil(size_of::<Line>() * PASSES));
-                // Two narrow registers cover one panel, and two wide ones both.
-                for (pass, own) in [low, high].into_iter().enumerate().take(PASSES) {
-                    let registers = |own: &Line, high: &Line| -> [$register; 2] {
-                        cast::<_, [[$register; 2]; PASSES]>([own.0, high.0])[0]
-                    };
-                    let mut sums: [[$register; 2]; ROWS] = [cast([0; 2 * LANES]); ROWS];
-                    let [lefts, owns, highs] =
-                        [panel, own, high].map(|panel| panel[1..].as_chunks::<UNROLLED>().0);
-                    for ((left, own), high) in lefts.iter().zip(owns).zip(highs) {
-                        for _ in 0..fetches {
-                            _mm_prefetch::<_MM_HINT_T1>(address);
-                            address = address.wrapping_add(size_of::<Line>());
-                        }
-                        for line in 0..UNROLLED {
-                            let left =
-                                &left[line].0.as_flattened().as_chunks::<ROWS>().0[first_row % PANEL / ROWS];
-                            let right = registers(&own[line], &high[line]);
-                            for row in 0..ROWS {
-                                let left: $register = cast([left[row]; LANES]);
-                                sums[row][0] = $add_products(sums[row][0], left, right[0]);
-                                sums[row][1] = $add_products(sums[row][1], left, right[1]);
+                    (upcoming.address, (upcoming.pace * ROWS).div_ceil(size_of::<Line>()));
+                let mut sums: [[$register; STRIP / LANES]; ROWS] = [cast([0; STRIP]); ROWS];
+                let [lefts, lows, highs] =
+                    [panel, low, high].map(|panel| panel[1..].as_chunks::<UNROLLED>().0);
+                for ((left, low), high) in lefts.iter().zip(lows).zip(highs) {
+                    for _ in 0..fetches {
+                        _mm_prefetch::<_MM_HINT_T1>(address);
+                        address = address.wrapping_add(size_of::<Line>());
+                    }
+                    for line in 0..UNROLLED {
+                        let left =
+                            &left[line].0.as_flattened().as_chunks::<ROWS>().0[first_row % PANEL / ROWS];
+                        let right: [$register; STRIP / LANES] = cast([low[line].0, high[line].0]);
+                        for row in 0..ROWS {
+                            let left: $register = cast([left[row]; LANES]);
+                            for at in 0..STRIP / LANES {
+                                sums[row][at] = $add_products(sums[row][at], left, right[at]);
                             }
                         }
                     }
-                    let row_scales: [f32; PANEL] = cast(panel[0].0);
-                    let column_scales: [f32; 2 * LANES] = cast(registers(&own[0], &high[0]));
-                    for (row, &sums) in (first_row..).zip(&{ sums }) {
-                        target.write(row, pass * PANEL, cast(sums), row_scales[row], column_scales);
-                    }
+                }
+                let row_scales: [f32; PANEL] = cast(panel[0].0);
+                for (row, &sums) in (first_row..).zip(&{ sums }) {
+                    target.write(row, cast(sums), row_scales[row], cast([low[0].0, high[0].0]));
                 }
                 upcoming.address = address;
                 ROWS
@@ -142,13 +135,17 @@ macro_rules! kernel {
     };
 }
 
-kernel!(avx2, "avx2,fma", __m256i, 4, |sums, left, right| _mm256_add_epi32(
-    sums,
-    _mm256_madd_epi16(left, right)
-));
+// These are not intrinsics, since LLVM reorders those until it runs out of registers, and splits `vpdpwssd` in two.
+kernel!(avx2, "avx2,fma", __m256i, 2, |mut sums: __m256i, left: __m256i, right: __m256i| {
+    // SAFETY: it touches only its registers.
+    unsafe {
+        asm!("vpmaddwd {3}, {1}, {2}", "vpaddd {0}, {0}, {3}", inout(ymm_reg) sums, in(ymm_reg) left,
+            in(ymm_reg) right, out(ymm_reg) _, options(pure, nomem, nostack, preserves_flags));
+    }
+    sums
+});
 
-// LLVM splits the intrinsic for this instruction into the two above, which is slower.
-kernel!(avx_vnni, "avx2,fma,avxvnni", __m256i, 4, |mut sums: __m256i, left: __m256i, right: __m256i| {
+kernel!(avx_vnni, "avx2,fma,avxvnni", __m256i, 2, |mut sums: __m256i, left: __m256i, right: __m256i| {
     // SAFETY: it touches only its registers.
     unsafe {
         asm!("{{vex}} vpdpwssd {}, {}, {}", inout(ymm_reg) sums, in(ymm_reg) left, in(ymm_reg) right,
@@ -178,23 +175,16 @@ impl Target<'_, '_> {
         }
     }
 
-    /// Scales some of a row's sums back to floats. They begin at `offset` in the strip, and may go past the row's end.
+    /// Scales a row's sums back to floats. The strip may go past the row's end.
     #[inline(always)]
-    fn write<const LEN: usize>(
-        &mut self,
-        row: usize,
-        offset: usize,
-        sums: [i32; LEN],
-        row_scale: f32,
-        column_scales: [f32; LEN],
-    ) {
-        let mut values = [0.0; LEN];
-        for at in 0..LEN {
+    fn write(&mut self, row: usize, sums: [i32; STRIP], row_scale: f32, column_scales: [f32; STRIP]) {
+        let mut values = [0.0; STRIP];
+        for at in 0..STRIP {
             values[at] = sums[at] as f32 * column_scales[at] * (row_scale * self.scale);
         }
-        let place = self.rows[row].get_mut(self.columns.start + offset..).unwrap_or_default();
-        match (place.first_chunk_mut::<LEN>(), self.adds) {
-            (Some(whole), true) => (0..LEN).for_each(|at| whole[at] += values[at]),
+        let place = &mut self.rows[row][self.columns.start..];
+        match (place.first_chunk_mut::<STRIP>(), self.adds) {
+            (Some(whole), true) => (0..STRIP).for_each(|at| whole[at] += values[at]),
             (Some(whole), false) => *whole = values,
             (None, adds) => write_ragged(place, &{ values }, adds),
         }
