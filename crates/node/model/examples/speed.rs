@@ -13,10 +13,14 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use hivemesh_ids::PartId;
 use hivemesh_model::{
-    Batch, Bits, ExpertRows, ModelSpec, Pass, Quantized, Routes, StepTiming, TrainablePart, Trunk,
+    Batch, Bench, Bits, ExpertRows, ModelSpec, Pass, Quantized, Routes, StepTiming, TrainablePart, Trunk,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+/// As in the program.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 struct Options {
@@ -34,6 +38,9 @@ struct Options {
     /// Takes the presets in this architecture
     #[arg(long)]
     nemotron_h: bool,
+    /// Prints what `hivemesh bench --json` would for each model, but in elapsed time, with each kernel on so many cores
+    #[arg(long)]
+    bench_on: Option<usize>,
 }
 
 /// The mean time of a job.
@@ -137,6 +144,11 @@ fn main() -> Result<(), Box<dyn Error>> {
             };
         }
         spec.validate()?;
+        if let Some(cores) = options.bench_on {
+            let (pool, start) = (rayon::ThreadPoolBuilder::new().num_threads(cores).build()?, Instant::now());
+            println!("{}", serde_json::to_string(&pool.install(|| Bench::run(&spec, || start.elapsed())))?);
+            continue;
+        }
         println!(
             "{name}: a trunk {} wide, of {} weights in {} shards",
             spec.width,

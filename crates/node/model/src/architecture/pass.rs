@@ -46,7 +46,7 @@ pub struct Context {
 
 impl Default for Context {
     fn default() -> Self {
-        Self { stages: Box::new(OnDevice::with_cache(Cpu)), tokens: 0 }
+        Self { stages: Box::new(OnDevice::with_cache(Cpu::default())), tokens: 0 }
     }
 }
 
@@ -94,7 +94,7 @@ impl Pass {
     fn new(trunk: &Trunk, batch: Batch, requires_grad: bool) -> Self {
         Self {
             work: Work { trunk: trunk.clone(), batch, gradients: Default::default() },
-            stages: Box::new(OnDevice::new(Cpu, requires_grad)),
+            stages: Box::new(OnDevice::new(Cpu::for_pass(requires_grad), requires_grad)),
             requires_grad,
             penalizes: true,
             tokens_before: 0,

@@ -9,119 +9,165 @@ use faer::linalg::matmul::matmul;
 use faer::{Accum, MatMut, MatRef, Par};
 
 use crate::kernels::device::Attention;
-use crate::kernels::matrix::{add_scaled, dot, view};
+use crate::kernels::matrix::{add_matmul, add_scaled, dot, view};
 use crate::kernels::simd::{softmax, with_simd};
+use crate::kernels::threads;
 
-const TILE: usize = 128;
+const TILE: usize = 64;
 
 /// At this penalty a probability is already negligible.
 const ALIBI_PENALTY_MAX: f32 = 30.0;
 
-/// Consecutive queries of one sequence, for one head.
-struct Tile<'a> {
-    channels: Range<usize>,
-    /// The queries' rows. The keys' run from the sequence's start to the last query.
-    query_rows: Range<usize>,
-    key_rows: Range<usize>,
-    /// The ALiBi bias of each position in a whole sequence, as seen from the last position.
-    alibi: &'a [f32],
+/// One head of one sequence. Heads share nothing, so each is one thread's work.
+struct Head<'a> {
+    shape: Attention,
+    query: MatRef<'a, f32>,
+    /// Every tile reads these two, so they are copied together. Among the other heads' they would evict each other.
+    key: Vec<f32>,
+    value: Vec<f32>,
+    /// The ALiBi bias of each position, as seen from the last position.
+    alibi: Vec<f32>,
 }
 
 impl Attention {
-    pub(super) fn forward(&self, [query, key, value]: [&[f32]; 3]) -> Vec<f32> {
-        let (mut output, mut probs) = (vec![0.0; query.len()], Vec::new());
-        self.for_each_tile(query.len(), |tile| {
-            self.probabilities(tile, query, key, &mut probs);
-            let (probs, values) =
-                (view(&probs, tile.key_rows.len()), self.head_block(value, tile, &tile.key_rows));
-            matmul(
-                self.head_block_mut(&mut output, tile, &tile.query_rows),
-                Accum::Replace,
-                probs,
-                values,
-                1.0,
-                Par::Seq,
-            );
+    pub(super) fn forward(&self, inputs: [&[f32]; 3]) -> Vec<f32> {
+        let mut output = vec![0.0; inputs[0].len()];
+        threads::for_each(self.blocks_mut(&mut output).into_iter().enumerate(), |(index, mut output)| {
+            let (head, mut probs) = (self.head(inputs, index), Vec::new());
+            for (tile, keys) in self.tiles() {
+                head.probabilities(&tile, keys, &mut probs);
+                let values = self.first_rows(&head.value, keys);
+                matmul(
+                    output.as_mut().get_mut(tile, ..),
+                    Accum::Replace,
+                    view(&probs, keys),
+                    values,
+                    1.0,
+                    Par::Seq,
+                );
+            }
         });
         output
     }
 
     /// The gradients of the query, the key and the value.
-    pub(super) fn backward(
-        &self,
-        [query, key, value]: [&[f32]; 3],
-        output: &[f32],
-        d_output: &[f32],
-    ) -> [Vec<f32>; 3] {
-        let [mut d_query, mut d_key, mut d_value] = [(); 3].map(|()| vec![0.0; query.len()]);
-        let (mut probs, mut d_scores) = (Vec::new(), Vec::new());
-        let (width, scale) = (self.heads * self.head_width, self.scale());
-        self.for_each_tile(query.len(), |tile| {
-            let (Tile { query_rows, key_rows, channels, .. }, d_out) =
-                (tile, self.head_block(d_output, tile, &tile.query_rows));
-            self.probabilities(tile, query, key, &mut probs);
-            let d_values = self.head_block_mut(&mut d_value, tile, key_rows);
-            matmul(d_values, Accum::Add, view(&probs, key_rows.len()).transpose(), d_out, 1.0, Par::Seq);
+    pub(super) fn backward(&self, inputs: [&[f32]; 3], output: &[f32], d_output: &[f32]) -> [Vec<f32>; 3] {
+        let (mut gradients, scale) = (inputs.map(|input| vec![0.0; input.len()]), self.scale());
+        let [d_queries, d_keys, d_values] = gradients.each_mut().map(|gradient| self.blocks_mut(gradient));
+        let places = d_queries.into_iter().zip(d_keys.into_iter().zip(d_values));
+        threads::for_each(places.enumerate(), |(index, (mut d_query, (mut key_place, mut value_place)))| {
+            let (head, mut probs, mut d_scores) = (self.head(inputs, index), Vec::new(), Vec::new());
+            let [output, d_output] = [output, d_output].map(|matrix| self.copied_block(matrix, index));
+            let [mut d_key, mut d_value] = [(); 2].map(|()| vec![0.0; head.key.len()]);
+            for (tile, keys) in self.tiles() {
+                let (d_out, seen) =
+                    (view(&d_output, self.head_width).get(tile.clone(), ..), ..keys * self.head_width);
+                head.probabilities(&tile, keys, &mut probs);
+                add_matmul(&mut d_value[seen], 1.0, view(&probs, keys).transpose(), d_out);
 
-            d_scores.resize(probs.len(), 0.0);
-            let d_probs = MatMut::from_row_major_slice_mut(&mut d_scores, query_rows.len(), key_rows.len());
-            matmul(
-                d_probs,
-                Accum::Replace,
-                d_out,
-                self.head_block(value, tile, key_rows).transpose(),
-                1.0,
-                Par::Seq,
-            );
-            for (row, (d_row, probs)) in
-                query_rows.clone().zip(d_scores.chunks_mut(key_rows.len()).zip(probs.chunks(key_rows.len())))
-            {
-                let own = row * width + channels.start..row * width + channels.end;
-                let mean = dot(&d_output[own.clone()], &output[own]);
-                d_row.iter_mut().zip(probs).for_each(|(d_prob, prob)| *d_prob = prob * (*d_prob - mean));
+                dot_products(&mut d_scores, d_out, self.first_rows(&head.value, keys), 1.0);
+                with_simd(
+                    #[inline(always)]
+                    || {
+                        for (row, (d_row, probs)) in
+                            tile.clone().zip(d_scores.chunks_mut(keys).zip(probs.chunks(keys)))
+                        {
+                            let own = row * self.head_width..(row + 1) * self.head_width;
+                            let mean = dot(&d_output[own.clone()], &output[own]);
+                            for (d_prob, prob) in d_row.iter_mut().zip(probs) {
+                                *d_prob = prob * (*d_prob - mean);
+                            }
+                        }
+                    },
+                );
+
+                let (d_scores, keys) = (view(&d_scores, keys), self.first_rows(&head.key, keys));
+                matmul(
+                    d_query.as_mut().get_mut(tile.clone(), ..),
+                    Accum::Replace,
+                    d_scores,
+                    keys,
+                    scale,
+                    Par::Seq,
+                );
+                add_matmul(&mut d_key[seen], scale, d_scores.transpose(), head.query.get(tile, ..));
             }
-
-            let d_scores = view(&d_scores, key_rows.len());
-            let (keys, queries) =
-                (self.head_block(key, tile, key_rows), self.head_block(query, tile, query_rows));
-            matmul(
-                self.head_block_mut(&mut d_query, tile, query_rows),
-                Accum::Replace,
-                d_scores,
-                keys,
-                scale,
-                Par::Seq,
-            );
-            matmul(
-                self.head_block_mut(&mut d_key, tile, key_rows),
-                Accum::Add,
-                d_scores.transpose(),
-                queries,
-                scale,
-                Par::Seq,
-            );
+            key_place.copy_from(view(&d_key, self.head_width));
+            value_place.copy_from(view(&d_value, self.head_width));
         });
-        [d_query, d_key, d_value]
+        gradients
     }
 
-    /// Fills `probs`, `[query_rows, key_rows]`, with the causal softmax of the attention scores.
-    fn probabilities(&self, tile: &Tile, query: &[f32], key: &[f32], probs: &mut Vec<f32>) {
-        let Tile { query_rows, key_rows, alibi, .. } = tile;
-        probs.resize(query_rows.len() * key_rows.len(), 0.0);
-        let scores = MatMut::from_row_major_slice_mut(probs, query_rows.len(), key_rows.len());
-        let (queries, keys) =
-            (self.head_block(query, tile, query_rows), self.head_block(key, tile, key_rows));
-        matmul(scores, Accum::Replace, queries, keys.transpose(), self.scale(), Par::Seq);
+    /// `index` counts the heads of all sequences.
+    fn head<'a>(&self, [query, key, value]: [&'a [f32]; 3], index: usize) -> Head<'a> {
+        let (sequence, head, width) = (index / self.heads, index % self.heads, self.head_width);
+        let slope = if self.has_alibi { (-6.0 * head as f32 / self.heads as f32).exp2() } else { 0.0 };
+        Head {
+            shape: *self,
+            query: view(query, self.heads * width).submatrix(
+                sequence * self.queries,
+                head * width,
+                self.queries,
+                width,
+            ),
+            key: self.copied_block(key, index),
+            value: self.copied_block(value, index),
+            alibi: (0..self.keys)
+                .rev()
+                .map(|distance| -(slope * distance as f32).min(ALIBI_PENALTY_MAX))
+                .collect(),
+        }
+    }
+
+    /// One head's share of a matrix that has a row for each key.
+    fn copied_block(&self, matrix: &[f32], index: usize) -> Vec<f32> {
+        let rows =
+            matrix.chunks(self.heads * self.head_width).skip(index / self.heads * self.keys).take(self.keys);
+        Vec::from_iter(rows.map(|row| &row[index % self.heads * self.head_width..][..self.head_width]))
+            .concat()
+    }
+
+    /// Every head's share of a matrix that has a row for each query.
+    fn blocks_mut<'a>(&self, matrix: &'a mut [f32]) -> Vec<MatMut<'a, f32>> {
+        let (width, mut blocks) = (self.heads * self.head_width, Vec::new());
+        for sequence in matrix.chunks_mut(self.queries * width) {
+            let mut rest = MatMut::from_row_major_slice_mut(sequence, self.queries, width);
+            for _ in 0..self.heads {
+                let (block, others) = rest.split_at_col_mut(self.head_width);
+                blocks.push(block);
+                rest = others;
+            }
+        }
+        blocks
+    }
+
+    /// Each tile's queries, and the number of keys that its last query sees.
+    fn tiles(&self) -> impl Iterator<Item = (Range<usize>, usize)> {
+        let tiles = (0..self.queries).step_by(TILE).map(|start| start..self.queries.min(start + TILE));
+        tiles.map(|tile| (tile.clone(), self.keys - self.queries + tile.end))
+    }
+
+    fn first_rows<'a>(&self, block: &'a [f32], count: usize) -> MatRef<'a, f32> {
+        view(&block[..count * self.head_width], self.head_width)
+    }
+
+    fn scale(&self) -> f32 {
+        (self.head_width as f32).sqrt().recip()
+    }
+}
+
+impl Head<'_> {
+    /// Fills `probs`, `[tile, keys]`, with the causal softmax of the attention scores.
+    fn probabilities(&self, tile: &Range<usize>, keys: usize, probs: &mut Vec<f32>) {
+        let Self { shape, query, key, alibi, .. } = self;
+        dot_products(probs, query.get(tile.clone(), ..), shape.first_rows(key, keys), shape.scale());
         with_simd(
             #[inline(always)]
             || {
-                for (position, row) in
-                    (key_rows.len() - query_rows.len()..).zip(probs.chunks_mut(key_rows.len()))
-                {
+                for (position, row) in (keys - tile.len()..).zip(probs.chunks_mut(keys)) {
                     // Whole vectors are quicker than a ragged end, so the mask is applied to a few more.
-                    let (near, far) =
-                        row.split_at_mut((position + 1).next_multiple_of(16).min(key_rows.len()));
-                    add_scaled(near, 1.0, &alibi[self.keys - 1 - position..]);
+                    let (near, far) = row.split_at_mut((position + 1).next_multiple_of(16).min(keys));
+                    add_scaled(near, 1.0, &alibi[shape.keys - 1 - position..]);
                     near[position + 1..].fill(f32::NEG_INFINITY);
                     softmax(near);
                     far.fill(0.0);
@@ -129,41 +175,11 @@ impl Attention {
             },
         );
     }
+}
 
-    /// `len` is that of all the queries together.
-    fn for_each_tile(&self, len: usize, mut visit: impl FnMut(&Tile)) {
-        let sequences = len / (self.queries * self.heads * self.head_width);
-        for head in 0..self.heads {
-            let slope = if self.has_alibi { (-6.0 * head as f32 / self.heads as f32).exp2() } else { 0.0 };
-            let alibi: Vec<f32> = (0..self.keys)
-                .rev()
-                .map(|distance| -(slope * distance as f32).min(ALIBI_PENALTY_MAX))
-                .collect();
-            for sequence in 0..sequences {
-                for start in (0..self.queries).step_by(TILE) {
-                    let end = (start + TILE).min(self.queries);
-                    visit(&Tile {
-                        channels: head * self.head_width..(head + 1) * self.head_width,
-                        query_rows: sequence * self.queries + start..sequence * self.queries + end,
-                        key_rows: sequence * self.keys..(sequence + 1) * self.keys - (self.queries - end),
-                        alibi: &alibi,
-                    });
-                }
-            }
-        }
-    }
-
-    fn scale(&self) -> f32 {
-        (self.head_width as f32).sqrt().recip()
-    }
-
-    fn head_block<'a>(&self, matrix: &'a [f32], tile: &Tile, rows: &Range<usize>) -> MatRef<'a, f32> {
-        view(matrix, self.heads * self.head_width).get(rows.clone(), tile.channels.clone())
-    }
-
-    fn head_block_mut<'a>(&self, matrix: &'a mut [f32], tile: &Tile, rows: &Range<usize>) -> MatMut<'a, f32> {
-        let width = self.heads * self.head_width;
-        let height = matrix.len() / width;
-        MatMut::from_row_major_slice_mut(matrix, height, width).get_mut(rows.clone(), tile.channels.clone())
-    }
+/// Of each row on the left with each on the right.
+fn dot_products(products: &mut Vec<f32>, left: MatRef<f32>, right: MatRef<f32>, scale: f32) {
+    products.resize(left.nrows() * right.nrows(), 0.0);
+    let place = MatMut::from_row_major_slice_mut(products, left.nrows(), right.nrows());
+    matmul(place, Accum::Replace, left, right.transpose(), scale, Par::Seq);
 }

@@ -1,4 +1,5 @@
-//! The processor as a [`Device`]: 32-bit floats, on the calling thread. It dequantizes a matrix each time that it uses it.
+//! The processor as a [`Device`]. Activations are 32-bit floats. `product.rs` multiplies them, and `threads.rs` says on
+//! how many cores.
 
 mod attention;
 mod mamba;
@@ -10,11 +11,38 @@ use faer::MatRef;
 
 use self::mamba::{MambaBlock, MambaState};
 use super::device::{Attention, Device, Lookup, Mixer, NORM_EPSILON, Normed, StoredMatrix, WeightGradient};
-use super::matrix::{add_matmul, add_scaled, dot, matmul, scale, view};
+use super::matrix::{add_scaled, dot, scale, view};
+use super::product::{Operand, Precision};
 use super::simd::{softmax, with_simd};
+use super::threads;
 
+/// A thread takes about so many numbers at once in an operation on single rows.
+const SHARE_LEN: usize = 1 << 16;
+
+/// By default it multiplies at full precision.
 #[derive(Clone, Copy, Default)]
-pub struct Cpu;
+pub struct Cpu {
+    precision: Precision,
+}
+
+impl Cpu {
+    /// A pass that learns multiplies at half precision. One that scores or samples must match the exported model.
+    pub(crate) fn for_pass(requires_grad: bool) -> Self {
+        Self { precision: if requires_grad { Precision::Half } else { Precision::Full } }
+    }
+
+    fn product<'a>(&self, left: MatRef<f32>, right: impl Into<Operand<'a>>) -> Rows {
+        let right = right.into();
+        Rows::new(self.precision.product(left, right), right.columns())
+    }
+
+    fn with_operand<T>(&self, weights: StoredMatrix, work: impl FnOnce(Operand) -> T) -> T {
+        match self.precision.stored_rows(weights.shards.iter().map(Arc::as_ref), weights.shape[1]) {
+            Some(rows) => work(Operand::Codes { rows: &Vec::from_iter(rows), is_transposed: false }),
+            None => work(view(&weights.values(), weights.shape[1]).into()),
+        }
+    }
+}
 
 /// A matrix in row order. Clones share the numbers until one of them changes.
 #[derive(Clone)]
@@ -28,8 +56,28 @@ impl Rows {
         Self { values: Arc::new(values), columns }
     }
 
-    fn product(left: MatRef<f32>, right: MatRef<f32>) -> Self {
-        Self::new(matmul(left, right), right.ncols())
+    /// Works on each row, given its index, with the widest vectors and on all threads.
+    fn map_rows<T: Send>(&mut self, work: impl Fn(usize, &mut [f32]) -> T + Sync) -> Vec<T> {
+        let (columns, count) = (self.columns, SHARE_LEN.div_ceil(self.columns));
+        let shares =
+            threads::map(self.values_mut().chunks_mut(count * columns).enumerate(), |(share, rows)| {
+                let mut results = Vec::with_capacity(rows.len() / columns);
+                with_simd(
+                    #[inline(always)]
+                    || {
+                        for (index, row) in (share * count..).zip(rows.chunks_mut(columns)) {
+                            results.push(work(index, row));
+                        }
+                    },
+                );
+                results
+            });
+        shares.into_iter().flatten().collect()
+    }
+
+    #[inline(always)]
+    fn row(&self, index: usize) -> &[f32] {
+        &self.values[index * self.columns..][..self.columns]
     }
 
     fn view(&self) -> MatRef<'_, f32> {
@@ -67,7 +115,8 @@ impl Device for Cpu {
     }
 
     fn add(&self, sum: &mut Rows, more: &Rows) {
-        add_scaled(sum.values_mut(), 1.0, &more.values);
+        let shares = sum.values_mut().chunks_mut(SHARE_LEN).zip(more.values.chunks(SHARE_LEN));
+        threads::for_each(shares, |(sum, more)| add_scaled(sum, 1.0, more));
     }
 
     fn append(&self, rows: &mut Rows, more: &Rows) {
@@ -75,9 +124,19 @@ impl Device for Cpu {
     }
 
     fn embed(&self, table: StoredMatrix, lookups: &[Lookup]) -> Rows {
-        let (width, table) = (table.shape[1], table.values());
+        let (width, mut values, mut start) = (table.shape[1], Vec::new(), 0);
         let mut h = vec![0.0; lookups[0].tokens.len() * width];
-        for_each_embedding(lookups, width, |in_h, in_table| h[in_h].copy_from_slice(&table[in_table]));
+        // One shard's floats stay in the cache, where the whole table's would not.
+        for shard in table.shards {
+            values.resize(shard.width(), 0.0);
+            shard.dequantize_into(&mut values);
+            for_each_embedding(lookups, width, |in_h, in_table| {
+                if (start..start + values.len()).contains(&in_table.start) {
+                    h[in_h].copy_from_slice(&values[in_table.start - start..in_table.end - start]);
+                }
+            });
+            start += values.len();
+        }
         Rows::new(h, width)
     }
 
@@ -90,24 +149,29 @@ impl Device for Cpu {
     }
 
     fn linear(&self, weights: StoredMatrix, x: &Rows) -> Rows {
-        Rows::product(x.view(), view(&weights.values(), weights.shape[1]).transpose())
+        self.with_operand(weights, |weights| self.product(x.view(), weights.transpose()))
     }
 
     fn add_linear(&self, sum: &mut Rows, weights: StoredMatrix, x: &Rows) {
-        add_matmul(sum.values_mut(), 1.0, x.view(), view(&weights.values(), weights.shape[1]).transpose());
+        self.with_operand(weights, |weights| {
+            self.precision.add_product(sum.values_mut(), 1.0, x.view(), weights.transpose())
+        });
     }
 
     fn input_gradient(&self, weights: StoredMatrix, d_y: &Rows) -> Rows {
-        Rows::product(d_y.view(), view(&weights.values(), weights.shape[1]))
+        self.with_operand(weights, |weights| self.product(d_y.view(), weights))
     }
 
     fn weight_gradient(&self, x: &Rows, d_y: &Rows) -> Rows {
-        Rows::product(d_y.view().transpose(), x.view())
+        self.product(d_y.view().transpose(), x.view())
     }
 
     fn add_bias(&self, rows: &mut Rows, bias: StoredMatrix) {
         let bias = bias.values();
-        rows.values_mut().chunks_mut(bias.len()).for_each(|row| add_scaled(row, 1.0, &bias));
+        rows.map_rows(
+            #[inline(always)]
+            |_, row| add_scaled(row, 1.0, &bias),
+        );
     }
 
     fn bias_gradient(&self, d_rows: &Rows) -> Rows {
@@ -118,25 +182,28 @@ impl Device for Cpu {
 
     fn norm(&self, x: &Rows) -> Normed<Rows> {
         let mut rows = x.clone();
-        let normalize = |row: &mut [f32]| {
-            let factor = (dot(row, row) / x.columns as f32 + NORM_EPSILON).sqrt().recip();
-            scale(row, factor);
-            factor
-        };
-        let factors = rows.values_mut().chunks_mut(x.columns).map(normalize).collect();
+        let factors = rows.map_rows(
+            #[inline(always)]
+            |_, row| {
+                let factor = (dot(row, row) / x.columns as f32 + NORM_EPSILON).sqrt().recip();
+                scale(row, factor);
+                factor
+            },
+        );
         Normed { rows, factors: Rows::new(factors, 1) }
     }
 
     fn norm_backward(&self, Normed { rows, factors }: &Normed<Rows>, mut d_rows: Rows) -> Rows {
-        let width = rows.columns;
-        let pairs = d_rows.values_mut().chunks_mut(width).zip(rows.values.chunks(width));
-        for ((d_row, row), factor) in pairs.zip(factors.values()) {
-            let along = dot(row, d_row) / width as f32;
-            d_row
-                .iter_mut()
-                .zip(row)
-                .for_each(|(d_value, value)| *d_value = factor * (*d_value - along * value));
-        }
+        d_rows.map_rows(
+            #[inline(always)]
+            |index, d_row| {
+                let (row, factor) = (rows.row(index), factors.values[index]);
+                let along = dot(row, d_row) / row.len() as f32;
+                for (d_value, value) in d_row.iter_mut().zip(row) {
+                    *d_value = factor * (*d_value - along * value);
+                }
+            },
+        );
         d_rows
     }
 
@@ -159,7 +226,10 @@ impl Device for Cpu {
     fn mamba(&self, mixer: Mixer, projected: &Rows, mut state: Option<&mut MambaState>) -> (Rows, ()) {
         let (block, mut output) = (MambaBlock::new(mixer.sizes, &mixer.vectors.values()), Vec::new());
         for sequence in projected.values.chunks(mixer.length * projected.columns) {
-            output.extend(block.forward(sequence, state.take().unwrap_or(&mut MambaState::default())));
+            match state.take() {
+                Some(state) => output.extend(block.forward(sequence, state)),
+                None => block.forward_in_spans(sequence, &mut output),
+            }
         }
         (Rows::new(output, mixer.sizes.inner_width()), ())
     }
@@ -170,24 +240,22 @@ impl Device for Cpu {
         let [sequences, d_outputs] =
             [projected, d_output].map(|rows| rows.values.chunks(mixer.length * rows.columns));
         for (sequence, d_output) in sequences.zip(d_outputs) {
-            d_projected.extend(block.backward(sequence, d_output, &mut d_vectors));
+            block.backward_in_spans(sequence, d_output, &mut d_projected, &mut d_vectors);
         }
         (Rows::new(d_projected, projected.columns), Rows::new(d_vectors, 1))
     }
 
     fn cross_entropy(&self, mut logits: Rows, targets: &[u32]) -> (f32, Rows) {
-        let negative_log_likelihood = |(row, &target): (&mut [f32], &u32)| {
-            let logit = row[target as usize];
-            let log_sum_exp = with_simd(
-                #[inline(always)]
-                || softmax(row),
-            );
-            row[target as usize] -= 1.0;
-            f64::from(log_sum_exp - logit)
-        };
-        let vocab = logits.columns;
-        let nats: f64 = logits.values_mut().chunks_mut(vocab).zip(targets).map(negative_log_likelihood).sum();
-        (nats as f32, logits)
+        let nats = logits.map_rows(
+            #[inline(always)]
+            |index, row| {
+                let target = targets[index] as usize;
+                let (logit, log_sum_exp) = (row[target], softmax(row));
+                row[target] -= 1.0;
+                f64::from(log_sum_exp - logit)
+            },
+        );
+        (nats.iter().sum::<f64>() as f32, logits)
     }
 }
 

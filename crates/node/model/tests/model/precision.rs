@@ -1,0 +1,49 @@
+//! Passes that are wide enough to be multiplied at half precision, and on several threads.
+
+use hivemesh_model::{Batch, Bits, Cpu, ModelSpec, Pass, Quantized, Routes, Trunk};
+
+use crate::{dot, moved, noise, rng, tokens};
+
+/// The loss and each shard's gradient, with random weights, and experts that only scale what they are sent.
+fn learn(preset: &ModelSpec, place: impl FnOnce(Pass) -> Pass) -> (f32, Vec<Vec<f32>>) {
+    // Every token visits every expert, so that no rounding changes a choice.
+    let spec = ModelSpec {
+        vocab: 600,
+        width: 320,
+        heads: 4,
+        head_width: 64,
+        context: 150,
+        expert_width: 128,
+        grid: vec![4, 2],
+        top_k: 8 / preset.expert_layers(),
+        ..preset.clone()
+    };
+    spec.validate().expect("it is a valid model");
+    let (mut trunk, mut rng) = (Trunk::initial(&spec), rng(1));
+    for part in spec.shard_parts() {
+        let weights = Vec::from_iter(noise(&mut rng, spec.shard_len(part)).iter().map(|weight| 0.1 * weight));
+        trunk.load_shard(part, Quantized::new(&weights, weights.len(), Bits::Eight).into()).expect("it fits");
+    }
+    let scaled = |(visit, rows): (usize, Vec<f32>)| Some(moved(&rows, 0.1 * visit as f32, &rows));
+    let mut pass = place(Pass::begin(&trunk, Batch::new(tokens(&mut rng, &spec, 2 * 151), 150)));
+    let visits = pass.dispatch(&Routes::full(&spec));
+    pass.combine(visits.into_iter().map(|visit| visit.rows).enumerate().map(scaled).collect());
+    let (loss, sent) = (pass.loss(), pass.output_gradients());
+    pass.backward(sent.into_iter().flatten().enumerate().map(scaled).collect());
+    (loss, pass.take_gradients().map(|(_, gradient)| gradient).collect())
+}
+
+#[test]
+fn a_pass_that_learns_is_near_one_at_full_precision_and_the_same_on_any_number_of_threads() {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(3).build().unwrap();
+    for preset in ModelSpec::forms_of_preset("tiny").unwrap() {
+        let (half, full) = (learn(&preset, |pass| pass), learn(&preset, |pass| pass.on(Cpu::default())));
+        assert!((half.0 - full.0).abs() < 1e-3, "{} against {}", half.0, full.0);
+        for (shard, (half, full)) in half.1.iter().zip(&full.1).enumerate() {
+            let error = moved(half, -1.0, full);
+            let share = (dot(&error, &error) / dot(full, full)).sqrt();
+            assert!(share < 0.01, "shard {shard} is off by {share}");
+        }
+        assert!(pool.install(|| learn(&preset, |pass| pass)) == half);
+    }
+}
