@@ -173,9 +173,14 @@ impl MatrixState {
     /// Preconditions the momentum, normalizes it by Muon or Adam, and preconditions it again. That is steepest
     /// descent in the whitened inputs, so the learning rate bounds the change in the matrix's output.
     fn step(&mut self, weights: &mut [f32], gradient: &[f32], ema_rates: EmaRates, learning_rate: f32) {
-        update_ema(&mut self.momentum, ema_rates.momentum, gradient);
-        let mut update = self.momentum.clone();
-        update_ema(&mut update, NESTEROV_WEIGHT, gradient);
+        // A few thousand numbers at a time stay in the cache between these passes.
+        let mut update = Vec::with_capacity(gradient.len());
+        for (momentum, gradient) in self.momentum.chunks_mut(2048).zip(gradient.chunks(2048)) {
+            let start = update.len();
+            update_ema(momentum, ema_rates.momentum, gradient);
+            update.extend_from_slice(momentum);
+            update_ema(&mut update[start..], NESTEROV_WEIGHT, gradient);
+        }
         self.preconditioner.update(gradient, ema_rates.second_moment);
         self.preconditioner.apply(&mut update);
         match &mut self.second_moments {

@@ -3,7 +3,10 @@
 //! A swarm takes few steps on huge batches, so each step must make the most of its gradient. Muon steps equally far
 //! along all of the gradient's singular vectors.
 
-use crate::kernels::matrix::{add_matmul, add_scaled, dot, matmul, root_mean_square, scale, view};
+use faer::{Accum, MatMut, MatRef};
+
+use crate::kernels::matrix::{add_scaled, dot, root_mean_square, scale, view};
+use crate::kernels::product::Precision::Half;
 
 /// Jordan's polynomial. Each iteration multiplies small singular values by the first number, and keeps the rest near 1.
 const NEWTON_SCHULZ: [f32; 3] = [3.4445, -4.7750, 2.0315];
@@ -22,21 +25,23 @@ pub(crate) fn orthogonalize(matrix: &mut Vec<f32>, columns: usize) {
     let is_wide = rows.nrows() <= columns;
     let wide = if is_wide { rows } else { rows.transpose() };
     let side = wide.nrows();
-    let root = inverse_square_root(matmul(wide, wide.transpose()), side);
-    *matrix = if is_wide { matmul(view(&root, side), rows) } else { matmul(rows, view(&root, side)) };
+    let root = inverse_square_root(symmetric_product(wide, wide.transpose()), side);
+    *matrix =
+        if is_wide { Half.product(view(&root, side), rows) } else { Half.product(rows, view(&root, side)) };
     let size = root_mean_square(matrix);
     scale(matrix, size.recip());
 }
 
 /// Roughly, and only for a symmetric matrix whose eigenvalues are between 0 and 1.
 fn inverse_square_root(mut gram: Vec<f32>, side: usize) -> Vec<f32> {
-    let times = |left: &[f32], right: &[f32]| matmul(view(left, side), view(right, side));
+    // All of these matrices are polynomials in the first, so their products are symmetric.
+    let times = |left: &[f32], right: &[f32]| symmetric_product(view(left, side), view(right, side));
     let [constant, linear, square] = NEWTON_SCHULZ;
     let factor_for = |gram: &[f32]| {
-        let mut factor = vec![0.0; gram.len()];
-        factor.iter_mut().step_by(side + 1).for_each(|entry| *entry = constant);
+        let mut factor = times(gram, gram);
+        scale(&mut factor, square);
         add_scaled(&mut factor, linear, gram);
-        add_matmul(&mut factor, square, view(gram, side), view(gram, side));
+        factor.iter_mut().step_by(side + 1).for_each(|entry| *entry += constant);
         factor
     };
     let mut factor = factor_for(&gram);
@@ -44,14 +49,65 @@ fn inverse_square_root(mut gram: Vec<f32>, side: usize) -> Vec<f32> {
     for _ in 1..ITERATIONS {
         gram = times(&factor, &times(&gram, &factor));
         factor = factor_for(&gram);
-        root = times(&factor, &root);
+        // Mirrored, this one's rounding errors would carry the strong directions into the faint ones.
+        root = Half.product(view(&factor, side), view(&root, side));
     }
     root
+}
+
+/// A product that is known to be symmetric, so that most of what lies above its diagonal needn't be computed.
+fn symmetric_product(left: MatRef<f32>, right: MatRef<f32>) -> Vec<f32> {
+    const BLOCK: usize = 128;
+    let side = left.nrows();
+    let mut product = vec![0.0; side * side];
+    for start in (0..side).step_by(BLOCK) {
+        let end = side.min(start + BLOCK);
+        let (above, rows) = product[..end * side].split_at_mut(start * side);
+        let place = MatMut::from_row_major_slice_mut(rows, end - start, side).get_mut(.., ..end);
+        Half.multiply(place, Accum::Replace, left.get(start..end, ..), right.get(.., ..end), 1.0);
+        // Eight rows at a time stay in the cache, even if they are a power of two apart.
+        for (first, rows) in (start..).step_by(8).zip(rows.chunks(8 * side)) {
+            for (column, mirrored) in above.chunks_mut(side).enumerate() {
+                mirrored[first..]
+                    .iter_mut()
+                    .zip(rows.chunks(side))
+                    .for_each(|(entry, row)| *entry = row[column]);
+            }
+        }
+    }
+    product
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The iterations enlarge faint directions 140 times, and rounding errors with them.
+    #[test]
+    fn a_large_matrix_of_low_rank_is_evened_out_and_gains_no_other_directions() {
+        let wave = |frequency: usize, at: usize, len: usize| {
+            (std::f32::consts::TAU * (frequency * at) as f32 / len as f32).sin()
+        };
+        for (rows, columns) in [(300, 700), (700, 300)] {
+            let direction = |index| {
+                Vec::from_iter(
+                    (0..rows * columns)
+                        .map(|at| 2.0 * wave(index, at / columns, rows) * wave(index, at % columns, columns)),
+                )
+            };
+            let (directions, mut matrix) = ([1, 2, 3].map(direction), vec![0.0; rows * columns]);
+            directions
+                .iter()
+                .zip([50.0, 5.0, 0.5])
+                .for_each(|(direction, size)| add_scaled(&mut matrix, size, direction));
+            orthogonalize(&mut matrix, columns);
+            let sizes = directions.map(|direction| dot(&direction, &matrix) / matrix.len() as f32);
+            assert!(
+                sizes.iter().all(|size| (0.35..0.8).contains(size)) && dot(&sizes, &sizes) > 0.99,
+                "{sizes:?}"
+            );
+        }
+    }
 
     #[test]
     fn faint_directions_get_about_as_large_a_step_as_strong_ones() {

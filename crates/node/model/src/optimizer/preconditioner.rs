@@ -10,7 +10,8 @@ use faer::Mat;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::kernels::matrix::{add_matmul, dot, matmul, scale, view};
+use crate::kernels::matrix::{dot, scale, view};
+use crate::kernels::product::Precision::Half;
 
 /// The directions that get a variance of their own. At full size, 24 and 64 were worse.
 const RANK: usize = 160;
@@ -53,9 +54,9 @@ impl Preconditioner {
             return;
         }
         let gradient = view(gradient, columns);
-        let mut along = matmul(gradient, self.basis.as_ref());
+        let mut along = Half.product(gradient, self.basis.as_ref());
         scale(&mut along, ema_rate / mean_variance);
-        let new = matmul(gradient.transpose(), view(&along, rank));
+        let new = Half.product(gradient.transpose(), view(&along, rank));
         let moved = |row, column| {
             new[row * rank + column]
                 + self.basis[(row, column)] * ((1.0 - ema_rate) * self.variances[column] + SHIFT)
@@ -74,12 +75,12 @@ impl Preconditioner {
         let corrections: Vec<f32> =
             self.variances.iter().map(|&variance| gain(variance) - gain(rest)).collect();
         let basis = self.basis.as_ref();
-        let mut along = matmul(view(rows, columns), basis);
+        let mut along = Half.product(view(rows, columns), basis);
         for row in along.chunks_mut(rank) {
             row.iter_mut().zip(&corrections).for_each(|(along, correction)| *along *= correction);
         }
         scale(rows, gain(rest));
-        add_matmul(rows, 1.0, view(&along, rank), basis.transpose());
+        Half.add_product(rows, 1.0, view(&along, rank), basis.transpose());
     }
 }
 
