@@ -3,8 +3,6 @@
 //! A swarm takes few steps on huge batches, so each step must make the most of its gradient. Muon steps equally far
 //! along all of the gradient's singular vectors.
 
-use faer::{Accum, MatMut, MatRef};
-
 use crate::kernels::matrix::{add_scaled, dot, root_mean_square, scale, view};
 use crate::kernels::product::Precision::Half;
 
@@ -25,7 +23,7 @@ pub(crate) fn orthogonalize(matrix: &mut Vec<f32>, columns: usize) {
     let is_wide = rows.nrows() <= columns;
     let wide = if is_wide { rows } else { rows.transpose() };
     let side = wide.nrows();
-    let root = inverse_square_root(symmetric_product(wide, wide.transpose()), side);
+    let root = inverse_square_root(Half.product(wide, wide.transpose()), side);
     *matrix =
         if is_wide { Half.product(view(&root, side), rows) } else { Half.product(rows, view(&root, side)) };
     let size = root_mean_square(matrix);
@@ -34,14 +32,13 @@ pub(crate) fn orthogonalize(matrix: &mut Vec<f32>, columns: usize) {
 
 /// Roughly, and only for a symmetric matrix whose eigenvalues are between 0 and 1.
 fn inverse_square_root(mut gram: Vec<f32>, side: usize) -> Vec<f32> {
-    // All of these matrices are polynomials in the first, so their products are symmetric.
-    let times = |left: &[f32], right: &[f32]| symmetric_product(view(left, side), view(right, side));
+    let times = |left: &[f32], right: &[f32]| Half.product(view(left, side), view(right, side));
     let [constant, linear, square] = NEWTON_SCHULZ;
     let factor_for = |gram: &[f32]| {
-        let mut factor = times(gram, gram);
-        scale(&mut factor, square);
+        let mut factor = vec![0.0; gram.len()];
+        factor.iter_mut().step_by(side + 1).for_each(|entry| *entry = constant);
         add_scaled(&mut factor, linear, gram);
-        factor.iter_mut().step_by(side + 1).for_each(|entry| *entry += constant);
+        Half.add_product(&mut factor, square, view(gram, side), view(gram, side));
         factor
     };
     let mut factor = factor_for(&gram);
@@ -49,33 +46,9 @@ fn inverse_square_root(mut gram: Vec<f32>, side: usize) -> Vec<f32> {
     for _ in 1..ITERATIONS {
         gram = times(&factor, &times(&gram, &factor));
         factor = factor_for(&gram);
-        // Mirrored, this one's rounding errors would carry the strong directions into the faint ones.
-        root = Half.product(view(&factor, side), view(&root, side));
+        root = times(&factor, &root);
     }
     root
-}
-
-/// A product that is known to be symmetric, so that most of what lies above its diagonal needn't be computed.
-fn symmetric_product(left: MatRef<f32>, right: MatRef<f32>) -> Vec<f32> {
-    const BLOCK: usize = 128;
-    let side = left.nrows();
-    let mut product = vec![0.0; side * side];
-    for start in (0..side).step_by(BLOCK) {
-        let end = side.min(start + BLOCK);
-        let (above, rows) = product[..end * side].split_at_mut(start * side);
-        let place = MatMut::from_row_major_slice_mut(rows, end - start, side).get_mut(.., ..end);
-        Half.multiply(place, Accum::Replace, left.get(start..end, ..), right.get(.., ..end), 1.0);
-        // Eight rows at a time stay in the cache, even if they are a power of two apart.
-        for (first, rows) in (start..).step_by(8).zip(rows.chunks(8 * side)) {
-            for (column, mirrored) in above.chunks_mut(side).enumerate() {
-                mirrored[first..]
-                    .iter_mut()
-                    .zip(rows.chunks(side))
-                    .for_each(|(entry, row)| *entry = row[column]);
-            }
-        }
-    }
-    product
 }
 
 #[cfg(test)]
