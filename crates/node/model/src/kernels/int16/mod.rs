@@ -79,6 +79,11 @@ impl<'a> Vectors<'a> {
         Self { rows: Rows::Floats(rows.collect()), are_rows }
     }
 
+    /// Stored columns are packed a whole group at a time, so that each group is read once.
+    fn packed_at_once(&self) -> usize {
+        if matches!(self.rows, Rows::Codes(_)) && !self.are_rows { 2 * STRIP } else { STRIP }
+    }
+
     fn columns_of(operand: Operand<'a>) -> Self {
         match operand {
             Operand::Floats(matrix) => Self::rows_of(matrix.transpose()),
@@ -158,27 +163,33 @@ impl Product<'_> {
     fn streaming(&self, result: &mut [&mut [f32]], weights: &[&[Group]]) {
         let (block_rows, block_depth) = match self.right.are_rows {
             true => (STRIP, DEPTH),
-            false => [(FETCHED_AHEAD / self.columns.next_power_of_two()).clamp(STRIP, DEPTH / 2); 2].into(),
+            false => {
+                [(FETCHED_AHEAD / self.columns.next_power_of_two()).clamp(DEPTH / 4, DEPTH / 2); 2].into()
+            }
         };
         let depths = || pieces(0..self.depth, block_depth);
         let left = Vec::from_iter(depths().map(|depth| self.packed_left(0..result.len(), &depth)));
-        let mut strip = vec![Line::default(); 2 * panel_len(&(0..block_depth.min(self.depth)))];
+        let at_once = self.right.packed_at_once();
+        let mut strips =
+            vec![Line::default(); at_once / PANEL * panel_len(&(0..block_depth.min(self.depth)))];
         let pace = (UNROLLED * size_of::<Group>()).div_ceil(result.len());
-        let mut multiply_strip = |columns: Range<usize>, depth: Range<usize>, upcoming: &mut Upcoming| {
-            let strip = &mut strip[..2 * panel_len(&depth)];
-            self.set.pack(&self.right, columns.clone(), &depth, strip);
+        let mut pack_and_multiply = |columns: Range<usize>, depth: Range<usize>, upcoming: &mut Upcoming| {
+            let strips = &mut strips[..at_once / PANEL * panel_len(&depth)];
+            self.set.pack(&self.right, columns.clone(), &depth, strips);
             let panels = left[depth.start / block_depth].chunks(panel_len(&depth));
             for (rows, panel) in result.chunks_mut(PANEL).zip(panels) {
-                self.set.multiply_panel(self.target(rows, columns.clone(), &depth), panel, strip, upcoming);
+                for (columns, strip) in pieces(columns.clone(), STRIP).zip(strips.chunks(2 * panel.len())) {
+                    self.set.multiply_panel(self.target(rows, columns, &depth), panel, strip, upcoming);
+                }
             }
         };
         for block in pieces(0..weights.len(), block_rows) {
             let next = weights.get(block.end).map(|row| Upcoming { address: row.as_ptr().cast(), pace });
             let next = &mut next.unwrap_or_else(Upcoming::nothing);
             match self.right.are_rows {
-                true => depths().for_each(|depth| multiply_strip(block.clone(), depth, next)),
-                false => pieces(0..self.columns, STRIP)
-                    .for_each(|columns| multiply_strip(columns, block.clone(), next)),
+                true => depths().for_each(|depth| pack_and_multiply(block.clone(), depth, next)),
+                false => pieces(0..self.columns, at_once)
+                    .for_each(|columns| pack_and_multiply(columns, block.clone(), next)),
             }
         }
     }

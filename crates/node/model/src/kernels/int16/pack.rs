@@ -35,7 +35,8 @@ pub(super) fn pack(source: &Vectors, vectors: Range<usize>, depth: &Range<usize>
             }
         }
     } else {
-        for (vectors, strip) in pieces(vectors, STRIP).zip(strips.chunks_mut(2 * panel_len)) {
+        let count = source.packed_at_once();
+        for (vectors, strip) in pieces(vectors, count).zip(strips.chunks_mut(count / PANEL * panel_len)) {
             match &source.rows {
                 Rows::Floats(rows) => float_columns(&rows[depth.clone()], vectors.start, strip),
                 Rows::Codes(rows) => code_columns(&rows[depth.clone()], vectors.start, strip),
@@ -164,11 +165,13 @@ fn code_rows(rows: [&[Group]; 8], panel: &mut [Line], half: usize) {
     }
 }
 
-/// As [`code_rows`], but here the strip's vectors have the same groups, and so the same scale.
+/// As [`code_rows`], for a group's two strips. Their vectors have the same groups, and so the same scale.
 #[target_feature(enable = "avx2,fma")]
-fn code_columns(rows: &[&[Group]], first: usize, strip: &mut [Line]) {
-    let (group, half) = (first / GROUP_SIZE, first / STRIP % 2);
-    let (low, high) = strip.split_at_mut(strip.len() / 2);
+fn code_columns(rows: &[&[Group]], first: usize, strips: &mut [Line]) {
+    let (group, panel_len) = (first / GROUP_SIZE, strips.len() / 4);
+    let mut panels = strips.chunks_mut(panel_len);
+    let mut strips =
+        [[(); 2]; 2].map(|strip| strip.map(|()| &mut panels.next().unwrap_or_default()[..panel_len]));
     // Unpacking works within 128-bit lanes, and this order makes up for that.
     let (order, zero) = (_mm256_setr_epi32(0, 2, 4, 6, 1, 3, 5, 7), _mm256_setzero_si256());
     let mut scales = [0.0; DEPTH];
@@ -182,21 +185,22 @@ fn code_columns(rows: &[&[Group]], first: usize, strip: &mut [Line]) {
         let [first, second] = cast(rounded(cast(scales), inverse));
         *shares = cast(_mm_packs_epi32(first, second));
     }
-    low[0].0 = cast([_mm256_mul_ps(scale, _mm256_set1_ps(CODE_MAX)); 2]);
-    high[0] = low[0];
+    for panel in strips.as_flattened_mut() {
+        panel[0].0 = cast([_mm256_mul_ps(scale, _mm256_set1_ps(CODE_MAX)); 2]);
+    }
 
     // The left side is padded with zeros, so what these panels have beyond the last row doesn't matter.
-    for ((low, high), (rows, &shares)) in
-        low[1..].iter_mut().zip(&mut high[1..]).zip(rows.chunks(2).zip(shares.as_flattened()))
-    {
-        let (even, odd) = (&rows[0][group], &rows[rows.len() - 1][group]);
-        let shares = _mm256_set1_epi32(shares);
-        let even = _mm256_permutevar8x32_epi32(half_of(even, half), order);
-        let odd = _mm256_permutevar8x32_epi32(half_of(odd, half), order);
-        for (line, pairs) in [(low, _mm256_unpacklo_epi8(even, odd)), (high, _mm256_unpackhi_epi8(even, odd))]
-        {
-            line.0[0] = cast(_mm256_mulhrs_epi16(_mm256_unpacklo_epi8(zero, pairs), shares));
-            line.0[1] = cast(_mm256_mulhrs_epi16(_mm256_unpackhi_epi8(zero, pairs), shares));
+    for (line, (rows, &shares)) in (1..panel_len).zip(rows.chunks(2).zip(shares.as_flattened())) {
+        let (even, odd, shares) = (&rows[0][group], &rows[rows.len() - 1][group], _mm256_set1_epi32(shares));
+        for (half, [low, high]) in strips.iter_mut().enumerate() {
+            let even = _mm256_permutevar8x32_epi32(half_of(even, half), order);
+            let odd = _mm256_permutevar8x32_epi32(half_of(odd, half), order);
+            for (panel, pairs) in
+                [(low, _mm256_unpacklo_epi8(even, odd)), (high, _mm256_unpackhi_epi8(even, odd))]
+            {
+                panel[line].0[0] = cast(_mm256_mulhrs_epi16(_mm256_unpacklo_epi8(zero, pairs), shares));
+                panel[line].0[1] = cast(_mm256_mulhrs_epi16(_mm256_unpackhi_epi8(zero, pairs), shares));
+            }
         }
     }
 }
