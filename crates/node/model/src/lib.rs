@@ -13,7 +13,7 @@
 //! | for | in | read |
 //! | --- | --- | --- |
 //! | the two architectures | `architecture/` | `description.rs`, `presets.rs`, `layout.rs` |
-//! | the arithmetic | `kernels/` | `device.rs`, `cpu/` |
+//! | the arithmetic | `kernels/` | `device.rs`, `cpu/`, `product.rs`, `int16/` |
 //! | top-k routing and load balancing | `architecture/` | `routes.rs`, `moe.rs`, `balance.rs` |
 //! | the optimizer | `optimizer/` | `mod.rs`, `hyperparameters.rs`, `muon.rs`, `preconditioner.rs` |
 //! | quantization | `codecs/` | `quantized.rs` at 8 bits, `eden.rs` at 1 to 4 |

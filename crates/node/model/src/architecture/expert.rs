@@ -100,7 +100,10 @@ impl<'a> Expert<'a> {
     pub fn forward(&self, x: &[f32]) -> Vec<f32> {
         let [input, output] = self.matrices();
         let mut active = self.precision.product(view(x, self.width), input.transpose());
-        active.iter_mut().for_each(|value| *value = value.max(0.0).powi(2));
+        with_simd(
+            #[inline(always)]
+            || active.iter_mut().for_each(|value| *value = value.max(0.0).powi(2)),
+        );
         self.precision.product(view(&active, self.hidden), output.transpose())
     }
 

@@ -244,11 +244,14 @@ impl Quantized {
                 Bits::Eight => {
                     let rows = values.chunks_mut(width).zip(bytes.chunks(self.bits.row_bytes(width)));
                     for (row, bytes) in rows {
-                        for (group, bytes) in row.chunks_mut(GROUP_SIZE).zip(bytes.chunks(2 + GROUP_SIZE)) {
-                            let scale = bf16::from_le_bytes([bytes[0], bytes[1]]).to_f32();
-                            for (value, &code) in group.iter_mut().zip(&bytes[2..]) {
-                                *value = f32::from(code as i8) * scale;
-                            }
+                        // Groups of a known length need no loop of their own.
+                        let ((groups, last), (whole, last_bytes)) =
+                            (row.as_chunks_mut::<GROUP_SIZE>(), bytes.as_chunks::<{ 2 + GROUP_SIZE }>());
+                        for (group, &bytes) in groups.iter_mut().zip(whole) {
+                            dequantize_group(&bytes, group);
+                        }
+                        if !last.is_empty() {
+                            dequantize_group(last_bytes, last);
                         }
                     }
                 }
@@ -260,6 +263,14 @@ impl Quantized {
                 }
             },
         );
+    }
+}
+
+#[inline(always)]
+fn dequantize_group(bytes: &[u8], group: &mut [f32]) {
+    let scale = f32::from_bits(u32::from_le_bytes([0, 0, bytes[0], bytes[1]]));
+    for (value, &code) in group.iter_mut().zip(&bytes[2..]) {
+        *value = f32::from(code as i8) * scale;
     }
 }
 

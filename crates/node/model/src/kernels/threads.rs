@@ -2,6 +2,9 @@
 //!
 //! The caller decides how many, by running the model inside a rayon pool. Outside one, all work stays on the calling
 //! thread. Kernels cut their work by its shape alone, so results are the same for any number of threads.
+//!
+//! A node doesn't use a pool yet, since it charges a job only the time of the job's own thread. It should once that
+//! counts the pool's threads too, and when it has idle cores. `journal/processor-arithmetic.md` has the gain.
 
 use rayon::prelude::*;
 
