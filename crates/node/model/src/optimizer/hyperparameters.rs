@@ -59,7 +59,7 @@ impl Hyperparameters {
             Weight::Embedding => 0.03 * self.vocabulary_factor,
             Weight::Query(_) | Weight::Key(_) => 0.08 * unit,
             Weight::Value(_) | Weight::Output(_) => 0.04 * unit,
-            Weight::MambaInput(_) | Weight::MambaOutput(_) => 0.04 * unit,
+            Weight::MambaInput(_) | Weight::MambaOutput(_) => 0.02 * unit,
             Weight::MambaVectors(_) => 0.02,
             Weight::Gate(_) => 0.008 * unit,
             Weight::Down(_) | Weight::Up(_) => 0.012 * unit,
