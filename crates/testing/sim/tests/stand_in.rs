@@ -91,6 +91,22 @@ fn a_toy_experts_checkpoint_is_a_kth_of_looms_but_only_in_a_stand_in() {
 }
 
 #[test]
+fn a_toy_of_nemotron_h_shrinks_as_much_and_trains() {
+    let stock = "model.architecture=nemotron_h";
+    for scale in [4, 8, 16] {
+        let ballast = format!("model.ballast={scale}");
+        let [old, new] = ["model.architecture=hivemesh", stock].map(|architecture| {
+            scenario(&[architecture, &ballast]).unwrap().stand_in().unwrap().unwrap().model_spec()
+        });
+        assert!(new.trunk_params().abs_diff(old.trunk_params()) < old.trunk_params() / 5, "at {scale}");
+        assert!(new.shards().abs_diff(old.shards()) < old.shards() / 2, "at {scale}");
+    }
+    let scenario = scenario(&[&SMALLER[..], &[stock]].concat()).unwrap();
+    let outcome = StandIn::new(&scenario, &costs(scenario.model_spec(), 1e-5)).unwrap().run();
+    assert!(outcome.passed() && figures(&outcome).useful_tokens_per_s > 4000.0, "{outcome}");
+}
+
+#[test]
 fn jobs_take_their_measured_time_and_share_the_cores() {
     let (spec, row_s) = (ModelSpec::tiny(), 0.5);
     let seconds_for = |jobs| {

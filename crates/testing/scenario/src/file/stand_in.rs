@@ -2,7 +2,7 @@
 //! figure is scaled as it is.
 
 use hivemesh_history::StandsFor;
-use hivemesh_model::{ModelSpec, SHARD_PARAMS_MIN};
+use hivemesh_model::{Architecture, ModelSpec, NemotronH, SHARD_PARAMS_MIN};
 use toml::Table;
 
 use super::{FaultKind, Scenario, ScenarioError, Span};
@@ -76,7 +76,7 @@ fn toy_model(full: &ModelSpec, scale: usize) -> Result<ModelSpec, String> {
     let rest = (scale.pow(2) * width / full.width).max(1);
     let pinned = full.pinned();
     let smaller = |params: Option<usize>| params.map(|params| (params / scale).max(SHARD_PARAMS_MIN));
-    Ok(ModelSpec {
+    let toy = ModelSpec {
         grid,
         width,
         vocab: (full.vocab / rest).max(2),
@@ -87,5 +87,26 @@ fn toy_model(full: &ModelSpec, scale: usize) -> Result<ModelSpec, String> {
         shard_params: smaller(pinned.shard_params),
         vocabulary_shard_params: smaller(pinned.vocabulary_shard_params),
         ..pinned
-    })
+    };
+    Ok(with_narrower_mamba(toy, rest, scale))
+}
+
+/// A Mamba block's matrices need only be `rest` times narrower. But its vectors don't shrink with the trunk's width, and
+/// are pushed whole. So the block is made `scale` times narrower still, and attention gets the weights that it loses.
+fn with_narrower_mamba(toy: ModelSpec, rest: usize, scale: usize) -> ModelSpec {
+    let narrower = |factor: usize| {
+        let mut toy = toy.clone();
+        if let Architecture::NemotronH(NemotronH { mamba, .. }) = &mut toy.architecture {
+            let heads = mamba.heads.div_ceil(factor);
+            (mamba.heads, mamba.head_width) = (heads, (mamba.inner_width() / factor / heads).max(1));
+        }
+        toy
+    };
+    let (in_proportion, narrow) = (narrower(rest), narrower(rest * scale));
+    let each_head =
+        ModelSpec { heads: narrow.heads + 1, ..narrow.clone() }.trunk_params() - narrow.trunk_params();
+    match in_proportion.trunk_params().saturating_sub(narrow.trunk_params()).checked_div(each_head) {
+        Some(more) => ModelSpec { heads: narrow.heads + more, ..narrow },
+        None => in_proportion,
+    }
 }
