@@ -9,7 +9,16 @@ use crate::{TIMING, rng, small, tokens};
 
 #[test]
 fn the_model_learns_a_text_and_its_experts_hold_much_of_it() {
-    let spec = ModelSpec { grid: vec![4, 2, 2], context: 32, ..ModelSpec::tiny() };
+    learns_a_text(ModelSpec::tiny());
+}
+
+#[test]
+fn nemotron_h_learns_a_text_and_its_experts_hold_much_of_it() {
+    learns_a_text(ModelSpec::tiny_nemotron_h());
+}
+
+fn learns_a_text(preset: ModelSpec) {
+    let spec = ModelSpec { grid: vec![4, 2, 2], context: 32, ..preset };
     let text: Vec<u32> = include_str!("../../../../../LICENSE").bytes().map(u32::from).collect();
     let (mut solo, mut rng) = (Solo::new(&spec), rng(1));
     for _ in 0..80 {
