@@ -15,7 +15,7 @@ mod signed_file;
 pub use file::{Data, RUN_FILE_FORMAT, RunFile, RunFileError, default_councils};
 pub use invite::{HostName, Invite, InviteError, MemberKey};
 pub use mixes::{KnownSnapshots, MixHistory, MixNote};
-pub use model::model_from_table;
+pub use model::{choose_architecture, fill_in, model_from_table};
 pub use orders::{Carry, ORDERS_MAX, Order, OrderSet, Replacement, SignedOrder};
 pub use organiser::Organiser;
 pub use schedule::{RATE_SCALE_MAX, Schedule, Validation};

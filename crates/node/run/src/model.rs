@@ -3,6 +3,29 @@
 use hivemesh_model::ModelSpec;
 use toml::{Table, Value};
 
+/// These sizes go together with others that differ between a preset's two forms. For example, `top_k = 2` would leave a
+/// `nemotron_h` a quarter of its visits to experts.
+const SIZES_OF_ONE_ARCHITECTURE: [&str; 9] = [
+    "width",
+    "heads",
+    "head_width",
+    "expert_width",
+    "expert_hidden",
+    "top_k",
+    "rounds",
+    "lagged_embedding",
+    "dense_params",
+];
+
+/// Gives a new run of `tiny` the architecture that stock programs load, unless its `[model]` has sizes that were
+/// written for the other. `loom` learns more slowly in that form, and must ask for it (journal/stock-architecture.md).
+pub fn choose_architecture(table: &mut Table) {
+    let is_resized = SIZES_OF_ONE_ARCHITECTURE.iter().any(|&size| table.contains_key(size));
+    if table.get("preset").and_then(Value::as_str) == Some("tiny") && !is_resized {
+        table.entry("architecture").or_insert("nemotron_h".into());
+    }
+}
+
 /// The spec is not validated yet. `architecture` may be a name, or a table of what differs from the preset's.
 /// Without it the architecture is `hivemesh`, as in every file from before there was a choice.
 pub fn model_from_table(mut table: Table) -> Result<ModelSpec, String> {
@@ -22,7 +45,8 @@ pub fn model_from_table(mut table: Table) -> Result<ModelSpec, String> {
     table.try_into().map_err(|error: toml::de::Error| error.to_string())
 }
 
-fn fill_in(table: &mut Table, defaults: Table) {
+/// Adds the keys that `table` lacks, at any depth.
+pub fn fill_in(table: &mut Table, defaults: Table) {
     for (key, default) in defaults {
         match (table.get_mut(&key), default) {
             (Some(Value::Table(inner)), Value::Table(defaults)) => fill_in(inner, defaults),
@@ -45,6 +69,23 @@ mod tests {
         assert_eq!(loom_with(""), ModelSpec::loom());
         assert_eq!(loom_with("architecture = 'hivemesh'"), ModelSpec::loom());
         assert!(!serde_json::to_string(&ModelSpec::loom()).unwrap().contains("architecture"));
+    }
+
+    #[test]
+    fn a_new_run_is_nemotron_h_unless_its_sizes_were_written_for_the_other() {
+        let kind_with = |keys: &str| {
+            let mut table = format!("preset = 'tiny'\n{keys}").parse().unwrap();
+            choose_architecture(&mut table);
+            model_from_table(table).unwrap().architecture.kind()
+        };
+        assert_eq!(
+            ["", "layers = 2\ngrid = [2, 4]", "top_k = 2\narchitecture = 'nemotron_h'"].map(kind_with),
+            ["nemotron_h"; 3]
+        );
+        assert_eq!(
+            ["top_k = 2", "lagged_embedding = true", "architecture = 'hivemesh'"].map(kind_with),
+            ["hivemesh"; 3]
+        );
     }
 
     #[test]

@@ -57,7 +57,7 @@ pub struct Args {
     licence: Option<String>,
     #[arg(long, default_value = "tiny", value_parser = ["tiny", "loom"])]
     preset: String,
-    /// Changes one of the model's sizes, such as grid=[4,4,4] or dense_params=100000
+    /// Changes one of the model's settings, such as grid=[4,4,4], architecture=nemotron_h or dense_params=100000
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
     /// Start from the model in a folder that `export` wrote, with its sizes and its tokenizer. Only its context can be --set
@@ -164,8 +164,16 @@ fn is_free(dir: &Path) -> bool {
 fn draft_run_file(args: &Args, dir: &Path) -> Result<RunFile> {
     let mut model = toml::Table::from_iter([("preset".into(), args.preset.as_str().into())]);
     for setting in &args.set {
-        let parsed = setting.trim_start_matches("model.").parse::<toml::Table>();
-        model.extend(parsed.map_err(|_| anyhow!("--set {setting} is not KEY=VALUE, such as grid=[4,4,4]"))?);
+        let malformed = || anyhow!("--set {setting} is not KEY=VALUE, such as grid=[4,4,4]");
+        let (key, value) = setting.trim_start_matches("model.").split_once('=').ok_or_else(malformed)?;
+        // A name needs no quotes, which a shell would take off anyway.
+        let parsed = format!("{key}={value}").parse().or_else(|_| format!("{key}={value:?}").parse());
+        let earlier = std::mem::replace(&mut model, parsed.map_err(|_| malformed())?);
+        hivemesh_run::fill_in(&mut model, earlier);
+    }
+    // Trainers that bring their own text may bring their own layers too, and each of those needs experts.
+    if !args.data.is_empty() {
+        hivemesh_run::choose_architecture(&mut model);
     }
     let name = args.name.clone().unwrap_or_else(|| dir.file_name().unwrap_or_default().display().to_string());
     let file = toml::Table::from_iter([("name".into(), name.into()), ("model".into(), model.into())]);

@@ -1,6 +1,6 @@
 use hivemesh_history::Setup;
 use hivemesh_model::ModelSpec;
-use hivemesh_run::model_from_table;
+use hivemesh_run::{choose_architecture, model_from_table};
 use toml::{Table, Value};
 
 use super::Scenario;
@@ -33,6 +33,7 @@ impl Scenario {
     pub(super) fn resolve_model(&self) -> Result<ModelSpec, String> {
         let mut overrides = self.model.clone();
         overrides.entry("preset").or_insert("tiny".into());
+        choose_architecture(&mut overrides);
         let is_stand_in = overrides.remove("ballast").is_some();
         let expert_params = take_count(&mut overrides, "expert_params")?;
 
