@@ -40,6 +40,9 @@ pub struct Mamba {
     pub heads: usize,
     pub head_width: usize,
     /// The numbers of state that each channel has. With none, the block is a short gated convolution.
+    ///
+    /// The presets have none: it gained nothing at contexts up to 512, and a graphics card can't run it yet. Try 8 at a
+    /// context of 1,024, where it gained a toy 0.02 to 0.06 bits a byte (journal/stock-architecture.md).
     pub state: usize,
 }
 

@@ -49,29 +49,30 @@ impl Weight {
         let unit = (self.shape(spec)[1] as f32).sqrt().recip();
         match self {
             Self::Embedding => 1.0,
-            Self::Value(_)
-            | Self::MambaInput(_)
-            | Self::MambaOutput(_)
-            | Self::Down(_)
-            | Self::Up(_)
-            | Self::ExpertInput => unit,
+            Self::Value(_) | Self::MambaInput(_) | Self::Down(_) | Self::Up(_) | Self::ExpertInput => unit,
             Self::Query(_) | Self::Key(_) | Self::Head => 0.5 * unit,
             // An expert's score has a variance of 1, which the skew and the biases count on.
             Self::Gate(_) => unit / (spec.grid.len() as f32).sqrt(),
             // What adds to the residual stream starts small, so that it doesn't drown the embedding.
             Self::Output(_) => 0.1 * unit,
+            // But the last few bytes say as much as the newest.
+            Self::MambaOutput(_) if spec.vocab <= 256 => unit,
+            Self::MambaOutput(_) => 0.2 * unit,
             Self::ExpertOutput => 0.05 * unit,
             Self::HeadBias | Self::MambaVectors(_) | Self::Dense => 0.0,
         }
     }
 }
 
-/// The value at this place in [`Mamba::split_vectors`]' input. The heads forget at the rates of ALiBi's slopes.
+/// The value at this place in [`Mamba::split_vectors`]' input. Each head's state begins as a moving average, whose
+/// step is one of ALiBi's slopes.
 fn mamba_vectors(mamba: Mamba, place: usize) -> f32 {
     let Some(place) = place.checked_sub(CONVOLUTION_TAPS * mamba.convolved_width()) else {
         let lag = CONVOLUTION_TAPS - 1 - place % CONVOLUTION_TAPS;
         return if lag == LAGS[place / CONVOLUTION_TAPS % LAGS.len()] { TAP } else { 0.0 };
     };
-    let a_log = -6.0 * std::f32::consts::LN_2 * (place % mamba.heads) as f32 / mamba.heads as f32;
-    [0.0, a_log, 1.0][place / mamba.heads]
+    let step = (-6.0 * (place % mamba.heads) as f32 / mamba.heads as f32).exp2();
+    // Libraries' logarithms differ in their last bits, and all nodes must begin with the same weights.
+    let dt_bias = (16.0 * step.exp_m1().ln()).round() / 16.0;
+    [dt_bias, 0.0, 1.0][place / mamba.heads]
 }

@@ -48,12 +48,12 @@ impl ModelSpec {
     /// [`Self::tiny`] as `nemotron_h`, with the same experts and as many visits to them.
     pub fn tiny_nemotron_h() -> Self {
         let mamba = Mamba { heads: 6, head_width: 16, state: 0 };
-        Self { top_k: 8, architecture: nemotron_h(&["M", "*"], mamba), ..Self::tiny() }
+        Self { top_k: 8, architecture: nemotron_h(&["M", "*"], mamba, 4.0), ..Self::tiny() }
     }
 
     /// [`Self::loom`] as `nemotron_h`. Its experts are as large, but half as wide, which halves the calls' bytes.
     pub fn loom_nemotron_h() -> Self {
-        let architecture = nemotron_h(&["M", "*"], Mamba { heads: 26, head_width: 64, state: 0 });
+        let architecture = nemotron_h(&["M", "*"], Mamba { heads: 26, head_width: 64, state: 0 }, 2.0);
         Self { expert_width: 256, expert_hidden: 5632, top_k: 8, architecture, ..Self::loom() }
     }
 
@@ -67,7 +67,7 @@ impl ModelSpec {
     }
 }
 
-fn nemotron_h(mixers: &[&str], mamba: Mamba) -> Architecture {
+fn nemotron_h(mixers: &[&str], mamba: Mamba, routed_scale: f32) -> Architecture {
     let mixers = mixers.iter().map(|&layer| layer.into()).collect();
-    Architecture::NemotronH(NemotronH { mixers, mamba, routed_scale: 4.0 })
+    Architecture::NemotronH(NemotronH { mixers, mamba, routed_scale })
 }
