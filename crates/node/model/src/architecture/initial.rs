@@ -65,14 +65,12 @@ impl Weight {
 }
 
 /// The value at this place in [`Mamba::split_vectors`]' input. Each head's state begins as a moving average, whose
-/// step is one of ALiBi's slopes.
+/// step is near one of ALiBi's slopes.
 fn mamba_vectors(mamba: Mamba, place: usize) -> f32 {
     let Some(place) = place.checked_sub(CONVOLUTION_TAPS * mamba.convolved_width()) else {
         let lag = CONVOLUTION_TAPS - 1 - place % CONVOLUTION_TAPS;
         return if lag == LAGS[place / CONVOLUTION_TAPS % LAGS.len()] { TAP } else { 0.0 };
     };
-    let step = (-6.0 * (place % mamba.heads) as f32 / mamba.heads as f32).exp2();
-    // Libraries' logarithms differ in their last bits, and all nodes must begin with the same weights.
-    let dt_bias = (16.0 * step.exp_m1().ln()).round() / 16.0;
+    let dt_bias = -6.0 * std::f32::consts::LN_2 * (place % mamba.heads) as f32 / mamba.heads as f32;
     [dt_bias, 0.0, 1.0][place / mamba.heads]
 }
