@@ -24,14 +24,31 @@ PULL_TRIES = 3
 NOT_THE_TRUNK = ("experts.", "routing.")
 
 
+def own_names(folder):
+    """For a `nemotron_h`, the names that its experts and their biases have in the other architecture."""
+    config, names = json.loads((folder / "config.json").read_text()), {}
+    if "hivemesh" not in config:
+        return names
+    places = np.ndindex(*config["hivemesh"]["grid"])
+    for block in (block for block, kind in enumerate(config["hybrid_override_pattern"]) if kind == "E"):
+        mixer = f"backbone.layers.{block}.mixer"
+        names[f"{mixer}.gate.e_score_correction_bias"] = f"routing.bias.{block}"
+        for expert in range(config["n_routed_experts"]):
+            part = ".".join(map(str, next(places)))
+            names[f"{mixer}.experts.{expert}.up_proj.weight"] = f"experts.{part}.input"
+            names[f"{mixer}.experts.{expert}.down_proj.weight"] = f"experts.{part}.output"
+    return names
+
+
 def matrices(folder):
     """An export's tensors by name, read as `docs/model.md` says."""
     data = (folder / "model.safetensors").read_bytes()
     start = 8 + int.from_bytes(data[:8], "little")
     header = json.loads(data[8:start])
     header.pop("__metadata__", None)
+    names, numbers = own_names(folder), memoryview(data)[start:]
     return {
-        name: np.frombuffer(memoryview(data)[start:][slice(*tensor["data_offsets"])], "<f4").reshape(tensor["shape"])
+        names.get(name, name): np.frombuffer(numbers[slice(*tensor["data_offsets"])], "<f4").reshape(tensor["shape"])
         for name, tensor in header.items()
     }
 

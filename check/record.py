@@ -51,6 +51,7 @@ def writer_arguments(description, seconds):
 def read_export(folder, events):
     """An export's versions and sizes, with its times if `exporter.py` made it."""
     config = json.loads((folder / "config.json").read_text())
+    config = config.get("hivemesh", config)
     timed = next((e for e in events["exported"] if e["folder"] == folder.name), {})
     return {key: timed[key] for key in ("t0", "t") if key in timed} | {
         "folder": folder.name,

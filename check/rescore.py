@@ -105,12 +105,61 @@ class Model:
 
     def score(self, text, count):
         """Bits per byte and its standard error, over bytes drawn at random, with 1 to `context` bytes before each."""
-        chance, context, bits = np.random.default_rng(0), self.config["context"], []
+        chance, context, bits = np.random.default_rng(0), self.config.get("hivemesh", self.config)["context"], []
         for length in range(1, context + 1):
             at = chance.integers(length, len(text), max(1, count // context))
             chances = self.next_byte(text[at[:, None] + np.arange(-length, 0)])
             bits.extend(-np.log2(chances[np.arange(len(at)), text[at]]))
         return float(np.mean(bits)), float(np.std(bits) / len(bits) ** 0.5)
+
+
+def sigmoid(v):
+    return 0.5 + 0.5 * np.tanh(v / 2)
+
+
+class NemotronH(Model):
+    """In each method, `w` gives the block's tensors by name."""
+
+    def mamba(self, w, x):
+        (batch, length, _), heads, size = x.shape, self.config["mamba_num_heads"], self.config["ssm_state_size"]
+        inner = heads * self.config["mamba_head_dim"]
+        z, raw, steps = np.split(x @ w("in_proj.weight").T, [inner, -heads], axis=2)
+        raw = np.pad(raw, [(0, 0), (3, 0), (0, 0)])
+        u = sum(raw[:, tap : tap + length] * w("conv1d.weight")[:, 0, tap] for tap in range(4))
+        u, b, c = np.split(u * sigmoid(u), [inner, inner + size], axis=2)
+        u, steps = u.reshape(batch, length, heads, -1), np.logaddexp(0, steps + w("dt_bias"))
+        y, state = u * w("D")[:, None], 0
+        for t in range(length if b.any() else 0):
+            step, rate = steps[:, t, :, None, None], np.exp(w("A_log"))[:, None, None]
+            state = np.exp(-rate * step) * state + step * u[:, t, :, :, None] * b[:, t, None, None]
+            y[:, t] += (state * c[:, t, None, None]).sum(-1)
+        return norm(y.reshape(z.shape) * z * sigmoid(z)) @ w("out_proj.weight").T
+
+    def attend(self, w, x):
+        (batch, length, _), heads = x.shape, self.config["num_attention_heads"]
+        q, k, v = ((x @ w(f"{name}_proj.weight").T).reshape(batch, length, heads, -1).swapaxes(1, 2) for name in "qkv")
+        scores = np.where(np.tri(length, dtype=bool), q @ k.swapaxes(2, 3) / q.shape[-1] ** 0.5, -np.inf)
+        return (softmax(scores) @ v).swapaxes(1, 2).reshape(batch, length, -1) @ w("o_proj.weight").T
+
+    def mixture(self, w, x):
+        shares, narrow = sigmoid(x @ w("gate.weight").T), self.config["moe_latent_size"]
+        chosen = np.argsort(-(shares + w("gate.e_score_correction_bias")))[..., : self.config["num_experts_per_tok"]]
+        shares = np.take_along_axis(shares, chosen, 2)
+        shares *= self.config["routed_scaling_factor"] / shares.sum(2, keepdims=True)
+        x = x @ w("fc1_latent_proj.weight").T if narrow else x
+        y = np.zeros_like(x)
+        for expert in np.unique(chosen):
+            at = np.nonzero(chosen == expert)
+            hidden = np.maximum(x[at[:2]] @ w(f"experts.{expert}.up_proj.weight").T, 0) ** 2
+            y[at[:2]] += shares[at][:, None] * (hidden @ w(f"experts.{expert}.down_proj.weight").T)
+        return y @ w("fc2_latent_proj.weight").T if narrow else y
+
+    def next_byte(self, prefixes):
+        h = self.w["backbone.embeddings.weight"][prefixes]
+        for block, kind in enumerate(self.config["hybrid_override_pattern"]):
+            mixer = {"M": self.mamba, "*": self.attend, "E": self.mixture}[kind]
+            h = h + mixer(lambda name, block=block: self.w[f"backbone.layers.{block}.mixer.{name}"], norm(h))
+        return softmax(norm(h[:, -1]) @ self.w["lm_head.weight"].T)
 
 
 def read_text(path):
@@ -124,7 +173,8 @@ if __name__ == "__main__":
     parser.add_argument("--data", type=Path, required=True, help="the run's corpus, as one file")
     parser.add_argument("--bytes", type=int, default=32768, help="how many to score in each stretch")
     options = parser.parse_args()
-    model, text = Model(options.run / "model"), read_text(options.data)
+    is_stock = json.loads((options.run / "model/config.json").read_text()).get("model_type") == "nemotron_h"
+    model, text = (NemotronH if is_stock else Model)(options.run / "model"), read_text(options.data)
     size = int(len(text) * HELD_OUT_SHARE)
     # A model that had trained on the held-out text would find it easier than the text beside it.
     stretches = {

@@ -105,12 +105,13 @@ class Swarm:
     def export(self):
         """The export's loss, its routing biases, and the bytes of all its other tensors."""
         self.run("export", "model", "--dir", "node0", "--dtype", "f32")
-        file = (self.options.out / "model/model.safetensors").read_bytes()
-        start = 8 + int.from_bytes(file[:8], "little")
-        places = {
-            name: one["data_offsets"] for name, one in json.loads(file[8:start]).items() if name[0] != "_"
-        }
-        tensors = {name: file[start + first : start + end] for name, (first, end) in places.items()}
+        folder, tensors = self.options.out / "model", {}
+        for path in [folder / "model.safetensors", *folder.glob("hivemesh.factors")]:
+            file = path.read_bytes()
+            start = 8 + int.from_bytes(file[:8], "little")
+            for name, one in json.loads(file[8:start]).items():
+                if name[0] != "_" and not name.endswith("e_score_correction_bias"):
+                    tensors[name] = file[start + one["data_offsets"][0] : start + one["data_offsets"][1]]
         biases = [bias for (bias,) in struct.iter_unpack("<f", tensors.pop("routing.bias"))]
         return self.run("eval", "model")["bits_per_token"], biases, tensors
 
