@@ -173,3 +173,16 @@ def test_a_new_run_has_a_licence_of_its_own_and_no_other_sizes(stock, tmp_path):
     space.init("--from", stock.folder / "model", "--licence=mit")
     with space.swarm("--host-only", hosts=2):
         assert ModelCard.load(tmp_path / "model/README.md").data.license == "mit"
+
+
+def test_generate_has_top_p_and_stops_at_the_end_of_a_document(stock, tmp_path):
+    def written(folder, *flags):
+        return stock.run("generate", folder, "--prompt=let", "--tokens=20", *flags).stdout
+
+    greedy = written("model", "--temperature=0")
+    assert written("model", "--temperature=9", "--top-p=0.001") == greedy
+    folder = shutil.copytree(stock.folder / "model", tmp_path / "model")
+    config, end = json.loads((folder / "config.json").read_text()), greedy[10]
+    (folder / "config.json").write_text(json.dumps(config | dict(eos_token_id=ord(end))))
+    assert written(folder, "--temperature=0") == greedy[: greedy.index(end, 3)] + "\n"
+    assert written(folder, "--temperature=0", "--ignore-eos") == greedy

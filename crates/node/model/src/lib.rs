@@ -55,6 +55,7 @@ pub use costs::footprint::Footprint;
 pub use costs::kernel::{Costs, Kernel};
 pub use defences::clipping::OutputFilter;
 pub use defences::plausibility::{Served, SizeMark};
+pub use inference::sampling::Sampling;
 pub use kernels::cpu::Cpu;
 pub use kernels::device;
 pub use model::Model;

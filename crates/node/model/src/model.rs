@@ -6,9 +6,10 @@ use std::sync::Arc;
 use hivemesh_ids::PartId;
 use rand::Rng;
 
+use crate::architecture::expert::Expert;
 use crate::codecs::checkpoint::Checkpoint;
-use crate::inference::Inference;
-use crate::{CheckpointError, DequantizeError, ModelSpec, Quantized};
+use crate::inference::{CachedText, Inference};
+use crate::{CheckpointError, DequantizeError, ModelSpec, Quantized, Sampling};
 
 /// A whole model. Its experts stay quantized as they were saved, so it takes about a byte a weight.
 /// A clone shares its weights.
@@ -76,18 +77,25 @@ impl Model {
 
     /// The same, over all the tokens of several texts.
     pub fn bits_per_token_over(&self, texts: &[&[u32]], threads: usize) -> f64 {
-        let Ok(bits) = self.inference.bits_per_token(texts, threads, |expert| self.expert(expert));
+        let Ok(bits) =
+            self.inference.bits_per_token(texts, threads, |expert, rows| self.answer(expert, rows));
         bits
     }
 
     /// Samples `count` tokens to follow `prompt`. A temperature of 0 always takes the likeliest.
     pub fn generate(&self, prompt: &[u32], count: usize, temperature: f32, rng: &mut impl Rng) -> Vec<u32> {
-        let Ok(text) =
-            self.inference.generate(prompt, count, temperature, rng, 1, |expert| self.expert(expert));
-        text
+        let (sampling, mut text) = (Sampling { temperature, top_p: 1.0 }, CachedText::default());
+        let mut unread = if prompt.is_empty() { vec![u32::from(b'\n')] } else { prompt.to_vec() };
+        let draw = |_| {
+            let Ok(logits) =
+                self.inference.next_logits(&mut text, &unread, 1, |expert, rows| self.answer(expert, rows));
+            unread = vec![sampling.draw(&logits, rng)];
+            unread[0]
+        };
+        (0..count).map(draw).collect()
     }
 
-    fn expert(&self, expert: PartId) -> Result<Vec<f32>, Infallible> {
-        Ok(self.weights(expert))
+    fn answer(&self, expert: PartId, rows: &[f32]) -> Result<Vec<f32>, Infallible> {
+        Ok(Expert::new(self.spec(), &self.weights(expert)).forward(rows))
     }
 }

@@ -46,11 +46,15 @@ pub struct Context {
 
 impl Default for Context {
     fn default() -> Self {
-        Self { stages: Box::new(OnDevice::with_cache(Cpu::default())), tokens: 0 }
+        Self::on(Cpu::default())
     }
 }
 
 impl Context {
+    pub fn on(device: impl Device) -> Self {
+        Self { stages: Box::new(OnDevice::with_cache(device)), tokens: 0 }
+    }
+
     /// How many it has read.
     pub fn tokens(&self) -> usize {
         self.tokens

@@ -21,13 +21,18 @@ pub struct Trunk {
 impl Trunk {
     /// The weights that the shards' owners start from.
     pub fn initial(spec: &ModelSpec) -> Self {
+        Self::of_shards(spec, spec.shard_parts().map(|part| Arc::new(spec.initial_weights(part))).collect())
+    }
+
+    /// The shards must be in order, and have been checked.
+    pub(crate) fn of_shards(spec: &ModelSpec, shards: Vec<Arc<Quantized>>) -> Self {
         let mean = || {
             Quantized::new(&vec![FOLDED_BIAS_GAIN / spec.width as f32; spec.width], spec.width, Bits::Full)
         };
         Self {
             spec: Arc::new(spec.clone()),
             blocks: spec.shard_blocks().collect(),
-            shards: spec.shard_parts().map(|part| Arc::new(spec.initial_weights(part))).collect(),
+            shards,
             head_bias_gate: spec.nemotron_h().map(|_| Arc::new(mean())),
         }
     }

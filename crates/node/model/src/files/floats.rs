@@ -38,7 +38,7 @@ impl FloatType {
         }
     }
 
-    pub(super) fn bytes(self, numbers: usize) -> usize {
+    pub(crate) fn bytes(self, numbers: usize) -> usize {
         match self {
             Self::Q8 => numbers / Q8_BLOCK * (2 + Q8_BLOCK),
             _ => numbers * self.dtype().bitsize() / 8,
@@ -54,7 +54,7 @@ impl FloatType {
         }
     }
 
-    pub(super) fn decode_into(self, bytes: &[u8], values: &mut Vec<f32>) {
+    pub(crate) fn decode_into(self, bytes: &[u8], values: &mut Vec<f32>) {
         match self {
             Self::Bf16 => {
                 let widen = |&[low, high]: &[u8; 2]| f32::from_le_bytes([0, 0, low, high]);

@@ -5,17 +5,20 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use hivemesh_ids::{Fingerprint, PartId};
-use rand::Rng;
+use memmap2::Mmap;
 
-use super::nemotron_h::unfold::Unfolder;
+use super::nemotron_h::unfold::{Unfolder, scale_columns};
 use super::nemotron_h::{self, Dialect};
 use super::safetensors::{FACTORS, INDEX, OpenFiles, file_names};
-use super::tensors::{Saved, own_tensors};
+use super::tensors::{Location, Saved, own_tensors};
 use super::{FileError, PartVersions, Vocabulary, config, damaged, derived, exact, locate};
+use crate::architecture::expert::Expert;
 use crate::architecture::layout::{Block, Weight};
 use crate::codecs::checkpoint::Checkpoint;
-use crate::inference::Inference;
-use crate::{ModelSpec, bounded_bias};
+use crate::codecs::quantized::max_abs;
+use crate::inference::all_cores::product;
+use crate::inference::{CachedText, Inference};
+use crate::{ModelSpec, Routes, Trunk, bounded_bias};
 
 const OPENINGS_MAX: usize = 8;
 
@@ -128,24 +131,47 @@ impl Export {
 
     /// As [`crate::Model::bits_per_token_on`].
     pub fn bits_per_token_on(&self, tokens: &[u32], threads: usize) -> Result<f64, FileError> {
-        self.inference()?.bits_per_token(&[tokens], threads, |expert| self.weights(expert))
+        let answer = |expert, rows: &[f32]| Ok(Expert::new(&self.spec, &self.weights(expert)?).forward(rows));
+        self.inference()?.bits_per_token(&[tokens], threads, answer)
     }
 
-    /// As [`crate::Model::generate`].
-    pub fn generate_on(
+    /// A function that is given a text piece by piece, and returns the logits of the token after each piece. It keeps
+    /// the trunk in memory, and maps the experts, so that the system keeps as many of them as it has room for.
+    pub fn predictor(
         &self,
-        prompt: &[u32],
-        count: usize,
-        temperature: f32,
-        rng: &mut impl Rng,
         threads: usize,
-    ) -> Result<Vec<u32>, FileError> {
-        self.inference()?.generate(prompt, count, temperature, rng, threads, |expert| self.weights(expert))
+    ) -> Result<impl FnMut(&[u32]) -> Result<Vec<f32>, FileError>, FileError> {
+        let (inference, maps, mut text) = (self.inference()?, self.files.map()?, CachedText::default());
+        Ok(move |tokens: &[u32]| {
+            inference.next_logits(&mut text, tokens, threads, |expert, rows| {
+                self.mapped_answer(&maps, expert, rows)
+            })
+        })
     }
 
-    /// The logits of the token after `text`, of which the last `context` tokens are seen.
-    pub fn next_logits(&self, text: &[u32], threads: usize) -> Result<Vec<f32>, FileError> {
-        self.inference()?.next_logits(text, threads, |expert| self.weights(expert))
+    /// What [`Expert::forward`] gives, with no copy of the weights.
+    fn mapped_answer(&self, maps: &[Mmap], expert: PartId, rows: &[f32]) -> Result<Vec<f32>, FileError> {
+        let times = |x: &[f32], weight: Weight| {
+            let (Location { file, offset, float_type }, len) =
+                self.files.locations.saved[&Saved::Expert(expert, weight)];
+            product(
+                x,
+                weight.shape(&self.spec)[1],
+                &maps[file][offset as usize..][..float_type.bytes(len)],
+                float_type,
+            )
+        };
+        let mut rows = rows.to_vec();
+        if let Some(unfolder) = self.unfolder() {
+            unfolder.gains_before_expert(expert)?.inspect(|gains| scale_columns(&mut rows, gains));
+        }
+        let hidden = times(&rows, Weight::ExpertInput);
+        let output =
+            times(&Vec::from_iter(hidden.iter().map(|value| value.max(0.0).powi(2))), Weight::ExpertOutput);
+        match max_abs(&hidden).is_finite() && max_abs(&output).is_finite() {
+            true => Ok(output),
+            false => Err(damaged(&self.dir, "a weight is enormous or not a number")),
+        }
     }
 
     fn inference(&self) -> Result<Inference, FileError> {
@@ -157,11 +183,10 @@ impl Export {
         let read = |weight| {
             unfolder.as_ref().map_or_else(|| self.matrix(weight), |stock| stock.dense_matrix(weight))
         };
-        let (mut inference, mut last) = (Inference::initial(&spec), LastMatrix::default());
-        for (shard, block) in spec.shard_parts().zip(spec.shard_blocks()) {
-            let weights = exact(last.rows(&block, read)?);
-            inference.trunk.load_shard(shard, weights.into()).map_err(|why| damaged(&self.dir, why))?;
-        }
+        let mut last = LastMatrix::default();
+        let shards = spec.shard_blocks().map(|block| Ok(exact(last.rows(&block, read)?).into()));
+        let trunk = Trunk::of_shards(&spec, shards.collect::<Result<_, FileError>>()?);
+        let mut inference = Inference { trunk, routes: Routes::empty(&spec) };
         (0..).zip(biases).for_each(|(expert, bias)| inference.routes.set(PartId(expert), Some(bias)));
         Ok(inference)
     }

@@ -6,6 +6,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
+use memmap2::Mmap;
 use safetensors::tensor::{Metadata, TensorInfo};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -123,6 +124,19 @@ impl OpenFiles {
             Some((name, _)) => Err(unsupported(dir, format!("it has a tensor {name}"))),
             None => Ok(Self { files, locations }),
         }
+    }
+
+    /// In the order that a [`Location`] counts them.
+    #[expect(
+        unsafe_code,
+        reason = "a mapped file must not change, and exports replace files and never rewrite them"
+    )]
+    pub fn map(&self) -> Result<Vec<Mmap>, FileError> {
+        let map = |(path, file): &(PathBuf, Mutex<File>)| {
+            unsafe { Mmap::map(&*file.lock().unwrap_or_else(PoisonError::into_inner)) }
+                .map_err(unreadable(path))
+        };
+        self.files.iter().map(map).collect()
     }
 
     pub fn numbers(&self, spans: &[Span]) -> Result<Vec<f32>, FileError> {

@@ -58,6 +58,28 @@ fn comes_back_the_same(spec: ModelSpec) {
     assert_ne!(loaded.bits_per_token(&text), Model::initial(&spec).bits_per_token(&text));
     let from_disk = Export::open(&folder.path().join("new")).unwrap().bits_per_token_on(&text, 2).unwrap();
     assert!((from_disk - model.bits_per_token(&text)).abs() < 1e-5);
+    the_cache_changes_no_logit(&Export::open(&folder.path().join("new")).unwrap(), &text);
+}
+
+/// The context is 12 tokens, of which 6 are kept when it is full.
+fn the_cache_changes_no_logit(export: &Export, text: &[u32]) {
+    let (mut cached, mut bits) = (export.predictor(2).unwrap(), 0.0);
+    for end in 1..=24_usize {
+        let logits = cached(&text[end - 1..end]).unwrap();
+        let afresh = export.predictor(1).unwrap()(&text[end.saturating_sub(7) / 6 * 6..end]).unwrap();
+        assert!(
+            logits.iter().zip(afresh).all(|(one, other)| (one - other).abs() < 1e-4),
+            "after {end} tokens"
+        );
+        bits += logits
+            .iter()
+            .map(|logit| f64::from(logit - logits[text[end] as usize]).exp())
+            .sum::<f64>()
+            .log2();
+        if end == 12 {
+            assert!((bits / 12.0 - export.bits_per_token_on(&text[..13], 1).unwrap()).abs() < 1e-5);
+        }
+    }
 }
 
 /// Files of a few experts each.

@@ -92,7 +92,7 @@ impl Unfolder<'_> {
     }
 
     /// Without a projection down, experts read the norm's output themselves.
-    fn gains_before_expert(&self, expert: PartId) -> Result<Option<Vec<f32>>, FileError> {
+    pub fn gains_before_expert(&self, expert: PartId) -> Result<Option<Vec<f32>>, FileError> {
         match self.spec.has_latent_projections() {
             true => Ok(None),
             false => self.gains_before(Weight::Down(self.spec.layer_of(expert))),
@@ -194,7 +194,7 @@ impl Unfolder<'_> {
     }
 }
 
-fn scale_columns(matrix: &mut [f32], gains: &[f32]) {
+pub fn scale_columns(matrix: &mut [f32], gains: &[f32]) {
     matrix.iter_mut().zip(gains.iter().cycle()).for_each(|(value, gain)| *value *= gain);
 }
 

@@ -3,14 +3,15 @@
 //! Many batches go through each round together. Each expert is then fetched once for all of them, computes
 //! its rows in one product, and is dropped. The result doesn't depend on the number of threads.
 
+pub(crate) mod all_cores;
+pub(crate) mod sampling;
+
 use std::collections::BTreeMap;
 
 use hivemesh_ids::PartId;
-use rand::Rng;
-use rand::distr::weighted::WeightedIndex;
 
-use crate::architecture::expert::Expert;
-use crate::{Batch, ExpertRows, ModelSpec, Pass, Routes, Trunk};
+use self::all_cores::AllCores;
+use crate::{Batch, Context, ExpertRows, ModelSpec, Pass, Routes, Trunk};
 
 /// Tokens in one batch: few enough to stay in cache.
 const BATCH_TOKENS: usize = 1024;
@@ -21,12 +22,19 @@ const TOKENS_AT_ONCE: usize = 16 * BATCH_TOKENS;
 /// Logits that are worked on at once, over all threads. Each takes about 12 bytes.
 const LOGITS_AT_ONCE: usize = 1 << 27;
 
-/// All of a model but its experts' weights, which each method is told how to get. It routes as trainers do,
+/// All of a model but its experts, whose `answer` to some rows each method is given. It routes as trainers do,
 /// and runs on the CPU, so that a score doesn't depend on the machine's card.
 #[derive(Clone)]
 pub(crate) struct Inference {
     pub trunk: Trunk,
     pub routes: Routes,
+}
+
+/// The tokens that the model still sees, and its keys, values and states for them.
+#[derive(Default)]
+pub(crate) struct CachedText {
+    tokens: Vec<u32>,
+    cache: Option<Context>,
 }
 
 impl Inference {
@@ -39,14 +47,15 @@ impl Inference {
         &self,
         texts: &[&[u32]],
         threads: usize,
-        weights: impl Fn(PartId) -> Result<Vec<f32>, E> + Sync,
+        answer: impl Fn(PartId, &[f32]) -> Result<Vec<f32>, E> + Sync,
     ) -> Result<f64, E> {
         let spec = &self.trunk.spec;
         let batch_tokens = BATCH_TOKENS.next_multiple_of(spec.context);
         let predicting = threads.min(LOGITS_AT_ONCE / (batch_tokens * spec.vocab));
         let (mut nats, mut tokens) = (0.0, 0);
         for group in batches(texts, spec.context).chunks(TOKENS_AT_ONCE.div_ceil(batch_tokens)) {
-            let losses = in_parallel(self.run(group, threads, &weights)?, predicting, |mut pass| pass.loss());
+            let passes = group.iter().map(|batch| Pass::forward_only(&self.trunk, batch.clone())).collect();
+            let losses = in_parallel(self.run(passes, threads, &answer)?, predicting, |mut pass| pass.loss());
             for (batch, loss) in group.iter().zip(losses) {
                 nats += f64::from(loss) * batch.tokens() as f64;
                 tokens += batch.tokens();
@@ -55,49 +64,40 @@ impl Inference {
         Ok(nats / tokens as f64 / std::f64::consts::LN_2)
     }
 
-    pub fn generate<E: Send>(
-        &self,
-        prompt: &[u32],
-        count: usize,
-        temperature: f32,
-        rng: &mut impl Rng,
-        threads: usize,
-        weights: impl Fn(PartId) -> Result<Vec<f32>, E> + Sync,
-    ) -> Result<Vec<u32>, E> {
-        let mut text = if prompt.is_empty() { vec![u32::from(b'\n')] } else { prompt.to_vec() };
-        for _ in 0..count {
-            let logits = self.next_logits(&text, threads, &weights)?;
-            let top = logits.iter().copied().fold(f32::MIN, f32::max);
-            let probabilities = logits.iter().map(|logit| ((logit - top) / temperature.max(1e-6)).exp());
-            text.push(
-                WeightedIndex::new(probabilities).map_or(0, |probabilities| rng.sample(probabilities) as u32),
-            );
-        }
-        Ok(text.split_off(text.len() - count))
-    }
-
+    /// Adds `tokens` to the text, and gives the logits of the token after them. After an error the text is of no use.
+    ///
+    /// What the cache holds of a token depends on all that came before it. So when the context is full, its later half is
+    /// read afresh.
     pub fn next_logits<E: Send>(
         &self,
-        text: &[u32],
+        text: &mut CachedText,
+        tokens: &[u32],
         threads: usize,
-        weights: impl Fn(PartId) -> Result<Vec<f32>, E> + Sync,
+        answer: impl Fn(PartId, &[f32]) -> Result<Vec<f32>, E> + Sync,
     ) -> Result<Vec<f32>, E> {
-        let seen = &text[text.len().saturating_sub(self.trunk.spec.context)..];
-        let batch = Batch::new([seen, &[0]].concat(), seen.len());
-        Ok(self.run(&[batch], threads, &weights)?[0].next_logits())
+        let room = self.trunk.spec.context;
+        text.tokens.extend(tokens);
+        if text.tokens.len() > room {
+            text.tokens.drain(..text.tokens.len() - (room / 2 + tokens.len()).min(room));
+            text.cache = None;
+        }
+        let cache = text.cache.take().unwrap_or_else(|| Context::on(AllCores));
+        let unread = &text.tokens[cache.tokens()..];
+        let pass = Pass::resume(&self.trunk, Batch::new([unread, &[0]].concat(), unread.len()), cache);
+        let mut pass = self.run(vec![pass], threads, &answer)?.remove(0);
+        let logits = pass.next_logits();
+        text.cache = Some(pass.into_context());
+        Ok(logits)
     }
 
-    /// Takes the batches through every round.
+    /// Takes the passes through every round.
     fn run<E: Send>(
         &self,
-        batches: &[Batch],
+        mut passes: Vec<Pass>,
         threads: usize,
-        weights: &(impl Fn(PartId) -> Result<Vec<f32>, E> + Sync),
+        answer: &(impl Fn(PartId, &[f32]) -> Result<Vec<f32>, E> + Sync),
     ) -> Result<Vec<Pass>, E> {
-        let spec = &self.trunk.spec;
-        let mut passes: Vec<Pass> =
-            batches.iter().map(|batch| Pass::forward_only(&self.trunk, batch.clone())).collect();
-        for _ in 0..spec.rounds {
+        for _ in 0..self.trunk.spec.rounds {
             let mut visits =
                 in_parallel(passes.iter_mut().collect(), threads, |pass| pass.dispatch(&self.routes));
             let mut by_expert = BTreeMap::<PartId, Vec<&mut Vec<f32>>>::new();
@@ -107,7 +107,7 @@ impl Inference {
             // An expert's output has the shape of its input, and takes its place.
             let answered = in_parallel(by_expert.into_iter().collect(), threads, |(part, visits)| {
                 let input: Vec<f32> = visits.iter().flat_map(|rows| rows.iter().copied()).collect();
-                let output = Expert::new(spec, &weights(part)?).forward(&input);
+                let output = answer(part, &input)?;
                 visits.into_iter().flatten().zip(output).for_each(|(place, value)| *place = value);
                 Ok(())
             });

@@ -1,15 +1,20 @@
 //! `hivemesh eval` and `hivemesh generate`, on a folder that `export` wrote.
 
+mod printer;
+
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use hivemesh_dataset::{END_OF_TEXT, TEXT_COLUMN, Tokenizer, load_text, read_text};
+use hivemesh_model::Sampling;
 use hivemesh_model::files::{Export, locate};
 use hivemesh_world::Rng;
 use rand::SeedableRng;
 
 use super::export::{HELD_OUT_FILE, tokenizer_file};
+use printer::Printer;
 
 #[derive(clap::Args)]
 pub struct EvalArgs {
@@ -40,12 +45,18 @@ pub struct GenerateArgs {
     model: PathBuf,
     #[arg(long, default_value = "\n", hide_default_value = true)]
     prompt: String,
-    /// How many tokens to add
+    /// The most tokens to add. It stops sooner at the end of a document
     #[arg(long, default_value_t = 300)]
     tokens: usize,
     /// 0 always takes the likeliest token
     #[arg(long, default_value_t = 0.8)]
     temperature: f32,
+    /// Draw only from the likeliest tokens, as few as have this probability together
+    #[arg(long, default_value_t = 1.0)]
+    top_p: f32,
+    /// Go on past the end of a document
+    #[arg(long)]
+    ignore_eos: bool,
     /// The same seed gives the same text
     #[arg(long)]
     seed: Option<u64>,
@@ -112,21 +123,36 @@ pub fn eval(args: EvalArgs) -> Result<()> {
 
 pub fn generate(args: GenerateArgs) -> Result<()> {
     ensure!(args.temperature >= 0.0, "the temperature must be 0 or more");
+    ensure!(args.top_p > 0.0 && args.top_p <= 1.0, "--top-p must be above 0, and at most 1");
     let (model, tokenizer) = load(&args.model)?;
     let mut rng = args.seed.map_or_else(Rng::from_os_rng, Rng::seed_from_u64);
-    let mut tokens = tokenizer.encode(args.prompt.as_bytes())?;
-    let threads = std::thread::available_parallelism()?.get();
+    let prompt = tokenizer.encode(args.prompt.as_bytes())?;
+    ensure!(!(args.logits && prompt.is_empty()), "give a --prompt for the logits to follow");
+    let mut next_logits = model.predictor(std::thread::available_parallelism()?.get())?;
     if args.logits {
-        ensure!(!tokens.is_empty(), "give a --prompt for the logits to follow");
-        println!("{}", serde_json::json!(model.next_logits(&tokens, threads)?));
+        println!("{}", serde_json::json!(next_logits(&prompt)?));
         return Ok(());
     }
-    tokens.extend(model.generate_on(&tokens, args.tokens, args.temperature, &mut rng, threads)?);
-    // An untrained model says anything, including what steers a terminal.
-    let printable = |&c: &char| !c.is_control() || c == '\n' || c == '\t';
-    println!(
-        "{}",
-        tokenizer.decode(&tokens)?.chars().filter(printable).collect::<String>().trim_start_matches('\n')
-    );
-    Ok(())
+    let sampling = Sampling { temperature: args.temperature, top_p: args.top_p };
+    let end = model.end_of_text().or(tokenizer.end_of_text().map(|(id, _)| id));
+    let mut printer = Printer::new(&tokenizer, io::stdout());
+    let mut write = || -> Result<()> {
+        printer.push(&prompt)?;
+        // In training, a document follows the end of another.
+        let mut unread = if prompt.is_empty() { vec![end.unwrap_or(0)] } else { prompt.clone() };
+        for _ in 0..args.tokens {
+            let token = sampling.draw(&next_logits(&unread)?, &mut rng);
+            if Some(token) == end && !args.ignore_eos {
+                break;
+            }
+            unread = vec![token];
+            printer.push(&unread)?;
+        }
+        printer.finish()
+    };
+    match write() {
+        // Its reader, such as `head`, has had enough.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => Ok(()),
+        written => written,
+    }
 }
