@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hivemesh_ids::{Fingerprint, PartId};
-use hivemesh_model::{Bits, Delta, Kernel, Quantized, stand_in};
+use hivemesh_model::{Bits, Kernel, Quantized, ShardDelta, stand_in};
 use hivemesh_protocol::calls::{ForwardInput, ForwardItem, OutputBody};
 
 use crate::forward::ForwardCall;
@@ -65,8 +65,8 @@ pub(crate) fn weights_of(
         OutputBody::Whole(weights) => Some(weights),
         // No honest owner sends more than the whole would take, and applying more could hold up this thread.
         OutputBody::Deltas(deltas) => {
-            let base =
-                base.filter(|base| deltas.iter().map(Delta::wire_bytes).sum::<usize>() <= base.wire_bytes());
+            let base = base
+                .filter(|base| deltas.iter().map(ShardDelta::wire_bytes).sum::<usize>() <= base.wire_bytes());
             deltas
                 .iter()
                 .try_fold(base.cloned(), |mut weights, delta| {

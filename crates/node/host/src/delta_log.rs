@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::Fingerprint;
-use hivemesh_model::Delta;
+use hivemesh_model::ShardDelta;
 use hivemesh_protocol::calls::DELTAS_MAX;
 
 /// Trainers whose copy this owner never made, as after a failover, get the whole shard only this often,
@@ -14,7 +14,7 @@ const WHOLE_BURST: u32 = 4;
 
 pub struct DeltaLog {
     /// Oldest first, each with the hash of the weights that it applies to.
-    deltas: VecDeque<(Fingerprint, Delta)>,
+    deltas: VecDeque<(Fingerprint, ShardDelta)>,
     /// The hashes before those, whose deltas have been dropped.
     evicted: VecDeque<Fingerprint>,
     newest: Fingerprint,
@@ -37,7 +37,7 @@ impl DeltaLog {
         }
     }
 
-    pub fn push(&mut self, delta: Delta, result: Fingerprint) {
+    pub fn push(&mut self, delta: ShardDelta, result: Fingerprint) {
         self.bytes += delta.wire_bytes();
         self.deltas.push_back((std::mem::replace(&mut self.newest, result), delta));
         while (self.bytes > self.bytes_max || self.deltas.len() > DELTAS_MAX)
@@ -50,7 +50,7 @@ impl DeltaLog {
     }
 
     /// What leads from `held` to the newest weights, if the log goes back that far.
-    pub fn since(&self, held: Fingerprint) -> Option<impl Iterator<Item = &Delta>> {
+    pub fn since(&self, held: Fingerprint) -> Option<impl Iterator<Item = &ShardDelta>> {
         let first = match held == self.newest {
             true => self.deltas.len(),
             false => self.deltas.iter().rposition(|(base, _)| *base == held)?,
@@ -84,8 +84,8 @@ mod tests {
 
     /// Ten steps, of which the last three fit the log.
     fn log(now: Instant) -> DeltaLog {
-        let mut log = DeltaLog::new(hash(0), 3 * Delta::default().wire_bytes(), now);
-        (1..=10).for_each(|step| log.push(Delta::default(), hash(step)));
+        let mut log = DeltaLog::new(hash(0), 3 * ShardDelta::default().wire_bytes(), now);
+        (1..=10).for_each(|step| log.push(ShardDelta::default(), hash(step)));
         log
     }
 

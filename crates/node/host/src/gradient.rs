@@ -222,6 +222,7 @@ impl Host {
         part: &Arc<Part>,
         mut state: OwnedMutexGuard<TrainingState>,
     ) -> (OwnedMutexGuard<TrainingState>, Duration) {
+        state.limit_deltas(|trainers| self.delta_rate(part.id, trainers));
         let (part, world, rates) = (part.clone(), self.world.clone(), *self.rates.lock());
         let (queue, flops) = (self.queue(part.id), step_flops(&part));
         let _admitted = self.cpu.enqueue(queue, flops);

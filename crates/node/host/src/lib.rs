@@ -9,6 +9,7 @@ mod attack;
 mod batcher;
 mod cpu;
 mod delta_log;
+mod delta_rate;
 mod draining;
 mod dropped_rows;
 mod forward;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_custody::PartState;
 use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
-use hivemesh_model::{Bits, Delta, Quantized, RowGradients, SizeMark, StepTiming, TrainablePart};
+use hivemesh_model::{Bits, Quantized, RowGradients, ShardDelta, SizeMark, StepTiming, TrainablePart};
 use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::calls::{
     Accepted, BackwardItem, ForwardInput, InputGradient, OutputBody, Payload, Refusal,
@@ -181,7 +181,7 @@ impl Part {
 
     /// The size of the deltas since `held`, if that is sure to be the answer. It doesn't wait to find out.
     pub fn delta_bytes(&self, held: Fingerprint) -> Option<usize> {
-        Some(self.state.try_lock().ok()?.log.as_ref()?.since(held)?.map(Delta::wire_bytes).sum())
+        Some(self.state.try_lock().ok()?.log.as_ref()?.since(held)?.map(ShardDelta::wire_bytes).sum())
     }
 
     pub fn is_serving(&self, now: Instant) -> bool {
@@ -219,7 +219,6 @@ impl Part {
         let gradients = std::mem::take(&mut state.pending);
         let behind: u64 = gradients.iter().map(|(_, forward)| parent.step - forward.step).sum();
         let staleness = behind as f32 / gradients.len().max(1) as f32;
-        let before = state.log.is_some().then(|| state.trainable.quantized().clone());
         state.trainable.step(StepTiming {
             elapsed,
             planned: rates.planned,
@@ -230,8 +229,8 @@ impl Part {
         state.weights = state.trainable.fingerprint();
         state.stepped_at = world.now();
         state.turnaround.note_step(state.stepped_at);
-        if let (Some(log), Some(before)) = (&mut state.log, before) {
-            let delta = state.trainable.delta_since(&before);
+        if let Some(log) = &mut state.log {
+            let delta = state.trainable.take_delta();
             world.meter().count("delta_bytes", "steps_of_shards", delta.wire_bytes() as u64);
             log.push(delta, state.weights);
             world.meter().observe("trunk_lag_percent", 100.0 * f64::from(state.trainable.lag()));
@@ -264,6 +263,11 @@ impl CheckedGradient {
 }
 
 impl TrainingState {
+    /// Sets the rate of a shard's deltas, from the number of members who train on it.
+    pub fn limit_deltas(&mut self, rate_for: impl FnOnce(usize) -> Option<f64>) {
+        rate_for(self.turnaround.members()).into_iter().for_each(|rate| self.trainable.limit_deltas(rate));
+    }
+
     /// For each call, an expert's output, or what its caller lacks of a shard's weights.
     pub fn forward(
         &mut self,

@@ -7,7 +7,6 @@ use async_trait::async_trait;
 use hivemesh_custody::{InstallError, PartHost, PartState, Training};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::TrainablePart;
-use hivemesh_protocol::trunk::{BYTES_PER_MOVE, delta_bytes_per_s, is_sent_whole};
 use hivemesh_trust::OwnershipCertificate;
 use hivemesh_world::history::Event;
 
@@ -46,10 +45,10 @@ impl PartHost for Host {
             }
         };
         let (mut trainable, weights) = self.world.compute(build).await?;
-        let updates_per_s = self.updates_per_s(id);
-        updates_per_s.into_iter().for_each(|per_s| trainable.limit_updates(per_s));
-        let log = updates_per_s
-            .map(|_| DeltaLog::new(weights, trainable.quantized().wire_bytes(), self.world.now()));
+        let delta_rate = self.delta_rate(id, 0);
+        delta_rate.into_iter().for_each(|per_s| trainable.limit_deltas(per_s));
+        let log =
+            delta_rate.map(|_| DeltaLog::new(weights, trainable.quantized().wire_bytes(), self.world.now()));
 
         let part = Arc::new(Part::new(id, trainable, log, version, weights, self.world.now(), memory));
         self.evict(id);
@@ -116,7 +115,7 @@ impl PartHost for Host {
         let rate_scale = training.rate_scale.max(1.0) * self.peak_rate;
         // If only a share f of the weights may move, each that does goes 1/f as far, and their norm 1/√f.
         let moving = |per_s: f64| (per_s * SHORT_SAVE_S / self.spec.shard_len(id) as f64).min(1.0) as f32;
-        let scale = rate_scale / self.updates_per_s(id).map_or(1.0, moving).sqrt();
+        let scale = rate_scale / self.delta_rate(id, 0).map_or(1.0, moving).sqrt();
         self.spec.movement(id, base, state, training.elapsed_s as f32, scale).unwrap_or(f32::INFINITY)
     }
 
@@ -184,11 +183,5 @@ impl Host {
         for id in refused {
             parts.entry(*id).and_modify(|owned| owned.is_refused = true);
         }
-    }
-
-    /// How many of a large shard's weights may move in a second. `None` for a part that has no such limit.
-    fn updates_per_s(&self, id: PartId) -> Option<f64> {
-        let share = self.shard_shares.get(id.0.checked_sub(self.spec.experts())? as usize)?;
-        (!is_sent_whole(self.spec.shard_len(id))).then_some(share * delta_bytes_per_s() / BYTES_PER_MOVE)
     }
 }

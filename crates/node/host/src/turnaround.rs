@@ -37,6 +37,10 @@ impl Turnaround {
         self.mean.max(self.least)
     }
 
+    pub fn members(&self) -> usize {
+        self.members.len()
+    }
+
     pub fn note_gradient(&mut self, member: PeerId, took: Duration, now: Instant) {
         // Capped, so that one slow caller can't slow the part's steps for everyone.
         let took = took.min(self.get() * 8);

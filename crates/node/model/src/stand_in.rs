@@ -8,7 +8,7 @@ use hivemesh_ids::PartId;
 use hivemesh_ids::stand_in::{is_on, scale};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Delta, Kernel, ModelSpec};
+use crate::{Kernel, ModelSpec};
 
 #[cfg(feature = "stand-in")]
 pub use simulated::with_costs;
@@ -52,12 +52,11 @@ impl<'de> Deserialize<'de> for Ballast {
     }
 }
 
-/// Gives a shard's delta the size that so many `moves` were measured to have. A full-size shard always has more to
-/// move than it may, and a toy's doesn't.
-pub(crate) fn pad_delta(mut delta: Delta, moves: usize) -> Delta {
-    let bytes = read_costs(|costs| (costs.bytes_per_move * moves as f64) as usize);
-    delta.ballast = Ballast(bytes.map_or(0, |bytes| bytes.saturating_sub(delta.wire_bytes())));
-    delta
+impl Ballast {
+    /// What brings a message of so many `bytes` up to `full_bytes`.
+    pub fn up_to(full_bytes: usize, bytes: usize) -> Self {
+        Self(if is_on() { full_bytes.saturating_sub(bytes) } else { 0 })
+    }
 }
 
 impl ModelSpec {

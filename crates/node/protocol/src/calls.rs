@@ -4,7 +4,7 @@
 //! weights; its backward call (a push) takes their gradient and returns nothing.
 
 use hivemesh_ids::{ClientId, Fingerprint, PartId, Version};
-use hivemesh_model::{Bits, Delta, Quantized, ShardGradient};
+use hivemesh_model::{Bits, Quantized, ShardDelta, ShardGradient};
 use hivemesh_net::{Class, Purpose, Rpc, at_most};
 use hivemesh_trust::{Bookmark, OwnershipCertificate};
 use serde::{Deserialize, Serialize};
@@ -118,7 +118,7 @@ pub enum OutputBody {
     /// An expert's output, or a shard's weights.
     Whole(Quantized),
     /// What turns the caller's weights into exactly those of the version, oldest first.
-    Deltas(#[serde(deserialize_with = "at_most::<DELTAS_MAX, _, _>")] Vec<Delta>),
+    Deltas(#[serde(deserialize_with = "at_most::<DELTAS_MAX, _, _>")] Vec<ShardDelta>),
 }
 
 /// What a host says of itself: how the gates should weigh its experts, and its proofs of ownership.

@@ -11,13 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::calls::MESSAGE_BYTES_MAX;
 
 /// The deltas of all shards together. Every trainer takes in all of them and the average owner sends as
-/// much, so this must suit the slowest link: it is a sixth of 10 Mbps.
+/// much, so this must suit the slowest link: it is a quarter of 10 Mbps.
 pub fn delta_bytes_per_s() -> f64 {
-    scaled(200_000.0)
+    scaled(300_000.0)
 }
-
-/// What a delta spends on each weight that moves, measured with about 1% of them moving.
-pub const BYTES_PER_MOVE: f64 = 1.5;
 
 /// The deltas of a shard this small would save a few packets at most.
 const SENT_WHOLE_PARAMS_MAX: usize = 8 << 10;

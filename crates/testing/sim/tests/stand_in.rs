@@ -37,7 +37,7 @@ fn costs(model: ModelSpec, row_s: f64) -> Costs {
     let owning = [ExpertStep, ShardStep, ShardAccumulate, SaveDiff, SavePatch, SaveMovement];
     let training = [TrunkForward, TrunkLoss, TrunkBackward, ShardPull, ShardCompress];
     let others = owning.into_iter().chain(training).map(|kernel| (kernel, vec![(1, 1e-3)]));
-    Costs { model, shard_len: 1 << 17, bytes_per_move: 2.0, kernels: others.chain(calls).collect() }
+    Costs { model, shard_len: 1 << 17, kernels: others.chain(calls).collect() }
 }
 
 fn run(row_s: f64) -> Outcome {

@@ -12,8 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::costs::kernel::{Costs, Kernel};
 use crate::{
-    Batch, Delta, ErrorFeedback, ModelSpec, Pass, Quantized, Routes, RowGradients, StepTiming, TrainablePart,
-    Trunk,
+    Batch, ErrorFeedback, ModelSpec, Pass, Quantized, Routes, RowGradients, StepTiming, TrainablePart, Trunk,
 };
 
 /// Calls go round this many experts, as a host's do, so that their weights come from memory and not from a cache.
@@ -25,8 +24,8 @@ const STEPS: usize = 5;
 /// A trainer's pull brings a few deltas.
 const DELTAS: [usize; 3] = [0, 1, 4];
 const SHARD_REPEATS: usize = 200;
-/// The share of a shard's weights that move in a step, and a push's bytes for each weight, in a swarm of `loom`.
-const MOVING_SHARE: f64 = 0.004;
+/// The sizes of a shard's deltas and pushes, in a swarm of `loom`.
+const DELTA_BYTES_PER_WEIGHT: f64 = 0.008;
 const PUSHED_BYTES_PER_WEIGHT: f64 = 0.01;
 
 /// The size of a call in [`Bench::cpu_ms_per_token`].
@@ -68,14 +67,14 @@ impl Bench {
     pub fn run(spec: &ModelSpec, cpu_time: impl Fn() -> Duration) -> Self {
         let (model, mut watch) = (Arc::new(spec.clone()), Stopwatch { cpu_time, laps: BTreeMap::new() });
         time_experts(&model, &mut watch);
-        let (shard_len, bytes_per_move) = time_shard(&model, &mut watch);
+        let shard_len = time_shard(&model, &mut watch);
         time_trunk(spec, &mut watch);
 
         let mut kernels = BTreeMap::<_, Vec<_>>::new();
         for ((kernel, count), (total, laps)) in watch.laps {
             kernels.entry(kernel).or_default().push((count, total.as_secs_f64() / f64::from(laps)));
         }
-        Self::of(Costs { model: spec.clone(), shard_len, bytes_per_move, kernels })
+        Self::of(Costs { model: spec.clone(), shard_len, kernels })
     }
 
     fn of(costs: Costs) -> Self {
@@ -154,15 +153,15 @@ fn time_experts(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Durati
     }
 }
 
-/// Times the shard in the middle of the trunk, and returns its size and its deltas' bytes for each move.
-fn time_shard(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration>) -> (usize, f64) {
+/// Times the shard in the middle of the trunk, and returns its size.
+fn time_shard(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration>) -> usize {
     let (middle, mut rng) = (spec.shards() / 2, spec.rng("bench", 1));
     let parts = (middle..spec.shards()).map(|shard| PartId(spec.experts() + shard));
     // A gate's shard is small, and so is no guide to the rest.
     let part = parts.take(4).max_by_key(|&part| spec.shard_len(part)).unwrap_or(PartId(spec.experts()));
     let (len, columns) = (spec.shard_len(part), spec.shard_columns()[(part.0 - spec.experts()) as usize]);
     let (mut shard, mut feedback) = (TrainablePart::initial(spec, part), ErrorFeedback::new(columns));
-    shard.limit_updates(MOVING_SHARE * len as f64);
+    shard.limit_deltas(DELTA_BYTES_PER_WEIGHT * len as f64);
     let (first, mut deltas) = (shard.quantized().clone(), Vec::new());
     for _ in 0..SHARD_REPEATS {
         let (gradient, bytes) = (noise(&mut rng, len), (PUSHED_BYTES_PER_WEIGHT * len as f64) as usize);
@@ -172,9 +171,8 @@ fn time_shard(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration
             _ = watch.time(Kernel::ShardAccumulate, 1, || push.decompress(len).map(add));
         }
         deltas.push(watch.time(Kernel::ShardStep, 1, || {
-            let before = shard.quantized().clone();
             shard.step(TIMING);
-            shard.delta_since(&before)
+            shard.take_delta()
         }));
     }
     for count in DELTAS.repeat(SHARD_REPEATS) {
@@ -184,10 +182,7 @@ fn time_shard(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration
             (applied.and(weights.check_weights(len)), weights.fingerprint())
         });
     }
-    // The served weights fall further behind at first, and so their moves grow.
-    let settled = &deltas[SHARD_REPEATS / 2..];
-    let moves = settled.len() as f64 * MOVING_SHARE * len as f64;
-    (len, settled.iter().map(Delta::wire_bytes).sum::<usize>() as f64 / moves)
+    len
 }
 
 /// One sequence, with experts that send back what they get. The first pass touches memory, and is not counted.

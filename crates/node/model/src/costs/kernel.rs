@@ -34,14 +34,12 @@ pub enum Kernel {
     ShardAccumulate,
 }
 
-/// Processor time, as measured on one machine, and the size of a delta.
+/// Processor time, as measured on one machine.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Costs {
     pub model: ModelSpec,
     /// The weights in the shard that was timed.
     pub shard_len: usize,
-    /// What that shard's deltas took for each weight that its steps were allowed to move.
-    pub bytes_per_move: f64,
     /// `(count, seconds)`, in order of count.
     pub kernels: BTreeMap<Kernel, Vec<(usize, f64)>>,
 }
@@ -59,9 +57,7 @@ impl Costs {
                 && points.is_sorted_by(|one, next| one.0 < next.0)
                 && points.iter().all(|(_, seconds)| (0.0..3600.0).contains(seconds))
         };
-        let is_whole = self.kernels.len() == Kernel::COUNT
-            && self.shard_len > 0
-            && (0.0..16.0).contains(&self.bytes_per_move);
+        let is_whole = self.kernels.len() == Kernel::COUNT && self.shard_len > 0;
         (is_whole && self.kernels.values().all(is_sound))
             .then_some(())
             .ok_or("a measurement is missing or absurd")
@@ -86,7 +82,7 @@ impl Costs {
 #[test]
 fn a_time_is_interpolated_between_counts_and_in_proportion_beyond_them() {
     let kernels = [(Kernel::ExpertForward, vec![(2, 4.0), (10, 8.0)])].into();
-    let costs = Costs { model: ModelSpec::tiny(), shard_len: 1, bytes_per_move: 1.0, kernels };
+    let costs = Costs { model: ModelSpec::tiny(), shard_len: 1, kernels };
     let seconds = [0.0, 1.0, 2.0, 6.0, 10.0, 20.0].map(|rows| costs.seconds(Kernel::ExpertForward, rows));
     assert_eq!(seconds, [0.0, 2.0, 4.0, 6.0, 8.0, 16.0].map(Some));
     assert_eq!(costs.seconds(Kernel::ExpertStep, 1.0), None);

@@ -11,13 +11,14 @@ use crate::architecture::expert::{Expert, GradientFactors};
 use crate::codecs::checkpoint::{Checkpoint, CheckpointError};
 use crate::codecs::delta;
 use crate::codecs::resolution::Resolution;
+use crate::codecs::shard_delta::Follower;
 use crate::defences::influence::{Contribution, Influence};
 use crate::defences::outliers::OutlierWeights;
 use crate::kernels::matrix::{add_scaled, root_mean_square, scale};
 use crate::optimizer::hyperparameters::Hyperparameters;
 use crate::optimizer::{Optimizer, StepTiming};
-use crate::stand_in::{charge, charge_shard, pad_delta};
-use crate::{Delta, Kernel, ModelSpec, Quantized};
+use crate::stand_in::{charge, charge_shard};
+use crate::{Kernel, ModelSpec, Quantized, ShardDelta};
 
 /// An optimizer step takes about 80 ns a weight, and the part answers nothing meanwhile. This keeps that to an eighth
 /// of its time.
@@ -57,9 +58,8 @@ pub struct TrainablePart {
     outliers: OutlierWeights,
     influence: Influence,
     resolution: Option<Resolution>,
-    updates_per_s: f64,
-    /// How many of the served weights the last step was allowed to move.
-    moves_allowed: usize,
+    /// Only a shard that is pulled as deltas has one.
+    follower: Option<Follower>,
 }
 
 impl TrainablePart {
@@ -86,8 +86,7 @@ impl TrainablePart {
             outliers: OutlierWeights::default(),
             influence: Influence::default(),
             resolution: Resolution::of(spec, served.part, &weights),
-            updates_per_s: f64::INFINITY,
-            moves_allowed: 0,
+            follower: None,
             served,
         }
     }
@@ -207,9 +206,10 @@ impl TrainablePart {
         self.influence.is_reversing(member)
     }
 
-    /// Updates only so many of the served weights each second, so that the deltas are small enough to send.
-    pub fn limit_updates(&mut self, per_s: f64) {
-        self.updates_per_s = per_s;
+    /// From now on, a shard's served weights change only by deltas of about so many bytes a second.
+    pub fn limit_deltas(&mut self, bytes_per_s: f64) {
+        let new = || Follower::new(self.spec.blocks(self.served.part)[0].columns);
+        self.follower.get_or_insert_with(new).bytes_per_s = bytes_per_s;
     }
 
     /// How far the served weights are from the master weights, as a share of their size.
@@ -227,7 +227,6 @@ impl TrainablePart {
         self.influence.note_step();
         self.outliers.note_step();
         let rows = std::mem::take(&mut self.gradient_rows);
-        self.moves_allowed = 0;
         if rows == 0.0 {
             // A member may have had allowance for norm and none for tokens. Kept, that would count at some later step.
             return self.gradient.fill(0.0);
@@ -240,27 +239,26 @@ impl TrainablePart {
         scale(&mut self.gradient, rows.recip());
         self.optimizer.step(&self.gradient, rows, timing, &mut self.served.age);
         self.gradient.fill(0.0);
-        self.moves_allowed = (self.updates_per_s * timing.elapsed.as_secs_f64().max(1e-3)).ceil() as usize;
         let mut stepped = self.served.weights.clone();
-        let master = self.optimizer.master();
-        match &mut self.resolution {
-            Some(resolution) => resolution.follow(&mut stepped, master, timing.elapsed),
-            None => {
-                delta::apply_top_k(&mut stepped, &self.served.weights.values(), master, self.moves_allowed)
-            }
+        let (served, master) = (&self.served.weights, self.optimizer.master());
+        match (&mut self.resolution, &mut self.follower) {
+            (Some(resolution), _) => resolution.follow(&mut stepped, master, timing.elapsed),
+            (_, Some(follower)) => follower.follow(&mut stepped, &served.values(), master, timing.elapsed),
+            _ => delta::apply_top_k(&mut stepped, &served.values(), master, usize::MAX),
         }
         match stepped.check_row(self.served.weights.width()) {
             Ok(()) => (self.fingerprint, self.served.weights) = (stepped.fingerprint(), stepped),
             Err(_) => {
+                self.take_delta();
                 self.optimizer =
                     Optimizer::new(self.hyper, self.spec.blocks(self.served.part), &self.weights())
             }
         }
     }
 
-    /// The last step's delta, given the weights `before` it.
-    pub fn delta_since(&self, before: &Quantized) -> Delta {
-        pad_delta(Delta::between(before, self.quantized()), self.moves_allowed)
+    /// The last step's delta, under [`TrainablePart::limit_deltas`].
+    pub fn take_delta(&mut self) -> ShardDelta {
+        self.follower.as_mut().map(|follower| std::mem::take(&mut follower.last)).unwrap_or_default()
     }
 
     /// How long to gather gradients before each step, if they come back `turnaround` after the

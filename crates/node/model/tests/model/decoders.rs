@@ -92,6 +92,21 @@ proptest! {
     }
 
     #[test]
+    fn a_damaged_delta_of_a_shard(shard: prop::sample::Index, bytes in 1..2000u32, damage in Damage::any()) {
+        let spec = small();
+        let part = PartId(spec.experts() + shard.index(spec.shards() as usize) as u32);
+        let (mut owner, len) = (TrainablePart::initial(&spec, part), spec.shard_len(part));
+        let mut weights = owner.quantized().clone();
+        owner.limit_deltas(f64::from(bytes) / crate::TIMING.elapsed.as_secs_f64().max(1e-3));
+        owner.add_gradient(&crate::noise(&mut crate::rng(1), len), 10_000);
+        owner.step(hivemesh_model::StepTiming { rate_scale: 100.0, ..crate::TIMING });
+        if let Ok(delta) = postcard::from_bytes::<hivemesh_model::ShardDelta>(&damage.done_to(postcard::to_stdvec(&owner.take_delta())?)) {
+            let _refused_or_taken = delta.apply(&mut weights);
+            prop_assert_eq!(weights.check_weights(len).is_ok(), weights.dequantize_row(len).is_ok());
+        }
+    }
+
+    #[test]
     fn a_damaged_checkpoint(part in 0..small().parts() + 2, damage in Damage::any()) {
         let (spec, part) = (small(), PartId(part));
         let bytes = damage.done_to(TrainablePart::initial(&spec, PartId(part.0 % spec.parts())).checkpoint());

@@ -4,24 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_ids::Version;
-use hivemesh_model::{Bits, Delta, ErrorFeedback, ModelSpec, Quantized, StepTiming, TrainablePart};
+use hivemesh_model::{Bits, ErrorFeedback, ModelSpec, Quantized, StepTiming, TrainablePart};
 
 use crate::{TIMING, dot, moved, noise, rng};
 
 #[test]
 fn deltas_give_exactly_the_owners_weights_while_they_grow_from_nothing_or_shrink() {
     let (spec, mut rng) = (Arc::new(ModelSpec::tiny()), rng(1));
-    for (part, updates_per_s) in spec.shard_parts().zip([1e9, 20.0, 200.0].into_iter().cycle()) {
+    for (part, bytes_per_s) in spec.shard_parts().zip([1e9, 40.0, 400.0, 4000.0].into_iter().cycle()) {
         let (mut owner, len) = (TrainablePart::initial(&spec, part), spec.shard_len(part));
-        owner.limit_updates(updates_per_s);
+        owner.limit_deltas(bytes_per_s);
         let (mut copy, drift) = (owner.quantized().clone(), noise(&mut rng, len));
         for step in 0..40 {
-            let before = owner.quantized().clone();
             let gradient =
                 if step < 20 { moved(&drift, 1.0, &noise(&mut rng, len)) } else { owner.weights() };
             owner.add_gradient(&gradient, 10_000);
             owner.step(StepTiming { rate_scale: 4.0, ..TIMING });
-            Delta::between(&before, owner.quantized()).apply(&mut copy).unwrap();
+            owner.take_delta().apply(&mut copy).unwrap();
             assert!(copy == *owner.quantized(), "{part:?} at step {step}");
         }
         assert_ne!(copy.fingerprint(), TrainablePart::initial(&spec, part).fingerprint());
@@ -29,26 +28,43 @@ fn deltas_give_exactly_the_owners_weights_while_they_grow_from_nothing_or_shrink
 }
 
 #[test]
-fn weights_that_may_move_only_a_hundredth_at_a_step_keep_to_that_and_catch_up_in_the_end() {
+fn deltas_keep_to_their_bytes_and_the_weights_catch_up_in_the_end() {
     let (spec, mut rng) = (Arc::new(ModelSpec { vocab: 256, ..ModelSpec::loom().with_layers(1) }), rng(2));
     let part = spec.shard_parts().max_by_key(|&part| spec.shard_len(part)).unwrap();
     let (mut owner, len) = (TrainablePart::initial(&spec, part), spec.shard_len(part));
-    owner.limit_updates(len as f64 / 100.0);
+    owner.limit_deltas(0.017 * len as f64);
     let (mut bytes, mut worst_lag) = (0, 0f32);
     for step in 0..150 {
-        let before = owner.quantized().clone();
         owner.add_gradient(&noise(&mut rng, len), 10_000);
         owner.step(StepTiming {
             elapsed: Duration::from_secs(1),
             rate_scale: if step < 30 { 1.0 } else { 0.0 },
             ..TIMING
         });
-        bytes += Delta::between(&before, owner.quantized()).wire_bytes();
+        bytes += owner.take_delta().wire_bytes();
         worst_lag = worst_lag.max(owner.lag());
     }
-    let bytes_per_move = bytes as f64 / (1.5 * len as f64);
-    assert!(bytes_per_move < 1.7, "{bytes_per_move}");
+    assert!((bytes as f64) < 150.0 * 0.017 * len as f64, "{bytes}");
     assert!(owner.lag() < 0.01 && worst_lag > 0.02, "{} at the end, and {worst_lag} at worst", owner.lag());
+}
+
+/// With only the furthest weights moving, on the same allowance, the lag is 3.1%.
+#[test]
+fn a_shard_that_drifts_steadily_is_followed_closely_on_a_kilobyte_a_step() {
+    let (spec, mut rng) = (Arc::new(ModelSpec { vocab: 256, ..ModelSpec::loom().with_layers(1) }), rng(4));
+    let part = spec.shard_parts().nth(6).unwrap();
+    let (mut owner, drift) = (TrainablePart::initial(&spec, part), noise(&mut rng, spec.shard_len(part)));
+    owner.limit_deltas(1000.0);
+    let (mut copy, mut bytes) = (owner.quantized().clone(), 0);
+    for _ in 0..80 {
+        owner.add_gradient(&moved(&drift, 4.0, &noise(&mut rng, spec.shard_len(part))), 10_000);
+        owner.step(StepTiming { elapsed: Duration::from_secs(1), staleness: 4.0, ..TIMING });
+        let delta = owner.take_delta();
+        delta.apply(&mut copy).unwrap();
+        bytes += delta.wire_bytes();
+    }
+    assert!(copy == *owner.quantized());
+    assert!(owner.lag() < 0.02 && bytes < 82_000, "{} in {bytes} bytes", owner.lag());
 }
 
 #[test]

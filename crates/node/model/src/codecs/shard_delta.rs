@@ -1,0 +1,120 @@
+//! How a large shard's served weights follow its master weights, within the bytes that trainers can pull.
+//!
+//! The optimizer changes every master weight at every step, which no home link could pass on. So each step changes the
+//! served weights by the best [`ShardDelta`] that its bytes allow, and what remains counts toward a later step.
+//! Whoever applies the delta has the owner's weights bit for bit. `journal/low-rank-deltas.md` has the comparisons.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::codecs::delta::{Delta, apply_top_k};
+use crate::codecs::outer_products::{OuterProducts, RANK_MAX};
+use crate::kernels::matrix::dot;
+use crate::stand_in::Ballast;
+use crate::{DequantizeError, Quantized};
+
+/// What it takes to move one weight, measured with 0.4% of them moving.
+const BYTES_PER_MOVE: f64 = 2.0;
+
+/// What turns one version of a shard's weights into the next.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardDelta {
+    change: Change,
+    ballast: Ballast,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Change {
+    #[default]
+    Nothing,
+    /// The weights that are furthest behind catch up. It is the better when few are behind, or by little.
+    Moves(Delta),
+    /// All weights move a little, and no bytes go on saying which.
+    Products(OuterProducts),
+}
+
+impl ShardDelta {
+    /// Changes one row of 8-bit weights. Check their hash afterwards: a delta doesn't know its base.
+    pub fn apply(&self, weights: &mut Quantized) -> Result<(), DequantizeError> {
+        match &self.change {
+            Change::Nothing => Ok(()),
+            Change::Moves(moves) => moves.apply(weights),
+            Change::Products(products) => {
+                let values = weights.dequantize_row(weights.eight_bit_row_len()?)?;
+                add(products, weights, &values).ok_or(DequantizeError::Misshapen { width: values.len() })
+            }
+        }
+    }
+
+    pub fn wire_bytes(&self) -> usize {
+        self.ballast.0 + self.change.wire_bytes()
+    }
+}
+
+impl Change {
+    fn wire_bytes(&self) -> usize {
+        1 + match self {
+            Self::Nothing => 0,
+            Self::Moves(moves) => moves.wire_bytes(),
+            Self::Products(products) => products.wire_bytes(),
+        }
+    }
+}
+
+fn add(products: &OuterProducts, weights: &mut Quantized, values: &[f32]) -> Option<()> {
+    let mut sum = values.to_vec();
+    products.add_to(&mut sum).map(|()| apply_top_k(weights, values, &sum, usize::MAX))
+}
+
+/// The owner's side.
+pub(crate) struct Follower {
+    columns: usize,
+    pub bytes_per_s: f64,
+    /// A step that can't afford one product leaves its bytes to the next.
+    unspent_bytes: f64,
+    pub last: ShardDelta,
+}
+
+impl Follower {
+    pub fn new(columns: usize) -> Self {
+        Self { columns, bytes_per_s: 0.0, unspent_bytes: 0.0, last: ShardDelta::default() }
+    }
+
+    /// Brings `weights`, which dequantize to `values`, nearer to `master`.
+    pub fn follow(&mut self, weights: &mut Quantized, values: &[f32], master: &[f32], elapsed: Duration) {
+        self.unspent_bytes += self.bytes_per_s * elapsed.as_secs_f64().max(1e-3);
+        let is_vector = self.columns == 1;
+        let unit = match is_vector {
+            true => BYTES_PER_MOVE,
+            false => OuterProducts::bytes_for_each(values.len() / self.columns, self.columns) as f64,
+        };
+        let units = (self.unspent_bytes / unit).floor();
+        self.unspent_bytes -= units * unit;
+        if units == 0.0 {
+            self.last = ShardDelta::default();
+            return;
+        }
+
+        let gap = |from: &[f32]| Vec::from_iter(master.iter().zip(from).map(|(master, from)| master - from));
+        let error = |weights: &Quantized| {
+            let gap = gap(&weights.values());
+            dot(&gap, &gap)
+        };
+        let mut moved = weights.clone();
+        apply_top_k(&mut moved, values, master, (units * unit / BYTES_PER_MOVE) as usize);
+        let low_rank = (!is_vector).then(|| {
+            let products = OuterProducts::fit(gap(values), self.columns, RANK_MAX.min(units as usize));
+            let mut result = weights.clone();
+            add(&products, &mut result, values);
+            (Change::Products(products), result)
+        });
+        let (change, result) = low_rank
+            .filter(|(_, result)| error(result) < error(&moved))
+            .unwrap_or_else(|| (Change::Moves(Delta::between(weights, &moved)), moved));
+        *weights = result;
+        // A full-size shard always has more to send than it may, and a stand-in's doesn't.
+        let ballast = Ballast::up_to((units * unit) as usize, change.wire_bytes());
+        self.last = ShardDelta { change, ballast };
+    }
+}
