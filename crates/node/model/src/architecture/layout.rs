@@ -10,6 +10,9 @@ use hivemesh_ids::PartId;
 
 use crate::{ModelSpec, Sublayer};
 
+/// The first tokens of a vocabulary are its bytes, in no order of frequency.
+const FREQUENT_TOKENS: usize = 256;
+
 /// A shard of this size is 0.1 s of a 10 Mbps uplink, so it never holds up a call for long.
 pub const SHARD_PARAMS_MAX: usize = 1 << 17;
 /// Under this, a message's headers would be a large share of a shard.
@@ -138,14 +141,19 @@ impl ModelSpec {
     /// Each shard's share of the bytes that the trunk may take, in either direction. The embedding and the
     /// head have half, since they gain most from being fresh (journal/slow-links.md).
     pub fn shard_shares(&self) -> Vec<f64> {
-        let is_vocabulary =
-            |block: Block| matches!(block.weight, Weight::Embedding | Weight::Head | Weight::HeadBias);
-        let kinds: Vec<bool> = self.shard_blocks().map(is_vocabulary).collect();
-        let vocabulary = kinds.iter().filter(|&&kind| kind).count();
-        kinds
-            .iter()
-            .map(|&kind| 0.5 / if kind { vocabulary } else { kinds.len() - vocabulary } as f64)
-            .collect()
+        // Tokenizers number their tokens roughly by frequency, which falls as 1/rank, and a gradient's size goes by the
+        // root of that. It falls by octaves, so that a graphics card can compress many shards alike.
+        let need = |block: Block| match block.weight {
+            Weight::Embedding | Weight::Head => {
+                let octave = (1 + block.rows.start / FREQUENT_TOKENS).ilog2();
+                (1, f64::from(1u32 << octave).sqrt().recip())
+            }
+            Weight::HeadBias => (1, (FREQUENT_TOKENS as f64 / self.vocab as f64).sqrt().min(1.0)),
+            _ => (0, 1.0),
+        };
+        let (needs, mut totals) = (Vec::from_iter(self.shard_blocks().map(need)), [0.0; 2]);
+        needs.iter().for_each(|&(half, need)| totals[half] += need);
+        needs.iter().map(|&(half, need)| 0.5 * need / totals[half]).collect()
     }
 
     pub(crate) fn trunk_weights(&self) -> Vec<Weight> {

@@ -8,6 +8,7 @@ pub mod catch_up;
 mod congestion;
 mod copies;
 mod on_device;
+mod push_size;
 mod reference;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +17,6 @@ use std::time::{Duration, Instant};
 
 use hivemesh_client::{Answer, CallError, Client, Gradient, Payload, Replies, ShardPull, Ticket};
 use hivemesh_ids::PartId;
-use hivemesh_ids::stand_in::scaled;
 use hivemesh_model::{Batch, Bits, ErrorFeedback, LazyGradient, Pass, Quantized, Trunk};
 use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::trunk::{delta_bytes_per_s, is_sent_whole};
@@ -29,12 +29,6 @@ use crate::accelerator::Hardware;
 use crate::memory::TrainerMemory;
 use crate::round;
 use crate::{BadGradients, Instalments, SavedParts};
-
-/// A step pushes one byte of the trunk's gradient for this many numbers that it sends to experts,
-/// so pushes are a steady seventh of its bytes on any link.
-const NUMBERS_PER_PUSHED_BYTE: usize = 11;
-/// Enough for all of `tiny`'s trunk at 4 bits.
-const PUSHED_BYTES_MIN: usize = 96_000;
 
 const REFRESH_AFTER: Duration = Duration::from_secs(12);
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
@@ -339,14 +333,11 @@ impl TrunkExchange {
         mut tickets: ShardTickets,
         tokens: usize,
     ) -> Vec<Gradient> {
-        let spec = self.client.spec();
-        let numbers = tokens * spec.visits_per_token() * spec.expert_width;
-        let bytes = (numbers / NUMBERS_PER_PUSHED_BYTE).max(scaled(PUSHED_BYTES_MIN));
-        let mut compressed = self.compress_on_device(&gradients, &tickets, tokens, bytes);
+        let mut compressed = self.compress_on_device(&gradients, &tickets, tokens);
         let compress = |(part, gradient): (PartId, LazyGradient)| {
             let (ticket, shard) = (tickets.remove(&part)?, &self.shards[&part]);
             let on_processor = || {
-                let (gradient, bytes) = (gradient.values(), (bytes as f64 * shard.share) as usize);
+                let (gradient, bytes) = (gradient.values(), self.push_bytes(part, tokens));
                 #[cfg(feature = "hostile")]
                 let (gradient, tokens) = crate::attack::push(self.client.world(), gradient, tokens);
                 shard.feedback.lock().compress(gradient, ticket.version, tokens as u32, bytes)

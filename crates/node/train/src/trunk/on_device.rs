@@ -9,16 +9,16 @@ use hivemesh_model::{LazyGradient, ShardGradient};
 use super::{ShardTickets, TrunkExchange};
 
 impl TrunkExchange {
-    /// Shards that the device leaves to the processor are not in the result. `bytes` is for the whole trunk.
+    /// Shards that the device leaves to the processor are not in the result.
     pub(super) fn compress_on_device(
         &self,
         gradients: &[(PartId, LazyGradient)],
         tickets: &ShardTickets,
         tokens: usize,
-        bytes: usize,
     ) -> BTreeMap<PartId, Option<ShardGradient>> {
         let mut pushes = BTreeMap::new();
-        for equal in EqualShards::runs(gradients) {
+        let share = |(part, _): &(PartId, LazyGradient)| self.shards[part].share;
+        for equal in EqualShards::runs(gradients).flat_map(|run| run.chunk_by(|a, b| share(a) == share(b))) {
             let (first, LazyGradient { of_matrix, rows }) = &equal[0];
             let wanted = |(part, _): &(PartId, _)| {
                 Some((tickets.get(part)?.version, self.shards[part].feedback.lock().age_max()))
@@ -27,7 +27,7 @@ impl TrunkExchange {
                 first: *first,
                 rows: rows.clone(),
                 tokens: tokens as u32,
-                bytes: (bytes as f64 * self.shards[first].share) as usize,
+                bytes: self.push_bytes(*first, tokens),
                 wanted: equal.iter().map(wanted).collect(),
             });
             pushes.extend(equal.iter().map(|(part, _)| *part).zip(compressed.unwrap_or_default()));

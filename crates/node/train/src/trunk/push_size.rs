@@ -1,0 +1,36 @@
+//! How many bytes a shard's gradient is compressed to. `journal/richer-pushes.md` has what they buy.
+
+use hivemesh_ids::PartId;
+use hivemesh_ids::stand_in::scaled;
+use hivemesh_model::ModelSpec;
+
+use super::TrunkExchange;
+
+/// A step pushes one byte of the trunk's gradient for this many numbers that it sends to experts.
+const NUMBERS_PER_PUSHED_BYTE: usize = 4;
+/// Enough for all of `tiny`'s trunk at 4 bits.
+const PUSHED_BYTES_MIN: usize = 96_000;
+/// What one push from every member may bring a shard's owner. Where thousands add up, each need send little.
+const SWARMS_BYTES_MAX: usize = 4_000_000;
+
+impl TrunkExchange {
+    pub(super) fn push_bytes(&self, part: PartId, tokens: usize) -> usize {
+        push_bytes(self.client.spec(), self.shards[&part].share, tokens, self.client.hosts())
+    }
+}
+
+fn push_bytes(spec: &ModelSpec, share: f64, tokens: usize, hosts: usize) -> usize {
+    let share_of = |bytes: usize| (bytes as f64 * share) as usize;
+    share_of(tokens * spec.visits_per_token() * spec.expert_width / NUMBERS_PER_PUSHED_BYTE)
+        .min(scaled(SWARMS_BYTES_MAX) / hosts.max(1))
+        .max(share_of(scaled(PUSHED_BYTES_MIN)))
+}
+
+#[test]
+fn frequent_tokens_get_the_largest_pushes_until_their_owner_would_drown() {
+    let spec = ModelSpec::loom();
+    let shares = spec.shard_shares();
+    assert!((shares.iter().sum::<f64>() - 1.0).abs() < 1e-9);
+    let kilobytes = |hosts| [0, 255].map(|shard| push_bytes(&spec, shares[shard], 1024, hosts) / 1000);
+    assert_eq!([20, 200, 4000].map(kilobytes), [[20, 1], [20, 1], [1, 1]]);
+}
