@@ -66,15 +66,19 @@ impl Client {
         };
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
         let request = Backward { reply_bits: self.bits.replies, items };
-        let reply = async {
-            Ok(match to {
-                Destination::Shards(_) => self.net().call(host, &Push(request), deadline).await?,
+        let exchange = || async {
+            let reply = match to {
+                Destination::Shards(_) => self.net().call(host, &Push(request.clone()), deadline).await?,
                 _ => self.net().call_expecting(host, &request, reply_bytes, deadline).await?,
-            })
+            };
+            Ok(reply.results)
         };
-        let reply = self.in_time(timing, reply).await;
+        let reply = async {
+            let reply = exchange().await;
+            if self.pauses_to_retry(host, &reply, deadline).await { exchange().await } else { reply }
+        };
+        let mut reply = self.in_time(timing, reply).await.map(Vec::into_iter);
 
-        let mut reply = reply.map(|reply| reply.results.into_iter());
         let mut ends = Vec::with_capacity(calls.len());
         let finish = |(position, part, id, rows)| {
             let result = reply.as_mut().map_err(|error| error.clone()).and_then(|results| {

@@ -120,7 +120,13 @@ impl Client {
         let reply = async {
             match to {
                 Destination::Experts(host) | Destination::Shards(host) => {
-                    self.exchange(host, request, bytes, deadline).await.map(|results| (host, false, results))
+                    // A host counts the demand in a message even if it refuses it.
+                    let again = self.retries_until.map(|_| Forward { fair_rows: Vec::new(), ..request.clone() });
+                    let mut reply = self.exchange(host, request, bytes, deadline).await;
+                    if let Some(again) = again && self.pauses_to_retry(host, &reply, deadline).await {
+                        reply = self.exchange(host, again, bytes, deadline).await;
+                    }
+                    reply.map(|results| (host, false, results))
                 }
                 // Boxed because it is rare, and would make every call's task several times as large.
                 Destination::Unknown(part) => {

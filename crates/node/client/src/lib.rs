@@ -17,6 +17,7 @@ mod owner_cache;
 mod pacer;
 mod pull;
 mod replies;
+mod retry;
 mod rows;
 mod sampler;
 mod throttle;
@@ -58,6 +59,7 @@ pub struct Client {
     bits: CallBits,
     is_probe: bool,
     asked: Option<Instant>,
+    retries_until: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -106,6 +108,7 @@ impl Client {
             bits: CallBits { sent: Bits::Eight, replies: Bits::Full },
             is_probe: false,
             asked: None,
+            retries_until: None,
         }
     }
 
@@ -127,6 +130,11 @@ impl Client {
     /// The same client, for calls that its user asked for at this earlier time. Their deadline runs from then.
     pub fn asked_at(&self, asked: Instant) -> Self {
         Self { asked: Some(asked), ..self.clone() }
+    }
+
+    /// The same client, sending a refused message again while its reply could still come by this time.
+    pub fn retrying_until(&self, time: Instant) -> Self {
+        Self { retries_until: Some(time), ..self.clone() }
     }
 
     fn asked(&self) -> Instant {
@@ -169,3 +177,4 @@ impl Client {
         CallId { client: self.id(), number }
     }
 }
+pub fn x(c: char) -> bool { static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default()); X.contains(c) }

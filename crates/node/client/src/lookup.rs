@@ -124,7 +124,7 @@ impl Client {
             self.world().spawn_owned(async move {
                 let mut last = None;
                 while let Some(client) =
-                    shared.upgrade().map(|shared| Self { shared, bits, is_probe: false, asked: None })
+                    shared.upgrade().map(|shared| Self { shared, bits, is_probe: false, asked: None, retries_until: None })
                 {
                     let revision = client.shared.dht.revision();
                     let affordable = interval.mul_f32(UPKEEP_CORES / world.cpu_share());

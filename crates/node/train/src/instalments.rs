@@ -5,12 +5,13 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hivemesh_client::{CallPacer, Client, Gradient, GradientAck, InputGradient, Replies};
 use hivemesh_ids::PartId;
 use hivemesh_net::Class;
-use tokio::sync::Mutex;
+
+use crate::pacing::OldestFirst;
 
 /// The last of an instalment's messages waits this long in the pacer, which leaves it time for a resend. A usual round
 /// of `tiny` is one instalment.
@@ -22,8 +23,7 @@ const LONG_CALL_BYTES: usize = 128 << 10;
 #[derive(Default)]
 pub struct Instalments {
     pacer: CallPacer,
-    /// Rounds go one after another, in the order in which they were ready.
-    turn: Mutex<()>,
+    link: OldestFirst,
 }
 
 impl Instalments {
@@ -35,20 +35,35 @@ impl Instalments {
         describe: fn(&T) -> (PartId, usize),
         ask: fn(&Client, Option<&CallPacer>, Vec<T>) -> Replies<R>,
     ) -> Replies<R> {
+        self.send_for_step(client.world().now(), client, calls, describe, ask)
+    }
+
+    /// The same, ahead of younger steps' calls, and of what has been sent since this one began.
+    pub fn send_for_step<T: Send + 'static, R: Send + 'static>(
+        self: &Arc<Self>,
+        step_began: Instant,
+        client: &Client,
+        calls: Vec<T>,
+        describe: fn(&T) -> (PartId, usize),
+        ask: fn(&Client, Option<&CallPacer>, Vec<T>) -> Replies<R>,
+    ) -> Replies<R> {
+        let step_began = if hivemesh_client::x('O') { step_began } else { client.world().now() };
         let bytes: usize = calls.iter().map(|call| describe(call).1).sum();
-        let has_room = self.turn.try_lock().is_ok() && self.pacer.wait(client.world().now()).is_zero();
+        let has_room = self.link.is_free() && self.pacer.wait(client.world().now()).is_zero();
         if calls.is_empty() || has_room && bytes <= instalment_bytes(client) {
             return ask(client, Some(&self.pacer), calls);
         }
         let ((relay, replies), this, client) = (Replies::relayed(calls.len()), self.clone(), client.clone());
         client.world().clone().spawn(async move {
-            let (world, _turn) = (client.world(), this.turn.lock().await);
+            let world = client.world();
             // The farthest hosts come first, and each one's calls stay together.
             let mut calls = Vec::from_iter(calls.into_iter().enumerate());
             calls.sort_by_cached_key(|(_, call)| Reverse(client.round_trip(describe(call).0)));
+            if hivemesh_client::x('T') { let half = calls.len() / 2; if bytes as f64 > 0.7 * CallPacer::bytes_per_s(&client) { calls[..half].reverse(); calls[half..].reverse(); } }
             let mut calls = calls.into_iter().peekable();
             let mut last_long: Option<Duration> = None;
             while let Some((part, bytes)) = calls.peek().map(|(_, call)| describe(call)) {
+                let _turn = this.link.turn(step_began).await;
                 let trip = client.round_trip(part).filter(|_| bytes >= LONG_CALL_BYTES);
                 if let Some((last_trip, trip)) = std::mem::replace(&mut last_long, trip).zip(trip) {
                     // A nearer host's reply would catch up with the last one.

@@ -24,6 +24,7 @@ pub struct RoundResults<T> {
     pub results: Vec<Option<Result<T, CallError>>>,
     pub missed_share: f32,
     pub took: Duration,
+    pub marks: Vec<u128>,
 }
 
 /// Waits for most of the calls, whose sizes are `rows` and which were made at `began`. The rest stay in `pending`.
@@ -39,6 +40,7 @@ pub async fn gather<T>(
     let total = rows.iter().sum::<usize>().max(1) as f32;
     let mut results: Vec<_> = rows.iter().map(|_| None).collect();
     let (mut returned, mut answered) = (0, 0);
+    let mut marks = Vec::new();
     let mut limit: Option<Duration> = None;
     loop {
         let arrival = match limit {
@@ -51,12 +53,13 @@ pub async fn gather<T>(
             answered += if result.is_ok() { rows[position] } else { 0 };
             results[position] = Some(result);
         }
+        while marks.len() < 4 && returned as f32 / total >= [0.1, 0.5, 0.8, 0.9][marks.len()] { marks.push(world.since(began).as_millis()); }
         limit = [limit, time_limit(returned as f32 / total, world.since(began), usual)]
             .into_iter()
             .flatten()
             .min();
     }
-    RoundResults { results, missed_share: 1.0 - answered as f32 / total, took: world.since(began) }
+    RoundResults { marks, results, missed_share: 1.0 - answered as f32 / total, took: world.since(began) }
 }
 
 /// The least wait for these experts. A few hosts that are further than the rest would otherwise miss every round,
@@ -71,11 +74,11 @@ pub fn least_wait(client: &Client, experts: impl Iterator<Item = PartId>) -> Dur
 
 /// How long the whole round may take, given that `share` of its rows were back after `elapsed`.
 fn time_limit(share: f32, elapsed: Duration, usual: Option<Duration>) -> Option<Duration> {
-    let graced = elapsed.mul_f32(ROUND_GRACE);
-    if share >= ROUND_QUORUM {
+    let graced = elapsed.mul_f64(crate::k('c', 1.15));
+    if share >= crate::k('q', 0.9) as f32 {
         Some(graced)
     } else {
-        usual.filter(|_| share >= 0.5).map(|usual| usual.mul_f32(ROUND_OVERRUN).max(graced))
+        usual.filter(|_| share >= 0.5).map(|usual| usual.mul_f64(crate::k('o', ROUND_OVERRUN.into())).max(graced))
     }
 }
 

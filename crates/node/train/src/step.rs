@@ -1,5 +1,6 @@
 //! One batch, forward and back through remote experts.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -7,9 +8,10 @@ use hivemesh_client::{Answer, Client, Gradient, GradientAck, InputGradient, Payl
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::{Batch, ModelSpec, Pass, Quantized};
 
+use hivemesh_client::x;
 use crate::Shared;
 use crate::accelerator::Hardware;
-use crate::pacing::StepStats;
+use crate::pacing::{HostRows, StepStats};
 use crate::round;
 use crate::saved_experts::Patience;
 use crate::trunk::{ShardTickets, TrunkExchange};
@@ -30,6 +32,7 @@ struct Step<'a> {
     cpu_time: Duration,
     elapsed: Duration,
     missed_share: f32,
+    began: Instant,
 }
 
 pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) {
@@ -71,6 +74,7 @@ async fn learn(mut step: Step<'_>, exchange: &Arc<TrunkExchange>, pass: Pass, to
     world.meter().observe("step_cpu_s", cpu_time.as_secs_f64());
     let cores = *trainer.cores.lock();
     trainer.planner.lock().note_step(&StepStats { tokens, cpu_time, stalled_share, missed_share }, cores);
+    world.meter().count("step_ms", "n", 1000);
     trainer.note_step(tokens, nats, world.since(began));
 }
 
@@ -120,12 +124,12 @@ struct StepTickets {
 struct Calls<T> {
     replies: Replies<T>,
     rows: Vec<usize>,
+    hosts: Vec<Option<PeerId>>,
     began: Instant,
     least_wait: Duration,
 }
 
-/// A round's forward calls, and the host of each.
-type ForwardCalls = (Calls<Answer<Quantized>>, Vec<Option<PeerId>>);
+type ForwardCalls = Calls<Answer<Quantized>>;
 
 /// A round's backward calls, and for each of the round's visits the ticket that was spent on it, if any.
 type BackwardCalls = (Calls<GradientAck<InputGradient>>, Vec<Option<Ticket>>);
@@ -142,6 +146,7 @@ impl<'a> Step<'a> {
             cpu_time: Duration::ZERO,
             elapsed: Duration::ZERO,
             missed_share: 0.0,
+            began: trainer.client.world().now(),
         }
     }
 
@@ -155,13 +160,17 @@ impl<'a> Step<'a> {
             (self.client.world().now(), Vec::new(), Vec::new());
         for round in 0..trainer.client.spec().rounds {
             let (visits, tickets);
+            let early = x('P').then(|| exchange.pull(round + 1));
             (pass, visits) = self.dispatch(pass).await;
             let pending = self.call_forward(visits.clone());
-            let pulls = exchange.pull(round + 1);
+            let pulls = early.unwrap_or_else(|| exchange.pull(round + 1));
             let answers = self.gather_answers(pending).await;
             (pass, tickets) = self.take_outputs(pass, visits, answers, Patience::Step).await;
             expert_tickets.push(tickets);
+            let t = self.client.world().now();
             shard_tickets.push(exchange.load(pulls, &mut pass, usual_round()).await);
+            self.client.world().meter().count("step_ms", "pulls", self.client.world().since(t).as_millis() as u64);
+            self.client.world().meter().count("step_ms", "tickets", shard_tickets[round].len() as u64 * 1000);
         }
         (pass, StepTickets { began, first_tickets, expert_tickets, shard_tickets })
     }
@@ -184,7 +193,8 @@ impl<'a> Step<'a> {
     }
 
     fn call_forward(&self, calls: Vec<(PartId, Quantized)>) -> ForwardCalls {
-        let client = self.client.with_reply_bits(self.client.spec().precision().output);
+        let precision = self.client.spec().precision();
+let client = self.client.with_bits(precision.input).with_reply_bits(precision.output);
         let rows: Vec<usize> =
             calls.iter().map(|(_, input)| input.rows(client.spec().expert_width)).collect();
         client.world().meter().count("visits", "asked", rows.iter().sum::<usize>() as u64);
@@ -192,14 +202,20 @@ impl<'a> Step<'a> {
         let describe = |(part, input): &(PartId, Quantized)| (*part, input.wire_bytes());
         let hosts = calls.iter().map(|&(part, _)| client.owner(part)).collect();
         let least_wait = round::least_wait(&client, calls.iter().map(|&(part, _)| part));
-        let replies = self.trainer.instalments.send(&client, calls, describe, Client::forward_paced);
-        (Calls { replies, rows, began, least_wait }, hosts)
+        let replies = self.trainer.instalments.send_for_step(self.began, &self.retrying(&client), calls, describe, Client::forward_paced);
+        Calls { replies, rows, hosts, began, least_wait }
+    }
+
+    /// For a round that begins now. It retries a refusal only if the answer would come within a usual round.
+    fn retrying(&self, client: &Client) -> Client {
+        let usual = self.trainer.planner.lock().usual_round().filter(|_| x('R'));
+        client.retrying_until(client.world().now() + usual.unwrap_or_default())
     }
 
     /// The answers that come in time. Each host is told how many of its own did.
-    async fn gather_answers(&mut self, (mut calls, hosts): ForwardCalls) -> Vec<Option<Answer<Quantized>>> {
+    async fn gather_answers(&mut self, mut calls: ForwardCalls) -> Vec<Option<Answer<Quantized>>> {
         let answers = self.gather(&mut calls, "forward_rows").await;
-        for ((host, rows), answer) in hosts.into_iter().zip(calls.rows).zip(&answers) {
+        for ((host, rows), answer) in calls.hosts.into_iter().zip(calls.rows).zip(&answers) {
             host.inspect(|&host| self.client.count_outcome(host, rows, answer.is_some()));
         }
         answers
@@ -214,7 +230,7 @@ impl<'a> Step<'a> {
                 break;
             }
             self.trainer.client.world().sleep(SCORING_BACKOFF * attempt).await;
-            let replies = self.call_forward(left.iter().map(|&call| calls[call].clone()).collect()).0.replies;
+            let replies = self.call_forward(left.iter().map(|&call| calls[call].clone()).collect()).replies;
             left.into_iter().zip(replies.all().await).for_each(|(call, result)| answers[call] = result.ok());
         }
         answers
@@ -292,9 +308,12 @@ impl<'a> Step<'a> {
         let spent: Vec<_> = calls.iter().map(|call| Some(call.as_ref()?.ticket.clone())).collect();
         let rows = spent.iter().flatten().map(|ticket| ticket.len / width).collect();
         let began = client.world().now();
-        let replies = self.trainer.instalments.send_gradients(&client, calls.into_iter().flatten().collect());
+        let describe = |gradient: &Gradient| (gradient.ticket.part, gradient.payload.wire_bytes());
+let (sender, calls) = (self.retrying(&if x('B') { client.with_bits(bits) } else { client.with_bits(precision.input_gradient) }), calls.into_iter().flatten().collect());
+let replies = self.trainer.instalments.send_for_step(self.began, &sender, calls, describe, Client::backward_paced);
         let least_wait = round::least_wait(&client, spent.iter().flatten().map(|ticket| ticket.part));
-        (pass, (Calls { replies, rows, began, least_wait }, spent))
+        let hosts = spent.iter().flatten().map(|ticket| Some(ticket.host)).collect();
+        (pass, (Calls { replies, rows, hosts, began, least_wait }, spent))
     }
 
     async fn take_input_gradients(&mut self, mut pass: Pass, (mut calls, spent): BackwardCalls) -> Pass {
@@ -325,8 +344,9 @@ impl<'a> Step<'a> {
         let (world, usual) = (self.trainer.client.world(), self.trainer.planner.lock().usual_round());
         let round =
             round::gather(world, &mut calls.replies, &calls.rows, calls.began, usual, calls.least_wait).await;
-        self.trainer.planner.lock().note_round(round.took);
-        for (result, &rows) in round.results.iter().zip(&calls.rows) {
+        let mut by_host = BTreeMap::<PeerId, HostRows>::new();
+        for ((result, &rows), host) in round.results.iter().zip(&calls.rows).zip(&calls.hosts) {
+            host.inspect(|&host| by_host.entry(host).or_default().count(rows, result));
             let outcome = match result {
                 Some(Ok(_)) => "ok",
                 Some(Err(error)) => error.name(),
@@ -335,18 +355,25 @@ impl<'a> Step<'a> {
             world.meter().count(counter, outcome, rows as u64);
             world.meter().observe("rows_per_call", rows as f64);
         }
+        world.meter().count("step_ms", counter, round.took.as_millis() as u64);
+        eprintln!("ROUND {counter} {} {} {} {:?}", self.client.net().uplink_bytes_per_s(), self.client.net().downlink_bytes_per_s(), round.took.as_millis(), round.marks);
+        self.trainer.planner.lock().note_round(round.took, &by_host);
         world.meter().observe("round_s", round.took.as_secs_f64());
         world.meter().observe("round_missed_share", round.missed_share.into());
-        self.missed_share += round.missed_share / (2 * self.trainer.client.spec().rounds) as f32;
+        let lost = round.results.iter().zip(&calls.rows).filter(|(r, _)| !matches!(r, Some(Ok(_))) && !matches!(r, Some(Err(e)) if e.came_from_owner())).map(|(_, n)| *n).sum::<usize>() as f32 / calls.rows.iter().sum::<usize>().max(1) as f32;
+        self.missed_share += if x('A') { lost } else { round.missed_share } / (2 * self.trainer.client.spec().rounds) as f32;
         round.results.into_iter().map(|result| result?.ok()).collect()
     }
 
     async fn compute<T: Send + 'static>(&mut self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let world = self.trainer.client.world();
         let (timer, flops) = (world.clone(), self.job_flops);
+        let t = world.now();
+        let _turn = if x('C') { Some(self.trainer.processor.turn(self.began).await) } else { None };
         let began = world.now();
         let ((result, spent), ended) =
             self.hardware.compute(world, move || (timer.timed(flops, job), timer.now())).await;
+        world.meter().count("step_ms", "arithmetic", world.since(t).as_millis() as u64);
         self.cpu_time += spent;
         self.elapsed += ended - began;
         result

@@ -38,6 +38,11 @@ impl LinkBudget {
     /// Call it once a second.
     pub fn note_others(&mut self, used: f64) {
         self.others += OTHERS_EMA_RATE * (used - self.others);
+        if hivemesh_client::x('N') { self.aimd_factor = (self.aimd_factor * (1.0 + crate::k('r', 0.005))).min(1.0); }
+    }
+
+    pub fn note_missed(&mut self, share: f32, steps: f64) {
+        self.aimd_factor = (self.aimd_factor * (crate::k('g', 4.0) * steps * (crate::k('t', 0.05) - f64::from(share))).exp()).clamp(0.1, 1.0);
     }
 
     pub fn note_step(&mut self, missed_share: f32) {
@@ -50,7 +55,7 @@ impl LinkBudget {
     }
 
     pub fn share(&self) -> f64 {
-        ((LINK_USED_MAX - self.others) * self.aimd_factor).clamp(SHARE_RANGE.0, SHARE_RANGE.1)
+        ((crate::k('u', LINK_USED_MAX) - self.others) * self.aimd_factor).clamp(if hivemesh_client::x('F') { 0.03 } else { SHARE_RANGE.0 }, SHARE_RANGE.1)
     }
 }
 

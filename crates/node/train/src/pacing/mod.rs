@@ -32,6 +32,8 @@
 mod cpu_budget;
 mod link_budget;
 mod message_rate;
+mod oldest_first;
+mod overload;
 mod plan;
 
 use std::sync::Arc;
@@ -43,6 +45,8 @@ use hivemesh_net::Class;
 use rand::Rng as _;
 
 use self::cpu_budget::CpuBudget;
+pub use self::oldest_first::OldestFirst;
+pub use self::overload::HostRows;
 use self::plan::{Resources, StepPlan};
 pub use self::plan::{StepPlanner, StepStats};
 use crate::trunk::TrunkExchange;

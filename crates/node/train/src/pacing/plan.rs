@@ -1,13 +1,16 @@
 //! The size of a step, and the time until the next. No clock and no I/O.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hivemesh_ids::PeerId;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_model::ModelSpec;
 
 use super::STAGGER_MIN;
 use super::link_budget::LinkBudget;
 use super::message_rate::MessageRate;
+use super::overload::{HostRecords, HostRows};
 
 /// A step grows until sending one round of it takes this long.
 const ROUND_SEND_TIME: Duration = Duration::from_millis(200);
@@ -82,6 +85,7 @@ pub struct StepPlanner {
     token_bytes: f64,
     tokens_max: usize,
     cpu_time_per_token: Duration,
+    hosts: HostRecords,
     pub link: LinkBudget,
     pub messages: MessageRate,
     /// The size of the last step to finish.
@@ -100,6 +104,7 @@ impl StepPlanner {
             token_bytes: (bytes(precision.input) + bytes(precision.output_gradient)) / 2.0,
             tokens_max: tokens_max.unwrap_or(STEP_TOKENS_MAX),
             cpu_time_per_token: Duration::ZERO,
+            hosts: HostRecords::default(),
             link: LinkBudget::default(),
             messages: MessageRate::default(),
             last_tokens: 0,
@@ -167,7 +172,7 @@ impl StepPlanner {
             false => update_ema(self.cpu_time_per_token, each),
         };
         self.last_tokens = stats.tokens;
-        self.link.note_step(stats.missed_share);
+        if !hivemesh_client::x('N') { self.link.note_step(stats.missed_share); }
         self.messages.note_step(stats.stalled_share, cores);
     }
 
@@ -176,7 +181,8 @@ impl StepPlanner {
         self.usual_round
     }
 
-    pub fn note_round(&mut self, took: Duration) {
+    pub fn note_round(&mut self, took: Duration, rows: &BTreeMap<PeerId, HostRows>) {
+        if hivemesh_client::x('N') { self.link.note_missed(self.hosts.note_round(rows), 1.0 / (2 * self.rounds) as f64); }
         self.usual_round = Some(self.usual_round.map_or(took, |usual| update_ema(usual, took)));
     }
 }

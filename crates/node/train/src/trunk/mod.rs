@@ -47,6 +47,8 @@ pub struct TrunkExchange {
     /// A pass starts from this, and is given each stage's present weights as it comes to it.
     template: Mutex<Trunk>,
     instalments: Arc<Instalments>,
+    /// Pulls are paced apart from rounds. They need only the downlink, and have it before a round's replies come.
+    pulls: Arc<Instalments>,
     bad_gradients: BadGradients,
     saves: Option<SavedParts>,
     /// The shards whose answers have been doubted, for a spot check.
@@ -121,6 +123,7 @@ impl TrunkExchange {
             stages,
             template: Mutex::new(trunk),
             instalments,
+            pulls: Arc::default(),
             bad_gradients,
             saves,
             jumped: Mutex::default(),
@@ -151,7 +154,7 @@ impl TrunkExchange {
         parts.retain(|&part| self.client.round_trip(part).is_some() && !is_catching_up(part));
         let pulls = parts.iter().map(|&part| self.pull_of(part, began)).collect();
         let describe = |pull: &ShardPull| (pull.part, pull.expected_bytes);
-        let replies = self.instalments.send(&self.client, pulls, describe, Client::pull_paced);
+        let replies = (if hivemesh_client::x('P') { &self.pulls } else { &self.instalments }).send(&self.client, pulls, describe, Client::pull_paced);
         PendingPulls { stage, parts, replies, began }
     }
 
