@@ -78,7 +78,8 @@ impl Client {
             (to, call.bytes, call)
         });
         let mut messages = self.messages(addressed);
-        if pacer.is_some() {
+        // In a step of many rounds the delay would freshen little, and it leaves near hosts no time to be late.
+        if pacer.is_some() && self.spec().rounds == 1 {
             self.delay_near_hosts(&mut messages);
         }
         self.send_all(pacer, asked, count, messages, Self::ask_forward)
@@ -121,9 +122,12 @@ impl Client {
             match to {
                 Destination::Experts(host) | Destination::Shards(host) => {
                     // A host counts the demand in a message even if it refuses it.
-                    let again = self.retries_until.map(|_| Forward { fair_rows: Vec::new(), ..request.clone() });
+                    let again =
+                        self.retries_until.map(|_| Forward { fair_rows: Vec::new(), ..request.clone() });
                     let mut reply = self.exchange(host, request, bytes, deadline).await;
-                    if let Some(again) = again && self.pauses_to_retry(host, &reply, deadline).await {
+                    if let Some(again) = again
+                        && self.pauses_to_retry(host, &reply, deadline).await
+                    {
                         reply = self.exchange(host, again, bytes, deadline).await;
                     }
                     reply.map(|results| (host, false, results))

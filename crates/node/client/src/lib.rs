@@ -177,4 +177,3 @@ impl Client {
         CallId { client: self.id(), number }
     }
 }
-pub fn x(c: char) -> bool { static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default()); X.contains(c) }

@@ -123,9 +123,13 @@ impl Client {
             let interval = REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_PART * self.spec().parts() * scale());
             self.world().spawn_owned(async move {
                 let mut last = None;
-                while let Some(client) =
-                    shared.upgrade().map(|shared| Self { shared, bits, is_probe: false, asked: None, retries_until: None })
-                {
+                while let Some(client) = shared.upgrade().map(|shared| Self {
+                    shared,
+                    bits,
+                    is_probe: false,
+                    asked: None,
+                    retries_until: None,
+                }) {
                     let revision = client.shared.dht.revision();
                     let affordable = interval.mul_f32(UPKEEP_CORES / world.cpu_share());
                     let is_due = |(read, seen)| {

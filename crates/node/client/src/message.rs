@@ -111,7 +111,7 @@ impl Client {
             messages.iter().filter_map(round_trip).max().unwrap_or_default().min(DELAY_ROUND_TRIP_MAX);
         for message in messages {
             message.delay =
-                farthest.saturating_sub(round_trip(message).unwrap_or(farthest)).mul_f32(if crate::x('D') { 0.0 } else { DELAY_SHARE });
+                farthest.saturating_sub(round_trip(message).unwrap_or(farthest)).mul_f32(DELAY_SHARE);
         }
     }
 

@@ -5,10 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use hivemesh_model::Quantized;
 use parking_lot::Mutex;
 
-use crate::{CallBits, Client};
+use crate::Client;
 
 /// The bucket drains at this share of the link's rate. The rest is for the calls that the node answers.
 const PACED_LINK_SHARE: f64 = 0.75;
@@ -25,12 +24,9 @@ pub struct CallPacer {
 }
 
 impl CallPacer {
-    /// The bytes of requests that the link carries, with their replies. Those are smaller if they have fewer bits.
+    /// A message's reply is as large as it is, so the narrower direction counts.
     pub fn bytes_per_s(client: &Client) -> f64 {
-        let (net, CallBits { sent, replies }) = (client.net(), client.bits);
-        let row_bytes = |bits| Quantized::bytes_for(1, client.spec().expert_width, bits) as f64;
-        let for_replies = net.downlink_bytes_per_s() as f64 * row_bytes(sent) / row_bytes(sent.min(replies));
-        for_replies.min(net.uplink_bytes_per_s() as f64) * if crate::x('S') { 1.0 } else if crate::x('s') { 0.55 } else { PACED_LINK_SHARE }
+        client.net().uplink_bytes_per_s().min(client.net().downlink_bytes_per_s()) as f64 * PACED_LINK_SHARE
     }
 
     /// How long a message that was asked for now would wait.

@@ -18,7 +18,9 @@ impl Client {
         reply: &Result<Vec<Result<T, Refusal>>, CallError>,
         deadline: Instant,
     ) -> bool {
-        let is_refused = reply.as_ref().is_ok_and(|results| results.iter().all(|result| matches!(result, Err(Refusal::Busy))));
+        let is_refused = reply
+            .as_ref()
+            .is_ok_and(|results| results.iter().all(|result| matches!(result, Err(Refusal::Busy))));
         let Some(until) = self.retries_until.filter(|_| is_refused) else { return false };
         let reply_due = self.world().now() + RETRY_PAUSE + self.net().round_trip(host).unwrap_or_default();
         if reply_due > until.min(deadline) {

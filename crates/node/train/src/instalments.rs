@@ -47,7 +47,6 @@ impl Instalments {
         describe: fn(&T) -> (PartId, usize),
         ask: fn(&Client, Option<&CallPacer>, Vec<T>) -> Replies<R>,
     ) -> Replies<R> {
-        let step_began = if hivemesh_client::x('O') { step_began } else { client.world().now() };
         let bytes: usize = calls.iter().map(|call| describe(call).1).sum();
         let has_room = self.link.is_free() && self.pacer.wait(client.world().now()).is_zero();
         if calls.is_empty() || has_room && bytes <= instalment_bytes(client) {
@@ -59,7 +58,6 @@ impl Instalments {
             // The farthest hosts come first, and each one's calls stay together.
             let mut calls = Vec::from_iter(calls.into_iter().enumerate());
             calls.sort_by_cached_key(|(_, call)| Reverse(client.round_trip(describe(call).0)));
-            if hivemesh_client::x('T') { let half = calls.len() / 2; if bytes as f64 > 0.7 * CallPacer::bytes_per_s(&client) { calls[..half].reverse(); calls[half..].reverse(); } }
             let mut calls = calls.into_iter().peekable();
             let mut last_long: Option<Duration> = None;
             while let Some((part, bytes)) = calls.peek().map(|(_, call)| describe(call)) {

@@ -37,7 +37,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use bad_gradients::BadGradients;
 pub use instalments::Instalments;
 use memory::TrainerMemory;
-use pacing::{EXPERTS_WANTED_SHARE, OldestFirst, StepPlanner, steps_in_flight_max};
+use pacing::{EXPERTS_WANTED_SHARE, StepPlanner, steps_in_flight_max};
 use saved_experts::{Patience, SavedExperts};
 use trunk::{TrunkExchange, catch_up};
 
@@ -108,7 +108,6 @@ struct Shared {
     /// One permit for each step that may be in flight.
     slots: Arc<Semaphore>,
     instalments: Arc<Instalments>,
-    processor: OldestFirst,
     /// The node's cap.
     cores: Mutex<f32>,
     enabled: watch::Sender<bool>,
@@ -141,7 +140,6 @@ impl Trainer {
             exchange: Mutex::default(),
             slots: Arc::new(Semaphore::new(steps_in_flight_max(client.spec()))),
             instalments: Arc::default(),
-            processor: OldestFirst::default(),
             cores: Mutex::new(1.0),
             enabled: watch::Sender::new(true),
             running: AtomicBool::new(false),
@@ -300,4 +298,3 @@ impl Shared {
         meter.set("train_bits_per_token", mean.into());
     }
 }
-pub(crate) fn k(c: char, d: f64) -> f64 { static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default()); X.split('_').skip(1).find_map(|s| s.strip_prefix(c)?.parse().ok()).unwrap_or(d) }

@@ -8,7 +8,7 @@ use hivemesh_world::World;
 
 /// Once this share of its rows is back, a round waits until `ROUND_GRACE` times as long as that took. Losing a tenth
 /// of the calls doesn't raise the loss, and waiting out a resend doubles the round.
-pub const ROUND_QUORUM: f32 = 0.9;
+const ROUND_QUORUM: f32 = 0.9;
 const ROUND_GRACE: f32 = 1.15;
 /// With half of its rows back, a round also stops at this many times the usual round: more than a
 /// tenth of the hosts may have crashed together.
@@ -24,7 +24,6 @@ pub struct RoundResults<T> {
     pub results: Vec<Option<Result<T, CallError>>>,
     pub missed_share: f32,
     pub took: Duration,
-    pub marks: Vec<u128>,
 }
 
 /// Waits for most of the calls, whose sizes are `rows` and which were made at `began`. The rest stay in `pending`.
@@ -40,7 +39,6 @@ pub async fn gather<T>(
     let total = rows.iter().sum::<usize>().max(1) as f32;
     let mut results: Vec<_> = rows.iter().map(|_| None).collect();
     let (mut returned, mut answered) = (0, 0);
-    let mut marks = Vec::new();
     let mut limit: Option<Duration> = None;
     loop {
         let arrival = match limit {
@@ -53,13 +51,12 @@ pub async fn gather<T>(
             answered += if result.is_ok() { rows[position] } else { 0 };
             results[position] = Some(result);
         }
-        while marks.len() < 4 && returned as f32 / total >= [0.1, 0.5, 0.8, 0.9][marks.len()] { marks.push(world.since(began).as_millis()); }
         limit = [limit, time_limit(returned as f32 / total, world.since(began), usual)]
             .into_iter()
             .flatten()
             .min();
     }
-    RoundResults { marks, results, missed_share: 1.0 - answered as f32 / total, took: world.since(began) }
+    RoundResults { results, missed_share: 1.0 - answered as f32 / total, took: world.since(began) }
 }
 
 /// The least wait for these experts. A few hosts that are further than the rest would otherwise miss every round,
@@ -74,11 +71,11 @@ pub fn least_wait(client: &Client, experts: impl Iterator<Item = PartId>) -> Dur
 
 /// How long the whole round may take, given that `share` of its rows were back after `elapsed`.
 fn time_limit(share: f32, elapsed: Duration, usual: Option<Duration>) -> Option<Duration> {
-    let graced = elapsed.mul_f64(crate::k('c', 1.15));
-    if share >= crate::k('q', 0.9) as f32 {
+    let graced = elapsed.mul_f32(ROUND_GRACE);
+    if share >= ROUND_QUORUM {
         Some(graced)
     } else {
-        usual.filter(|_| share >= 0.5).map(|usual| usual.mul_f64(crate::k('o', ROUND_OVERRUN.into())).max(graced))
+        usual.filter(|_| share >= 0.5).map(|usual| usual.mul_f32(ROUND_OVERRUN).max(graced))
     }
 }
 

@@ -8,7 +8,6 @@ use hivemesh_client::{Answer, Client, Gradient, GradientAck, InputGradient, Payl
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::{Batch, ModelSpec, Pass, Quantized};
 
-use hivemesh_client::x;
 use crate::Shared;
 use crate::accelerator::Hardware;
 use crate::pacing::{HostRows, StepStats};
@@ -31,7 +30,6 @@ struct Step<'a> {
     /// Its jobs' processor time, and their time by the clock.
     cpu_time: Duration,
     elapsed: Duration,
-    missed_share: f32,
     began: Instant,
 }
 
@@ -63,7 +61,7 @@ async fn learn(mut step: Step<'_>, exchange: &Arc<TrunkExchange>, pass: Pass, to
     }
     exchange.push(step.hardware.clone(), pass.take_lazy_gradients().collect(), first_tickets, tokens);
 
-    let Step { cpu_time, elapsed, missed_share, hardware, .. } = step;
+    let Step { cpu_time, elapsed, hardware, .. } = step;
     // Waiting for a card is not waiting for a core.
     let stalled_share =
         if hardware.is_processor() { (1.0 - cpu_time.div_duration_f64(elapsed)).max(0.0) } else { 0.0 };
@@ -73,8 +71,7 @@ async fn learn(mut step: Step<'_>, exchange: &Arc<TrunkExchange>, pass: Pass, to
     world.meter().observe("stalled_share", stalled_share);
     world.meter().observe("step_cpu_s", cpu_time.as_secs_f64());
     let cores = *trainer.cores.lock();
-    trainer.planner.lock().note_step(&StepStats { tokens, cpu_time, stalled_share, missed_share }, cores);
-    world.meter().count("step_ms", "n", 1000);
+    trainer.planner.lock().note_step(&StepStats { tokens, cpu_time, stalled_share }, cores);
     trainer.note_step(tokens, nats, world.since(began));
 }
 
@@ -145,7 +142,6 @@ impl<'a> Step<'a> {
             job_flops,
             cpu_time: Duration::ZERO,
             elapsed: Duration::ZERO,
-            missed_share: 0.0,
             began: trainer.client.world().now(),
         }
     }
@@ -160,17 +156,14 @@ impl<'a> Step<'a> {
             (self.client.world().now(), Vec::new(), Vec::new());
         for round in 0..trainer.client.spec().rounds {
             let (visits, tickets);
-            let early = x('P').then(|| exchange.pull(round + 1));
+            // The next stage's weights come while this one computes, and leave the downlink to the round.
+            let pulls = exchange.pull(round + 1);
             (pass, visits) = self.dispatch(pass).await;
             let pending = self.call_forward(visits.clone());
-            let pulls = early.unwrap_or_else(|| exchange.pull(round + 1));
             let answers = self.gather_answers(pending).await;
             (pass, tickets) = self.take_outputs(pass, visits, answers, Patience::Step).await;
             expert_tickets.push(tickets);
-            let t = self.client.world().now();
             shard_tickets.push(exchange.load(pulls, &mut pass, usual_round()).await);
-            self.client.world().meter().count("step_ms", "pulls", self.client.world().since(t).as_millis() as u64);
-            self.client.world().meter().count("step_ms", "tickets", shard_tickets[round].len() as u64 * 1000);
         }
         (pass, StepTickets { began, first_tickets, expert_tickets, shard_tickets })
     }
@@ -193,8 +186,7 @@ impl<'a> Step<'a> {
     }
 
     fn call_forward(&self, calls: Vec<(PartId, Quantized)>) -> ForwardCalls {
-        let precision = self.client.spec().precision();
-let client = self.client.with_bits(precision.input).with_reply_bits(precision.output);
+        let client = self.client.with_reply_bits(self.client.spec().precision().output);
         let rows: Vec<usize> =
             calls.iter().map(|(_, input)| input.rows(client.spec().expert_width)).collect();
         client.world().meter().count("visits", "asked", rows.iter().sum::<usize>() as u64);
@@ -202,13 +194,19 @@ let client = self.client.with_bits(precision.input).with_reply_bits(precision.ou
         let describe = |(part, input): &(PartId, Quantized)| (*part, input.wire_bytes());
         let hosts = calls.iter().map(|&(part, _)| client.owner(part)).collect();
         let least_wait = round::least_wait(&client, calls.iter().map(|&(part, _)| part));
-        let replies = self.trainer.instalments.send_for_step(self.began, &self.retrying(&client), calls, describe, Client::forward_paced);
+        let replies = self.trainer.instalments.send_for_step(
+            self.began,
+            &self.retrying(&client),
+            calls,
+            describe,
+            Client::forward_paced,
+        );
         Calls { replies, rows, hosts, began, least_wait }
     }
 
     /// For a round that begins now. It retries a refusal only if the answer would come within a usual round.
     fn retrying(&self, client: &Client) -> Client {
-        let usual = self.trainer.planner.lock().usual_round().filter(|_| x('R'));
+        let usual = self.trainer.planner.lock().usual_round();
         client.retrying_until(client.world().now() + usual.unwrap_or_default())
     }
 
@@ -309,8 +307,14 @@ let client = self.client.with_bits(precision.input).with_reply_bits(precision.ou
         let rows = spent.iter().flatten().map(|ticket| ticket.len / width).collect();
         let began = client.world().now();
         let describe = |gradient: &Gradient| (gradient.ticket.part, gradient.payload.wire_bytes());
-let (sender, calls) = (self.retrying(&if x('B') { client.with_bits(bits) } else { client.with_bits(precision.input_gradient) }), calls.into_iter().flatten().collect());
-let replies = self.trainer.instalments.send_for_step(self.began, &sender, calls, describe, Client::backward_paced);
+        let (sender, calls) = (self.retrying(&client), calls.into_iter().flatten().collect());
+        let replies = self.trainer.instalments.send_for_step(
+            self.began,
+            &sender,
+            calls,
+            describe,
+            Client::backward_paced,
+        );
         let least_wait = round::least_wait(&client, spent.iter().flatten().map(|ticket| ticket.part));
         let hosts = spent.iter().flatten().map(|ticket| Some(ticket.host)).collect();
         (pass, (Calls { replies, rows, hosts, began, least_wait }, spent))
@@ -355,25 +359,18 @@ let replies = self.trainer.instalments.send_for_step(self.began, &sender, calls,
             world.meter().count(counter, outcome, rows as u64);
             world.meter().observe("rows_per_call", rows as f64);
         }
-        world.meter().count("step_ms", counter, round.took.as_millis() as u64);
-        eprintln!("ROUND {counter} {} {} {} {:?}", self.client.net().uplink_bytes_per_s(), self.client.net().downlink_bytes_per_s(), round.took.as_millis(), round.marks);
         self.trainer.planner.lock().note_round(round.took, &by_host);
         world.meter().observe("round_s", round.took.as_secs_f64());
         world.meter().observe("round_missed_share", round.missed_share.into());
-        let lost = round.results.iter().zip(&calls.rows).filter(|(r, _)| !matches!(r, Some(Ok(_))) && !matches!(r, Some(Err(e)) if e.came_from_owner())).map(|(_, n)| *n).sum::<usize>() as f32 / calls.rows.iter().sum::<usize>().max(1) as f32;
-        self.missed_share += if x('A') { lost } else { round.missed_share } / (2 * self.trainer.client.spec().rounds) as f32;
         round.results.into_iter().map(|result| result?.ok()).collect()
     }
 
     async fn compute<T: Send + 'static>(&mut self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let world = self.trainer.client.world();
         let (timer, flops) = (world.clone(), self.job_flops);
-        let t = world.now();
-        let _turn = if x('C') { Some(self.trainer.processor.turn(self.began).await) } else { None };
         let began = world.now();
         let ((result, spent), ended) =
             self.hardware.compute(world, move || (timer.timed(flops, job), timer.now())).await;
-        world.meter().count("step_ms", "arithmetic", world.since(t).as_millis() as u64);
         self.cpu_time += spent;
         self.elapsed += ended - began;
         result

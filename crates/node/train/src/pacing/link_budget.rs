@@ -10,27 +10,26 @@ const SHARE_RANGE: (f64, f64) = (0.08, 0.6);
 /// The weight of each second's reading in `others`. What a node hosts follows what others send, so this EMA must move
 /// more slowly than a step takes.
 const OTHERS_EMA_RATE: f64 = 0.06;
-/// A step that misses more of its rows than this is the signal of congestion at the hosts.
-const MISSED_SHARE_MAX: f32 = 0.15;
-/// Such a step multiplies the share by the first of these, and any other step adds the second.
-const AIMD_DECREASE: f64 = 0.85;
-const AIMD_INCREASE: f64 = 0.05;
-const AIMD_FACTOR_MIN: f64 = 0.2;
+/// The share of their rows that sound hosts may miss. Rounds cut off about 3% however idle the hosts are.
+const MISSED_SHARE_AIM: f64 = 0.05;
+/// Over a step, the factor's logarithm moves by this many times the distance from that aim.
+const GAIN: f64 = 4.0;
+/// The factor also grows with time, or a trainer that had made its steps rare would take as long to recover.
+const RECOVERY_PER_S: f64 = 1.005;
+const FACTOR_MIN: f64 = 0.1;
 /// In a swarm of equals, a node hosts about as much as it sends.
 const OTHERS_AT_FIRST: f64 = 0.6 * LINK_USED_MAX;
-// A round leaves out its slowest rows by design, and that alone must not look like overload.
-const _: () = assert!(MISSED_SHARE_MAX > 1.0 - crate::round::ROUND_QUORUM);
 
 pub struct LinkBudget {
     /// An EMA of the share of the link that everything else takes.
     others: f64,
-    /// Additive increase, multiplicative decrease (AIMD), up to 1.
-    aimd_factor: f64,
+    /// How much of what they leave the trainer takes, up to 1.
+    factor: f64,
 }
 
 impl Default for LinkBudget {
     fn default() -> Self {
-        Self { others: OTHERS_AT_FIRST, aimd_factor: 1.0 }
+        Self { others: OTHERS_AT_FIRST, factor: 1.0 }
     }
 }
 
@@ -38,24 +37,20 @@ impl LinkBudget {
     /// Call it once a second.
     pub fn note_others(&mut self, used: f64) {
         self.others += OTHERS_EMA_RATE * (used - self.others);
-        if hivemesh_client::x('N') { self.aimd_factor = (self.aimd_factor * (1.0 + crate::k('r', 0.005))).min(1.0); }
+        self.scale(RECOVERY_PER_S);
     }
 
+    /// Sound hosts have missed this share of their rows, over so many steps. A round is a fraction of one.
     pub fn note_missed(&mut self, share: f32, steps: f64) {
-        self.aimd_factor = (self.aimd_factor * (crate::k('g', 4.0) * steps * (crate::k('t', 0.05) - f64::from(share))).exp()).clamp(0.1, 1.0);
+        self.scale((GAIN * steps * (MISSED_SHARE_AIM - f64::from(share))).exp());
     }
 
-    pub fn note_step(&mut self, missed_share: f32) {
-        let aimd_factor = if missed_share > MISSED_SHARE_MAX {
-            self.aimd_factor * AIMD_DECREASE
-        } else {
-            self.aimd_factor + AIMD_INCREASE
-        };
-        self.aimd_factor = aimd_factor.clamp(AIMD_FACTOR_MIN, 1.0);
+    fn scale(&mut self, by: f64) {
+        self.factor = (self.factor * by).clamp(FACTOR_MIN, 1.0);
     }
 
     pub fn share(&self) -> f64 {
-        ((crate::k('u', LINK_USED_MAX) - self.others) * self.aimd_factor).clamp(if hivemesh_client::x('F') { 0.03 } else { SHARE_RANGE.0 }, SHARE_RANGE.1)
+        ((LINK_USED_MAX - self.others) * self.factor).clamp(SHARE_RANGE.0, SHARE_RANGE.1)
     }
 }
 
@@ -86,9 +81,9 @@ mod tests {
     fn refusals_slow_a_trainer_down_and_it_recovers() {
         let mut budget = LinkBudget::default();
         let before = budget.share();
-        (0..50).for_each(|_| budget.note_step(0.5));
+        (0..50).for_each(|_| budget.note_missed(0.5, 1.0));
         assert!(budget.share() < 0.3 * before && budget.share() > 0.0);
-        (0..16).for_each(|_| budget.note_step(0.0));
+        (0..16).for_each(|_| budget.note_missed(0.0, 1.0));
         assert_eq!(budget.share(), before);
     }
 }

@@ -18,7 +18,7 @@
 //!
 //! | limit | spacing | controller |
 //! | --- | --- | --- |
-//! | link | its rows' bytes, at training's share of the link | `link_budget.rs`: what the rest leaves, with AIMD on missed rows |
+//! | link | its rows' bytes, at training's share of the link | `link_budget.rs`: what the rest leaves, less while sound hosts miss rows (`overload.rs`) |
 //! | processor | its own arithmetic, at the node's cores | an EMA of the time per token |
 //! | messages | its messages, at the allowed rate | `message_rate.rs`: MIMD on the wait for a core |
 //! | overlap | half the time of a step's rounds; all of it in slow start; none if one sequence is too large | an EMA of a round's time |
@@ -27,7 +27,7 @@
 //! the table's second row, that keeps a node within its cap.
 //!
 //! A finished step gives the controllers its [`StepStats`]. How long a step waits for experts is in `round.rs`, and
-//! `instalments.rs` holds a round back until the link has room for it.
+//! `instalments.rs` holds a round back until the link has room for it, and serves the oldest step first.
 
 mod cpu_budget;
 mod link_budget;

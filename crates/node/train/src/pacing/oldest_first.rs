@@ -74,11 +74,14 @@ fn the_oldest_step_that_still_waits_is_next() {
     use std::task::{Context, Poll, Waker};
     use std::time::Duration;
 
-    let (lock, now, context) = (OldestFirst::default(), Instant::now(), &mut Context::from_waker(Waker::noop()));
+    let (lock, now, context) =
+        (OldestFirst::default(), Instant::now(), &mut Context::from_waker(Waker::noop()));
     let [mut first, mut young, mut old, mut oldest] =
         [3, 2, 1, 0].map(|began_s| Box::pin(lock.turn(now + Duration::from_secs(began_s))));
     let Poll::Ready(held) = first.as_mut().poll(context) else { panic!("the lock was free") };
-    assert!([&mut young, &mut old, &mut oldest].iter_mut().all(|turn| turn.as_mut().poll(context).is_pending()));
+    assert!(
+        [&mut young, &mut old, &mut oldest].iter_mut().all(|turn| turn.as_mut().poll(context).is_pending())
+    );
     drop((held, oldest));
     assert!(young.as_mut().poll(context).is_pending());
     assert!(old.as_mut().poll(context).is_ready());

@@ -51,7 +51,9 @@ impl HostRecords {
         }
         let mut records = Vec::from_iter(round.keys().map(|host| self.0.get(host).copied().unwrap_or(0.0)));
         records.sort_by(|one, other| other.total_cmp(one));
-        let Some(&worst_sound) = records.get((DOUBTED_SHARE * records.len() as f32) as usize) else { return 0.0 };
+        let Some(&worst_sound) = records.get((DOUBTED_SHARE * records.len() as f32) as usize) else {
+            return 0.0;
+        };
 
         let mut sound = HostRows::default();
         for (&host, rows) in round {

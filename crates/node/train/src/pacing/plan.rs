@@ -53,8 +53,6 @@ pub struct StepStats {
     pub cpu_time: Duration,
     /// The share of the arithmetic's time that was such a wait.
     pub stalled_share: f64,
-    /// The share of its rows that were refused, failed or came too late, as a mean over its rounds.
-    pub missed_share: f32,
 }
 
 /// What a trainer has to work with.
@@ -172,7 +170,6 @@ impl StepPlanner {
             false => update_ema(self.cpu_time_per_token, each),
         };
         self.last_tokens = stats.tokens;
-        if !hivemesh_client::x('N') { self.link.note_step(stats.missed_share); }
         self.messages.note_step(stats.stalled_share, cores);
     }
 
@@ -182,7 +179,7 @@ impl StepPlanner {
     }
 
     pub fn note_round(&mut self, took: Duration, rows: &BTreeMap<PeerId, HostRows>) {
-        if hivemesh_client::x('N') { self.link.note_missed(self.hosts.note_round(rows), 1.0 / (2 * self.rounds) as f64); }
+        self.link.note_missed(self.hosts.note_round(rows), 1.0 / (2 * self.rounds) as f64);
         self.usual_round = Some(self.usual_round.map_or(took, |usual| update_ema(usual, took)));
     }
 }
@@ -203,7 +200,7 @@ mod tests {
     }
 
     fn stats(tokens: usize, cpu_time: Duration) -> StepStats {
-        StepStats { tokens, cpu_time, stalled_share: 0.0, missed_share: 0.0 }
+        StepStats { tokens, cpu_time, stalled_share: 0.0 }
     }
 
     #[test]
@@ -265,7 +262,10 @@ mod tests {
         let bytes_per_s = (1024 * 4 * (192 + 128)) as f64 / plan.spacing.as_secs_f64();
         assert!(bytes_per_s <= planner.link.share() * 20.0 * MBPS);
 
-        planner.note_step(&StepStats { missed_share: 0.5, ..stats(1024, Duration::ZERO) }, 1.0);
+        let mut rows = HostRows::default();
+        rows.count(8, &Some(Ok(())));
+        rows.count::<()>(8, &Some(Err(hivemesh_client::CallError::Busy)));
+        planner.note_round(ROUND_AT_FIRST, &BTreeMap::from([(PeerId([1; 32]), rows)]));
         assert!(planner.plan(resources(20.0, 1.0)).spacing > plan.spacing);
     }
 }

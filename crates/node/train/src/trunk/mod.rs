@@ -1,4 +1,4 @@
-//! The trunk's exchange: each stage of a step pulls its shards just before it runs, and pushes their
+//! The trunk's exchange: each stage of a step pulls its shards while the one before runs, and pushes their
 //! gradients as soon as it has them.
 //!
 //! So the trunk travels while the step waits for experts anyway, and the head, which is used last and
@@ -154,7 +154,7 @@ impl TrunkExchange {
         parts.retain(|&part| self.client.round_trip(part).is_some() && !is_catching_up(part));
         let pulls = parts.iter().map(|&part| self.pull_of(part, began)).collect();
         let describe = |pull: &ShardPull| (pull.part, pull.expected_bytes);
-        let replies = (if hivemesh_client::x('P') { &self.pulls } else { &self.instalments }).send(&self.client, pulls, describe, Client::pull_paced);
+        let replies = self.pulls.send(&self.client, pulls, describe, Client::pull_paced);
         PendingPulls { stage, parts, replies, began }
     }
 
