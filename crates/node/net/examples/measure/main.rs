@@ -1,10 +1,11 @@
 //! Prints the figures in the journal's entries on the transport. All but `cpu` are on virtual time.
 //!
-//! `cargo run --release -p hivemesh-net --example measure -- [tails|bulk|rounds|mixed|bytes|small|routers|household|cpu]`
+//! `cargo run --release -p hivemesh-net --example measure -- [tails|bulk|rounds|mixed|loom|bytes|small|routers|household|cpu]`
 
 mod cpu;
 #[path = "../../tests/net/household.rs"]
 mod household;
+mod loom;
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../../tests/net/support.rs"]
 mod support;
@@ -20,11 +21,12 @@ use support::*;
 
 fn main() {
     let wanted: Vec<_> = std::env::args().skip(1).collect();
-    let measures: [(&str, fn()); 9] = [
+    let measures: [(&str, fn()); 10] = [
         ("tails", tails),
         ("bulk", bulk),
         ("rounds", rounds),
         ("mixed", mixed),
+        ("loom", loom::measure),
         ("bytes", bytes),
         ("small", small),
         ("routers", routers),
