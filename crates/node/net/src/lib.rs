@@ -5,14 +5,6 @@
 //! traffic, an idle connection costs no task, and a run on virtual time replays exactly.
 //! Begin with `engine/mod.rs`, which draws the layers.
 
-/// A trial's setting, from the environment.
-macro_rules! x {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |value| value.parse().expect("a number")))
-    }};
-}
-
 mod bounded;
 mod calls;
 mod certificate;

@@ -77,7 +77,8 @@ async fn story(bed: Testbed, calls_share: f64, saves_share: f64) {
         };
         let save = async |start| {
             bed.sleep(s(start)).await;
-            let copies = join_all((0..HOLDERS).map(|_| node.echo::<BULK>(draw(), SAVE_BYTES, 0, s(100.0)))).await;
+            let copies =
+                join_all((0..HOLDERS).map(|_| node.echo::<BULK>(draw(), SAVE_BYTES, 0, s(100.0)))).await;
             saves.borrow_mut().extend(copies.into_iter().filter(|_| start > WARM_UP_S));
         };
         let every = |bytes: usize, share: f64| starts(&bed, bytes as f64 / (share * bytes_per_s(node)));
@@ -97,7 +98,9 @@ async fn story(bed: Testbed, calls_share: f64, saves_share: f64) {
         println!("    {name}: {}", summary(&outcomes.borrow()));
     }
     print!("    % of the bytes:");
-    for (kind, &bytes) in ["overhead_bytes", "bytes_dropped"].iter().flat_map(|&name| &counted.counters[name]) {
+    for (kind, &bytes) in
+        ["overhead_bytes", "bytes_dropped"].iter().filter_map(|&name| counted.counters.get(name)).flatten()
+    {
         print!(" {kind} {:.1}", 100.0 * bytes as f64 / counted.total("bytes_sent") as f64);
     }
     let payload = counted.total("request_bytes") + counted.total("reply_bytes");
@@ -115,7 +118,10 @@ fn readings(swarm: &[Node]) -> Readings {
     let mut all = Readings::default();
     for node in swarm {
         let meter = node.net.world().meter();
-        node.machine.take_dropped_bytes().into_iter().for_each(|(link, bytes)| meter.count("bytes_dropped", link, bytes));
+        node.machine
+            .take_dropped_bytes()
+            .into_iter()
+            .for_each(|(link, bytes)| meter.count("bytes_dropped", link, bytes));
         all.merge(&meter.readings());
     }
     all

@@ -123,10 +123,7 @@ impl CallLayer {
     pub fn dispatch(&mut self, transport: &mut Transport, number: CallNumber) {
         let Some(&OutgoingCall { peer, .. }) = self.outgoing.get(&number) else { return };
         match transport.connection_to(peer).map(|connection| connection.rtt().min()) {
-            Some(rtt) => {
-                let rtt = if x!("MIX", 0.0) > 0.0 { rtt.max(Duration::from_secs_f64(x!("MIX", 0.0)).saturating_sub(rtt)) } else { rtt };
-                self.enqueue_call(transport.now, number, QueuePosition::new(transport.now, rtt))
-            }
+            Some(rtt) => self.enqueue_call(transport.now, number, QueuePosition::new(transport.now, rtt)),
             None => transport.dial_for(peer, number),
         }
     }

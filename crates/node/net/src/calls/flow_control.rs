@@ -117,10 +117,6 @@ impl FlowControl {
         let Some(connection) = transport.connections.get_mut(key.0) else { return };
         if body_bytes > unscheduled_bytes(class, is_backing_off) {
             self.granted.insert(key);
-            if x!("FIRST", 0.0) > 0.0 {
-                // The peer doesn't rely on an old grant, so it gets a new one at once.
-                (connection.calls.granted_rate, self.grant_due) = (0.0, transport.now);
-            }
         }
         self.widen_window(connection, body_bytes);
         // Only those who send long messages need to know, and among thousands of peers those are few.
@@ -176,7 +172,7 @@ impl FlowControl {
         if !self.is_granting() {
             return None;
         }
-        if self.grant_due <= transport.now || transport.link.down.expects_burst() {
+        if self.grant_due <= transport.now {
             self.grant_due = transport.now + GRANT_PERIOD;
             let senders: BTreeSet<_> = self.granted.iter().map(|key| key.0).collect();
             // Each member has one part, which its keys share.

@@ -43,8 +43,6 @@ pub struct CallLayer {
     exchanges: BTreeMap<StreamKey, StreamExchange>,
     /// The requests and replies that are waiting for the uplink.
     queue: FairQueue<QueueEntry>,
-    /// The part of its calls that are replies.
-    queued_reply_bytes: usize,
     /// Limits what newcomers' replies take out of turn.
     first_replies: LeakyBucket,
     downloads: Downloads,
@@ -61,7 +59,6 @@ impl CallLayer {
             services: Services::default(),
             exchanges: BTreeMap::new(),
             queue: FairQueue::new(),
-            queued_reply_bytes: 0,
             first_replies: LeakyBucket::new(now),
             downloads: Downloads::default(),
             memory: MemoryBudget::default(),

@@ -175,7 +175,7 @@ impl CallLayer {
         let class = if overtakes { Class::Control } else { method.class };
         let rtt = transport.connections.get(key.0).map(|known| known.rtt().min()).unwrap_or_default();
         let time_left = (expires - now).saturating_sub(rtt);
-        if !(self.can_leave_within(transport, time_left, class, body.len()) || self.time_to_reply(transport, class, body.len()) + crate::limits::DEADLINE_MARGIN <= time_left)
+        if !self.can_leave_within(transport, time_left, class, body.len())
             || !self.take_memory(transport, member, 0, body.len())
         {
             return self.reject(transport, key, Rejection::TooLate);
@@ -187,8 +187,7 @@ impl CallLayer {
             exchange.unsent = Some(Unsent::new(class, body, now));
         }
         if may_begin {
-            let head_start = Duration::from_secs_f64(if class == Class::Call { x!("REPLY", 0.0) } else { 0.0 });
-            self.enqueue(key, QueuePosition::new(now.checked_sub(head_start).unwrap_or(now), rtt));
+            self.enqueue(key, QueuePosition::new(now, rtt));
         }
     }
 

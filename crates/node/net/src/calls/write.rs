@@ -8,7 +8,7 @@ use quinn_proto::WriteError;
 use hivemesh_ids::stand_in::scale;
 
 use super::CallLayer;
-use super::exchange::{CallSide, StreamExchange, Unsent};
+use super::exchange::{CallSide, Unsent};
 use super::hoards::Delivery;
 use crate::Class;
 use crate::handles::{CallNumber, StreamKey};
@@ -59,13 +59,6 @@ impl CallLayer {
         transport.link.up.delay(transport.now, with_parity(self.queue.bytes_through(class, bytes)))
     }
 
-    /// The same for a reply, which overtakes this node's own requests.
-    pub fn time_to_reply(&self, transport: &Transport, class: Class, bytes: usize) -> Duration {
-        let request_bytes = if class == Class::Call { self.queue.bytes_of(class) - self.queued_reply_bytes } else { 0 };
-        let overtaken = crate::pace::time_for(with_parity(request_bytes), transport.link.up.rate());
-        self.time_to_send(transport, class, bytes).saturating_sub(overtaken.min(Duration::from_secs_f64(x!("REPLY", 0.0))))
-    }
-
     pub fn backlog(&self, transport: &Transport, class: Class) -> Duration {
         let up = self.time_to_send(transport, class, 0);
         if class == Class::Control { up } else { up.max(transport.link.down.wait(transport.now)) }
@@ -77,25 +70,19 @@ impl CallLayer {
     }
 
     pub(super) fn enqueue(&mut self, key: StreamKey, position: QueuePosition) {
-        if let Some(StreamExchange { side, unsent: Some(unsent), .. }) = self.exchanges.get_mut(&key)
+        if let Some(unsent) = self.exchanges.get_mut(&key).and_then(|exchange| exchange.unsent.as_mut())
             && unsent.position.is_none()
         {
             unsent.position = Some(position);
             self.queue.insert(unsent.class, position, QueueEntry::Exchange(key), unsent.backlog_bytes());
-            if (*side, unsent.class) == (CallSide::Server, Class::Call) {
-                self.queued_reply_bytes += unsent.backlog_bytes();
-            }
         }
     }
 
     pub(super) fn dequeue(&mut self, key: StreamKey) {
-        if let Some(StreamExchange { side, unsent: Some(unsent), .. }) = self.exchanges.get_mut(&key)
+        if let Some(unsent) = self.exchanges.get_mut(&key).and_then(|exchange| exchange.unsent.as_mut())
             && let Some(position) = unsent.position.take()
         {
             self.queue.remove(unsent.class, position, QueueEntry::Exchange(key), unsent.backlog_bytes());
-            if (*side, unsent.class) == (CallSide::Server, Class::Call) {
-                self.queued_reply_bytes -= unsent.backlog_bytes();
-            }
         }
     }
 }
@@ -114,7 +101,7 @@ impl CallLayer {
             let wait = uplink.wait(now);
             // Control traffic need not wait for a probe's burst to drain.
             let next = match wait.is_zero() {
-                true => self.queue.next(now, uplink.rate() * x!("BURST", 0.0)),
+                true => self.queue.next(now),
                 false => self.queue.next_urgent(now).filter(|_| uplink.delay(now, 0) < QUEUE_MAX),
             };
             let Some(entry) = next else {
@@ -207,10 +194,6 @@ impl CallLayer {
         time_left: Duration,
     ) -> bool {
         let packets = unsent.body_bytes.div_ceil(QUIC_PACKET_BYTES - 50);
-        if x!("PAR", 0.0) > 0.0 && transport.link.up_used.total() > transport.link.up.rate() * x!("PARFULL", 0.0) {
-            let is_far = connection.rtt().min().as_secs_f64() > x!("FAR", 0.0);
-            return unsent.class != Class::Bulk && is_far && packets as f64 >= x!("PAR", 0.0);
-        }
         if unsent.class == Class::Bulk {
             return packets >= PARITY_PACKETS_MIN && unsent.body.len() <= QUANTUM_BYTES;
         }
@@ -231,7 +214,6 @@ impl CallLayer {
     ) -> Option<(usize, Result<WriteProgress, WriteError>)> {
         let (now, exchange) = (transport.now, self.exchanges.get_mut(&key)?);
         let (unsent, method) = (exchange.unsent.as_mut()?, exchange.method?);
-        let is_first = unsent.header.is_none();
         let header = unsent.header.take().unwrap_or_else(|| {
             let time_left_ms = (exchange.expires - now).min(CALL_TIME_MAX).as_millis() as u32;
             let kind = match exchange.side {
@@ -246,9 +228,6 @@ impl CallLayer {
             .into()
         });
         let connection = transport.connections.get_mut(key.0)?;
-        if is_first && unsent.body_bytes > crate::pace::unscheduled_bytes(unsent.class, false) && unsent.class == Class::Bulk && transport.link.down.has_calls() {
-            connection.transfers.begin(now);
-        }
         let is_scheduled = unsent.is_scheduled(connection);
         let keeps_to_grant = is_scheduled || connection.calls.is_peer_backing_off;
         let granted = if keeps_to_grant { connection.transfers.rate() } else { f64::INFINITY };
@@ -256,9 +235,7 @@ impl CallLayer {
         let allowed = (transport.link.up.rate().min(granted) * QUEUE_TARGET.as_secs_f64()) as usize;
         // A stand-in's calls keep their size, and would need more parity if they were cut up further.
         let allowed = if unsent.class == Class::Bulk { allowed } else { allowed * scale() as usize };
-        let quantum_bytes = allowed.clamp(QUIC_PACKET_BYTES * 3, QUANTUM_BYTES);
-        let quantum_bytes = if x!("ALIGN", 0.0) > 0.0 { quantum_bytes / 1168 * 1168 - header.len() } else { quantum_bytes };
-        let quantum_bytes = quantum_bytes.min(unsent.body.len());
+        let quantum_bytes = allowed.clamp(QUIC_PACKET_BYTES * 3, QUANTUM_BYTES).min(unsent.body.len());
         let is_long_reply = exchange.side == CallSide::Server && unsent.body_bytes > QUANTUM_BYTES;
         connection.transfers.choke.has_had_long_reply |= is_long_reply;
         if exchange.side == CallSide::Server {

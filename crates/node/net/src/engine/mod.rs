@@ -200,7 +200,7 @@ impl Engine {
     }
 
     pub fn uplink_backlog(&self, class: Class) -> Duration {
-        self.calls.time_to_reply(&self.transport, class, 0)
+        self.calls.time_to_send(&self.transport, class, 0)
     }
 
     pub fn reachability(&self) -> Reachability {

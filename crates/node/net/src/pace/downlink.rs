@@ -49,11 +49,6 @@ pub struct Downlink {
     granted: [usize; SLOTS],
     slot_ends: Instant,
     second: Second,
-    /// Moving averages, in bytes a second.
-    requests_rate: f64,
-    calls_rate: f64,
-    granted_mean: f64,
-    reserved_since_grant: usize,
     acknowledging: AffectedConnections,
     late: AffectedConnections,
 }
@@ -86,7 +81,6 @@ impl Downlink {
             granted: [0; SLOTS],
             slot_ends: now + SLOT,
             second: Second::default(),
- requests_rate: 0.0, calls_rate: 0.0, granted_mean: 0.0, reserved_since_grant: 0,
             acknowledging: AffectedConnections::default(),
             late: AffectedConnections::default(),
         }
@@ -139,11 +133,7 @@ impl Downlink {
         bytes: usize,
         delay_max: Duration,
     ) -> Option<Duration> {
-        self.advance(now);
-        let transfers = self.granted.iter().sum::<usize>() as f64 / (SLOT * SLOTS as u32).as_secs_f64();
-        let left = self.rate() - x!("ROOMR", 0.0) * self.requests_rate - x!("ROOMT", 0.0) * transfers;
-        let rate = left.clamp(self.rate() * RESERVABLE_MIN, self.rate() * self.reservable);
-        self.reserved_since_grant += bytes;
+        let rate = self.rate() * self.reservable;
         let delay = self.reservations.delay(now, now + rtt, bytes, rate);
         self.second.held |= !delay.is_zero();
         (delay <= delay_max).then(|| {
@@ -171,23 +161,8 @@ impl Downlink {
         self.advance(now);
         self.second.granting = true;
         let others = self.arrived.iter().sum::<usize>().saturating_sub(self.granted.iter().sum());
-        let others = others as f64 / (SLOT * SLOTS as u32).as_secs_f64();
-        let left = self.rate() - f64::max(CALLS_HEADROOM * others, x!("MEANH", 0.0) * self.calls_rate);
-        let left = left.max(self.rate() * TRANSFER_SHARE);
-        let booked = (self.reservations.booked(now).as_secs_f64() * x!("AHEAD", 0.0)).min(0.8);
-        let floor = if self.granted_mean < self.rate() * TRANSFER_SHARE * x!("OWED", 1.0) { self.rate() * TRANSFER_SHARE } else { 0.0 };
-        let rate = (left * (1.0 - booked)).max(floor);
-        self.granted_mean += (rate - self.granted_mean) / 16.0;
-        self.reserved_since_grant = 0;
-        rate / senders.max(1) as f64
-    }
-
-    pub fn expects_burst(&self) -> bool {
-        x!("AHEAD", 0.0) > 0.0 && self.reserved_since_grant as f64 > self.rate() * 0.15
-    }
-
-    pub fn has_calls(&self) -> bool {
-        self.calls_rate > self.rate() * 0.1
+        let left = self.rate() - CALLS_HEADROOM * others as f64 / (SLOT * SLOTS as u32).as_secs_f64();
+        left.max(self.rate() * TRANSFER_SHARE) / senders.max(1) as f64
     }
 
     /// Call it once a second. A full link shows as a steady rate with a standing queue.
@@ -195,8 +170,6 @@ impl Downlink {
         let Second { bytes, granted_bytes, request_bytes, best_rate, held, granting, acks, late_acks } =
             std::mem::take(&mut self.second);
         self.count_reserved((self.rate() * UNARRIVED_SHARE_FORGIVEN) as usize);
-        self.requests_rate += 0.25 * (request_bytes.min(bytes) as f64 - self.requests_rate);
-        self.calls_rate += 0.125 * (bytes.saturating_sub(granted_bytes) as f64 - self.calls_rate);
         let saturated = late_acks * 4 > acks * 3 && bytes as f64 > 0.8 * best_rate;
         // A long-standing queue becomes part of the minimum RTT and stops showing as delay, so the bytes count too.
         let flooded = saturated && !granting || bytes.saturating_sub(granted_bytes) as f64 > self.rate();

@@ -26,7 +26,7 @@ impl Reservations {
     /// How much later than `arrival` these bytes must come if they are not to overfill the queue.
     pub fn delay(&mut self, now: Instant, arrival: Instant, bytes: usize, bytes_per_s: f64) -> Duration {
         let (first, needed) = (self.slot(now, arrival), time_for(bytes, bytes_per_s));
-        let span = slots(needed + SLACK.mul_f64(x!("SLACK", 1.0)));
+        let span = slots(needed + SLACK);
         let free = |slot: usize| SLOT - self.taken.get(slot).copied().unwrap_or_default();
         let (mut start, mut room) = (first, (first..first + span).map(free).sum::<Duration>());
         while room < needed {
@@ -44,12 +44,6 @@ impl Reservations {
             self.taken[slot] += share;
             (slot, needed) = (slot + 1, needed - share);
         }
-    }
-
-    /// How much of the time to come is reserved.
-    pub fn booked(&mut self, now: Instant) -> Duration {
-        self.slot(now, now);
-        self.taken.iter().sum()
     }
 
     fn slot(&mut self, now: Instant, time: Instant) -> usize {

@@ -18,7 +18,6 @@ pub struct TransferPacer {
     pub choke: Choke,
     pub request_limit: RequestLimit,
     grant: f64,
-    last_sent: Option<Instant>,
     ceiling: f64,
     bucket: LeakyBucket,
     acked: usize,
@@ -33,7 +32,6 @@ impl TransferPacer {
             choke: Choke::new(now),
             request_limit: RequestLimit::default(),
             grant,
-            last_sent: None,
             ceiling: f64::INFINITY,
             bucket: LeakyBucket::new(now),
             acked: 0,
@@ -44,12 +42,6 @@ impl TransferPacer {
 
     pub fn grant(&mut self, rate: f64) {
         self.grant = rate;
-    }
-
-    pub fn begin(&mut self, now: Instant) {
-        if x!("FIRST", 0.0) > 0.0 && self.last_sent.is_none_or(|last| now - last > Duration::from_secs(1)) {
-            self.grant = self.grant.min(scaled(INITIAL_RATE) * x!("FIRST", 0.0));
-        }
     }
 
     pub fn rate(&self) -> f64 {
@@ -65,7 +57,6 @@ impl TransferPacer {
     }
 
     pub fn sent(&mut self, now: Instant, bytes: usize) {
-        self.last_sent = Some(now);
         self.bucket.charge(now, bytes, self.rate());
     }
 

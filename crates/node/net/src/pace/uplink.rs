@@ -97,7 +97,7 @@ impl Uplink {
     }
 
     pub fn wait(&self, now: Instant) -> Duration {
-        if self.share == 1.0 && ((now - self.origin).as_secs() < 20 || ((now - self.origin).as_secs() as f64 % x!("PROBE", 1.0)) < 1.0) { self.bucket.wait(now) } else { self.bucket.wait_without_probing(now) }
+        if self.share == 1.0 { self.bucket.wait(now) } else { self.bucket.wait_without_probing(now) }
     }
 
     /// How long `bytes` more would take to leave, behind what has been sent.

@@ -80,7 +80,7 @@ impl Transport {
         let (purpose, sending) = (connection.purpose, &mut connection.sending);
         sending.unacknowledged = sending.unacknowledged.saturating_add(delivery.is_ack_eliciting.into());
         if delivery.may_delay_ack && sending.unacknowledged < PACKETS_PER_ACK {
-            sending.flush_due.get_or_insert(self.now + ACK_DELAY.mul_f64(x!("ACKD", 1.0)));
+            sending.flush_due.get_or_insert(self.now + ACK_DELAY);
             self.connections.update_timer(number);
         } else {
             self.connections.mark_dirty(number);

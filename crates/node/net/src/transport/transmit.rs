@@ -123,7 +123,7 @@ impl Transport {
     fn keep_tail(&mut self, number: ConnectionNumber, packets: &[&[u8]]) {
         let Some(connection) = self.connections.get_mut(number) else { return };
         connection.sending.with_parity = false;
-        let ack_timeout = connection.ack_timeout() + self.link.up.delay(self.now, 0) + std::time::Duration::from_secs_f64(x!("TAIL", 0.0));
+        let ack_timeout = connection.ack_timeout() + self.link.up.delay(self.now, 0);
         if connection.peer().is_some() {
             let is_hasty = connection.handshake.is_bootstrap
                 && connection.age(self.now) < HASTY_TIME
