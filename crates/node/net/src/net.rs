@@ -220,7 +220,7 @@ impl Net {
         self.0.shared.engine().backlog(class)
     }
 
-    /// The same for the uplink alone.
+    /// How long a reply of this class would wait. It needs only the uplink, and overtakes this node's own requests.
     pub fn uplink_backlog(&self, class: Class) -> Duration {
         self.0.shared.engine().uplink_backlog(class)
     }

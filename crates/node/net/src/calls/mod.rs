@@ -43,6 +43,8 @@ pub struct CallLayer {
     exchanges: BTreeMap<StreamKey, StreamExchange>,
     /// The requests and replies that are waiting for the uplink.
     queue: FairQueue<QueueEntry>,
+    /// Of the bytes in its class of calls, those that are replies.
+    queued_reply_bytes: usize,
     /// Limits what newcomers' replies take out of turn.
     first_replies: LeakyBucket,
     downloads: Downloads,
@@ -59,6 +61,7 @@ impl CallLayer {
             services: Services::default(),
             exchanges: BTreeMap::new(),
             queue: FairQueue::new(),
+            queued_reply_bytes: 0,
             first_replies: LeakyBucket::new(now),
             downloads: Downloads::default(),
             memory: MemoryBudget::default(),

@@ -13,6 +13,7 @@ use super::CallLayer;
 use super::exchange::{CallSide, StreamExchange, Unsent};
 use super::handlers::HandlerPlace;
 use super::memory::HANDLER_BYTES;
+use super::write::REPLY_HEAD_START;
 use crate::Class;
 use crate::handles::{ConnectionNumber, StreamKey};
 use crate::limits::{CALL_TIME_MAX, QUANTUM_BYTES};
@@ -174,7 +175,7 @@ impl CallLayer {
             || method.class == Class::Call && self.favour_newcomer(transport, key.0, body.len());
         let class = if overtakes { Class::Control } else { method.class };
         let rtt = transport.connections.get(key.0).map(|known| known.rtt().min()).unwrap_or_default();
-        let time_left = (expires - now).saturating_sub(rtt);
+        let time_left = (expires - now).saturating_sub(rtt) + self.overtaken_by_reply(transport, class);
         if !self.can_leave_within(transport, time_left, class, body.len())
             || !self.take_memory(transport, member, 0, body.len())
         {
@@ -187,7 +188,8 @@ impl CallLayer {
             exchange.unsent = Some(Unsent::new(class, body, now));
         }
         if may_begin {
-            self.enqueue(key, QueuePosition::new(now, rtt));
+            let since = now.checked_sub(REPLY_HEAD_START).filter(|_| class == Class::Call);
+            self.enqueue(key, QueuePosition::new(since.unwrap_or(now), rtt));
         }
     }
 

@@ -8,7 +8,7 @@ use quinn_proto::WriteError;
 use hivemesh_ids::stand_in::scale;
 
 use super::CallLayer;
-use super::exchange::{CallSide, Unsent};
+use super::exchange::{CallSide, StreamExchange, Unsent};
 use super::hoards::Delivery;
 use crate::Class;
 use crate::handles::{CallNumber, StreamKey};
@@ -16,7 +16,7 @@ use crate::limits::{
     CALL_TIME_MAX, DEADLINE_MARGIN, GRANT_PERIOD, HEADER_BYTES, PACKETS_PER_TURN, PARITY_GROUP,
     PARITY_PACKETS_MIN, QUANTUM_BYTES, QUEUE_MAX, QUEUE_TARGET, QUIC_PACKET_BYTES,
 };
-use crate::pace::{QueuePosition, with_headers, with_parity};
+use crate::pace::{QueuePosition, time_for, with_headers, with_parity};
 use crate::transport::{Connection, Transport};
 use crate::wire::message::{MessageHeader, MessageKind, Rejection, encode};
 
@@ -27,6 +27,11 @@ const PARITY_BACKLOG_MAX: Duration = Duration::from_millis(300);
 /// A caller sets the rate of its long replies. If the backlog counted those that take less than this share of the
 /// uplink, one caller could keep it long, and everyone else refused, at next to no cost.
 const TRICKLE_SHARE: f64 = 0.25;
+/// Calls may take the whole uplink for this long while transfers wait. It is about one round (journal/the-wire.md).
+const CALL_BURST: Duration = Duration::from_millis(750);
+/// A reply overtakes this node's requests that have waited less than this. Otherwise each of its rounds would delay
+/// the rounds of all who call it.
+pub(super) const REPLY_HEAD_START: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum QueueEntry {
@@ -59,6 +64,13 @@ impl CallLayer {
         transport.link.up.delay(transport.now, with_parity(self.queue.bytes_through(class, bytes)))
     }
 
+    /// How much of the queue a reply overtakes.
+    pub fn overtaken_by_reply(&self, transport: &Transport, class: Class) -> Duration {
+        let request_bytes =
+            if class == Class::Call { self.queue.bytes_of(class) - self.queued_reply_bytes } else { 0 };
+        time_for(with_parity(request_bytes), transport.link.up.rate()).min(REPLY_HEAD_START)
+    }
+
     pub fn backlog(&self, transport: &Transport, class: Class) -> Duration {
         let up = self.time_to_send(transport, class, 0);
         if class == Class::Control { up } else { up.max(transport.link.down.wait(transport.now)) }
@@ -70,19 +82,25 @@ impl CallLayer {
     }
 
     pub(super) fn enqueue(&mut self, key: StreamKey, position: QueuePosition) {
-        if let Some(unsent) = self.exchanges.get_mut(&key).and_then(|exchange| exchange.unsent.as_mut())
+        if let Some(StreamExchange { side, unsent: Some(unsent), .. }) = self.exchanges.get_mut(&key)
             && unsent.position.is_none()
         {
             unsent.position = Some(position);
             self.queue.insert(unsent.class, position, QueueEntry::Exchange(key), unsent.backlog_bytes());
+            if (*side, unsent.class) == (CallSide::Server, Class::Call) {
+                self.queued_reply_bytes += unsent.backlog_bytes();
+            }
         }
     }
 
     pub(super) fn dequeue(&mut self, key: StreamKey) {
-        if let Some(unsent) = self.exchanges.get_mut(&key).and_then(|exchange| exchange.unsent.as_mut())
+        if let Some(StreamExchange { side, unsent: Some(unsent), .. }) = self.exchanges.get_mut(&key)
             && let Some(position) = unsent.position.take()
         {
             self.queue.remove(unsent.class, position, QueueEntry::Exchange(key), unsent.backlog_bytes());
+            if (*side, unsent.class) == (CallSide::Server, Class::Call) {
+                self.queued_reply_bytes -= unsent.backlog_bytes();
+            }
         }
     }
 }
@@ -101,7 +119,7 @@ impl CallLayer {
             let wait = uplink.wait(now);
             // Control traffic need not wait for a probe's burst to drain.
             let next = match wait.is_zero() {
-                true => self.queue.next(now),
+                true => self.queue.next(now, uplink.rate() * CALL_BURST.as_secs_f64()),
                 false => self.queue.next_urgent(now).filter(|_| uplink.delay(now, 0) < QUEUE_MAX),
             };
             let Some(entry) = next else {

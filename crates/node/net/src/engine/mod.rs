@@ -200,7 +200,8 @@ impl Engine {
     }
 
     pub fn uplink_backlog(&self, class: Class) -> Duration {
-        self.calls.time_to_send(&self.transport, class, 0)
+        let overtaken = self.calls.overtaken_by_reply(&self.transport, class);
+        self.calls.time_to_send(&self.transport, class, 0).saturating_sub(overtaken)
     }
 
     pub fn reachability(&self) -> Reachability {

@@ -72,12 +72,19 @@ impl<K: Ord + Copy> FairQueue<K> {
         };
     }
 
+    pub fn bytes_of(&self, class: Class) -> usize {
+        self.0[class as usize].bytes
+    }
+
     pub fn earliest(&self) -> Option<Instant> {
         self.0.iter().flat_map(ClassQueue::firsts).map(|(from, _)| from).min()
     }
 
-    pub fn next(&self, now: Instant) -> Option<K> {
-        let ready = self.0.iter().filter_map(|queue| Some((queue.lead, queue.ready(now)?)));
+    /// Calls may get `burst_bytes` ahead of their share before bulk has its turn. Bulk makes that up afterwards.
+    pub fn next(&self, now: Instant, burst_bytes: f64) -> Option<K> {
+        let handicaps = [0.0, 0.0, burst_bytes / CLASS_WEIGHTS[Class::Call as usize]];
+        let ready = (self.0.iter().zip(handicaps))
+            .filter_map(|(queue, handicap)| Some((queue.lead + handicap, queue.ready(now)?)));
         ready.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, key)| key)
     }
 

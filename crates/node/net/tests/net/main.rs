@@ -12,6 +12,7 @@ mod household;
 mod narrow;
 mod nat;
 mod pacing;
+mod priorities;
 mod routes;
 mod sleep;
 mod strangers;

@@ -1,0 +1,49 @@
+//! What gives way to calls, and what they pay for.
+
+use futures::future::{join, join_all};
+use hivemesh_net::Class;
+use hivemesh_testbed::{Links, Testbed, run};
+
+use crate::support::*;
+
+/// A node with 10 Mbps each way, and faster peers that are 400 ms from it.
+async fn star(bed: &Testbed, peers: usize, loss: f64) -> (Node, Vec<Node>) {
+    bed.set_links(Links { loss, ..Links::steady(400.0) });
+    let (node, peers) = (Node::new(bed), nodes(bed, peers));
+    node.machine.set_mbps(10.0, 10.0);
+    peers.iter().for_each(|peer| peer.machine.set_mbps(50.0, 50.0));
+    node.meet(&peers).await;
+    (node, peers)
+}
+
+/// It takes 0.6 s of the node's uplink. Returns how long its slowest call took.
+async fn round(node: &Node, hosts: &[Node]) -> f64 {
+    let calls = hosts.iter().cycle().take(50).map(|host| node.echo::<CALL>(host, 12_500, 0, DEADLINE));
+    join_all(calls).await.iter().map(|took| took.expect("it is in time").as_secs_f64()).fold(0.0, f64::max)
+}
+
+#[test]
+fn a_round_has_the_whole_uplink_though_a_transfer_is_under_way() {
+    run(1, |bed| async move {
+        let (node, peers) = star(&bed, 11, 0.0).await;
+        let later = async {
+            bed.sleep(s(3.0)).await;
+            round(&node, &peers[1..]).await
+        };
+        let (transfer, round_s) = join(node.echo::<BULK>(&peers[0], 8_000_000, 0, s(10.0)), later).await;
+        assert!(transfer.is_ok() && round_s < 1.12, "{round_s} s");
+    });
+}
+
+#[test]
+fn a_reply_does_not_wait_for_its_hosts_own_round() {
+    run(1, |bed| async move {
+        let (node, peers) = star(&bed, 11, 0.0).await;
+        let meanwhile = async {
+            bed.sleep(s(0.15)).await;
+            join(round(&node, &peers[1..]), async { node.net.uplink_backlog(Class::Call) }).await.1
+        };
+        let (took, backlog) = join(peers[0].echo::<CALL>(&node, 0, 5000, DEADLINE), meanwhile).await;
+        assert!(took.unwrap() < s(0.55) && backlog < s(0.15), "{took:?}, behind {backlog:?}");
+    });
+}
