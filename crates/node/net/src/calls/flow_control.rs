@@ -44,6 +44,8 @@ pub struct PerConnection {
     admitted_bytes: usize,
     /// The bytes a second that we last granted the peer.
     granted_rate: f64,
+    /// It has begun a long message, and may not rely on an old grant for that.
+    awaits_grant: bool,
     pub(super) grant_use: GrantUse,
     pub(super) deliveries: Vec<Delivery>,
     /// The replies that have overtaken others because the connection was new.
@@ -61,6 +63,7 @@ impl Default for PerConnection {
             window_bytes: INITIAL_WINDOW_BYTES,
             admitted_bytes: 0,
             granted_rate: 0.0,
+            awaits_grant: false,
             grant_use: GrantUse::default(),
             deliveries: Vec::new(),
         }
@@ -117,6 +120,7 @@ impl FlowControl {
         let Some(connection) = transport.connections.get_mut(key.0) else { return };
         if body_bytes > unscheduled_bytes(class, is_backing_off) {
             self.granted.insert(key);
+            connection.calls.awaits_grant = true;
         }
         self.widen_window(connection, body_bytes);
         // Only those who send long messages need to know, and among thousands of peers those are few.
@@ -190,7 +194,9 @@ impl FlowControl {
                 let Some(connection) = transport.connections.get_mut(number) else { continue };
                 let member = connection.peer().map(|peer| transport.peers.member_behind(peer));
                 let rate = part / keys_sending.get(&member).copied().unwrap_or(1) as f64;
-                if (rate / connection.calls.granted_rate - 1.0).abs() > GRANT_CHANGE_MIN {
+                if std::mem::take(&mut connection.calls.awaits_grant)
+                    || (rate / connection.calls.granted_rate - 1.0).abs() > GRANT_CHANGE_MIN
+                {
                     connection.calls.granted_rate = rate;
                     transport.connections.send_control(number, &ControlMessage::Grant(rate as u32));
                 }

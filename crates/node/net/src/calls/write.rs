@@ -16,7 +16,7 @@ use crate::limits::{
     CALL_TIME_MAX, DEADLINE_MARGIN, GRANT_PERIOD, HEADER_BYTES, PACKETS_PER_TURN, PARITY_GROUP,
     PARITY_PACKETS_MIN, QUANTUM_BYTES, QUEUE_MAX, QUEUE_TARGET, QUIC_PACKET_BYTES,
 };
-use crate::pace::{QueuePosition, time_for, with_headers, with_parity};
+use crate::pace::{QueuePosition, time_for, unscheduled_bytes, with_headers, with_parity};
 use crate::transport::{Connection, Transport};
 use crate::wire::message::{MessageHeader, MessageKind, Rejection, encode};
 
@@ -232,6 +232,9 @@ impl CallLayer {
     ) -> Option<(usize, Result<WriteProgress, WriteError>)> {
         let (now, exchange) = (transport.now, self.exchanges.get_mut(&key)?);
         let (unsent, method) = (exchange.unsent.as_mut()?, exchange.method?);
+        let begins_transfer = unsent.header.is_none()
+            && unsent.class == Class::Bulk
+            && unsent.body_bytes > unscheduled_bytes(Class::Bulk, false);
         let header = unsent.header.take().unwrap_or_else(|| {
             let time_left_ms = (exchange.expires - now).min(CALL_TIME_MAX).as_millis() as u32;
             let kind = match exchange.side {
@@ -246,6 +249,10 @@ impl CallLayer {
             .into()
         });
         let connection = transport.connections.get_mut(key.0)?;
+        // If this node is busy with calls, so are its peers.
+        if begins_transfer && transport.link.down.has_calls() {
+            connection.transfers.await_grant(now);
+        }
         let is_scheduled = unsent.is_scheduled(connection);
         let keeps_to_grant = is_scheduled || connection.calls.is_peer_backing_off;
         let granted = if keeps_to_grant { connection.transfers.rate() } else { f64::INFINITY };

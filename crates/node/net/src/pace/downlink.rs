@@ -23,6 +23,14 @@ const UNARRIVED_SECONDS_MAX: f64 = 4.0;
 const UNARRIVED_SHARE_FORGIVEN: f64 = 0.03;
 /// Calls come in bursts, so grants leave them this much more than they have just taken.
 const CALLS_HEADROOM: f64 = 1.25;
+/// A lower grant takes a round trip to act, which is too late for the next burst. So between bursts, grants leave calls
+/// this many times their mean rate (journal/the-wire.md).
+const CALLS_MEAN_HEADROOM: f64 = 2.0;
+/// A node whose calls take less of its link than this is taken to be in a swarm that isn't training.
+const CALLS_SHARE_NEGLIGIBLE: f64 = 0.1;
+/// The weights of the newest second in the moving averages. That of all calls has to span several rounds.
+const REQUESTS_EWMA_WEIGHT: f64 = 0.25;
+const CALLS_EWMA_WEIGHT: f64 = 0.125;
 
 const SLOT: Duration = Duration::from_millis(32);
 const SLOTS: usize = 16;
@@ -49,6 +57,9 @@ pub struct Downlink {
     granted: [usize; SLOTS],
     slot_ends: Instant,
     second: Second,
+    /// Moving averages in bytes a second: of peers' requests, and of all that keeps to no grant.
+    requests_rate: f64,
+    calls_rate: f64,
     acknowledging: AffectedConnections,
     late: AffectedConnections,
 }
@@ -60,6 +71,8 @@ struct Second {
     granted_bytes: usize,
     /// The bytes of peers' requests.
     request_bytes: usize,
+    /// The same, by what has come and not by what their headers claim.
+    arrived_request_bytes: usize,
     best_rate: f64,
     /// A request was held back.
     held: bool,
@@ -81,6 +94,8 @@ impl Downlink {
             granted: [0; SLOTS],
             slot_ends: now + SLOT,
             second: Second::default(),
+            requests_rate: 0.0,
+            calls_rate: 0.0,
             acknowledging: AffectedConnections::default(),
             late: AffectedConnections::default(),
         }
@@ -133,7 +148,9 @@ impl Downlink {
         bytes: usize,
         delay_max: Duration,
     ) -> Option<Duration> {
-        let rate = self.rate() * self.reservable;
+        // The requests that will arrive together with this reply have reserved nothing yet.
+        let rate =
+            self.rate() * (1.0 - self.requests_rate / self.rate()).clamp(RESERVABLE_MIN, self.reservable);
         let delay = self.reservations.delay(now, now + rtt, bytes, rate);
         self.second.held |= !delay.is_zero();
         (delay <= delay_max).then(|| {
@@ -153,6 +170,7 @@ impl Downlink {
 
     /// Says that so much of what requests reserved has come.
     pub fn count_reserved(&mut self, bytes: usize) {
+        self.second.arrived_request_bytes += bytes;
         self.unarrived_bytes = self.unarrived_bytes.saturating_sub(bytes);
     }
 
@@ -161,15 +179,33 @@ impl Downlink {
         self.advance(now);
         self.second.granting = true;
         let others = self.arrived.iter().sum::<usize>().saturating_sub(self.granted.iter().sum());
-        let left = self.rate() - CALLS_HEADROOM * others as f64 / (SLOT * SLOTS as u32).as_secs_f64();
+        let others_rate = others as f64 / (SLOT * SLOTS as u32).as_secs_f64();
+        let mean_rate = if self.has_calls() { self.calls_rate } else { 0.0 };
+        let left = self.rate() - f64::max(CALLS_HEADROOM * others_rate, CALLS_MEAN_HEADROOM * mean_rate);
         left.max(self.rate() * TRANSFER_SHARE) / senders.max(1) as f64
+    }
+
+    pub fn has_calls(&self) -> bool {
+        self.calls_rate > self.rate() * CALLS_SHARE_NEGLIGIBLE
     }
 
     /// Call it once a second. A full link shows as a steady rate with a standing queue.
     pub fn tick(&mut self, now: Instant) {
-        let Second { bytes, granted_bytes, request_bytes, best_rate, held, granting, acks, late_acks } =
-            std::mem::take(&mut self.second);
-        self.count_reserved((self.rate() * UNARRIVED_SHARE_FORGIVEN) as usize);
+        let Second {
+            bytes,
+            granted_bytes,
+            request_bytes,
+            arrived_request_bytes,
+            best_rate,
+            held,
+            granting,
+            acks,
+            late_acks,
+        } = std::mem::take(&mut self.second);
+        self.unarrived_bytes =
+            self.unarrived_bytes.saturating_sub((self.rate() * UNARRIVED_SHARE_FORGIVEN) as usize);
+        self.requests_rate += REQUESTS_EWMA_WEIGHT * (arrived_request_bytes as f64 - self.requests_rate);
+        self.calls_rate += CALLS_EWMA_WEIGHT * (bytes.saturating_sub(granted_bytes) as f64 - self.calls_rate);
         let saturated = late_acks * 4 > acks * 3 && bytes as f64 > 0.8 * best_rate;
         // A long-standing queue becomes part of the minimum RTT and stops showing as delay, so the bytes count too.
         let flooded = saturated && !granting || bytes.saturating_sub(granted_bytes) as f64 > self.rate();

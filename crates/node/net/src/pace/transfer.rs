@@ -11,6 +11,10 @@ use crate::limits::{INITIAL_RATE, PACING_GAIN, QUANTUM_BYTES, RATE_MIN};
 pub(super) const OVERFLOW_LOSS: f64 = 0.08;
 /// The factor by which a ceiling rises each second.
 const RECOVERY: f64 = 1.04;
+/// What a busy peer is sent until it has granted a rate. Several senders may begin at once.
+const UNGRANTED_RATE: f64 = INITIAL_RATE / 8.0;
+/// A grant that has not been used for this long says nothing of the peer's link now.
+const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 
 /// The rate of long messages on one connection, in bytes a second: what the receiver grants, unless
 /// something between us, such as a relay, has shown that it carries less.
@@ -18,6 +22,7 @@ pub struct TransferPacer {
     pub choke: Choke,
     pub request_limit: RequestLimit,
     grant: f64,
+    last_sent: Option<Instant>,
     ceiling: f64,
     bucket: LeakyBucket,
     acked: usize,
@@ -32,6 +37,7 @@ impl TransferPacer {
             choke: Choke::new(now),
             request_limit: RequestLimit::default(),
             grant,
+            last_sent: None,
             ceiling: f64::INFINITY,
             bucket: LeakyBucket::new(now),
             acked: 0,
@@ -42,6 +48,13 @@ impl TransferPacer {
 
     pub fn grant(&mut self, rate: f64) {
         self.grant = rate;
+    }
+
+    /// Unless a transfer is under way, keeps to a low rate until the next grant.
+    pub fn await_grant(&mut self, now: Instant) {
+        if self.last_sent.is_none_or(|last| now - last > GRANT_LIFETIME) {
+            self.grant = self.grant.min(scaled(UNGRANTED_RATE));
+        }
     }
 
     pub fn rate(&self) -> f64 {
@@ -57,6 +70,7 @@ impl TransferPacer {
     }
 
     pub fn sent(&mut self, now: Instant, bytes: usize) {
+        self.last_sent = Some(now);
         self.bucket.charge(now, bytes, self.rate());
     }
 

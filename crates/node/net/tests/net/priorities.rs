@@ -47,3 +47,26 @@ fn a_reply_does_not_wait_for_its_hosts_own_round() {
         assert!(took.unwrap() < s(0.55) && backlog < s(0.15), "{took:?}, behind {backlog:?}");
     });
 }
+
+/// Calls the hosts in turn with 5 KB each way, which takes 60% of the node's link. Returns how many calls failed.
+async fn keep_calling(bed: &Testbed, node: &Node, hosts: &[Node], seconds: usize) -> usize {
+    let calls = hosts.iter().cycle().take(150 * seconds).zip(0..).map(async |(host, turn)| {
+        bed.sleep(s(1.0) * turn / 150).await;
+        node.echo::<CALL>(host, 5000, 5000, DEADLINE).await
+    });
+    join_all(calls).await.iter().filter(|outcome| outcome.is_err()).count()
+}
+
+#[test]
+fn transfers_that_begin_together_do_not_overflow_a_downlink_that_is_busy_with_calls() {
+    run(1, |bed| async move {
+        let (node, peers) = star(&bed, 3, 0.0).await;
+        let saves = async {
+            bed.sleep(s(15.0)).await;
+            join_all(peers.iter().map(|peer| peer.echo::<BULK>(&node, 600_000, 0, s(10.0)))).await
+        };
+        let (failed, saves) = join(keep_calling(&bed, &node, &peers, 22), saves).await;
+        assert!(saves.iter().all(Result::is_ok));
+        assert_eq!((failed, node.machine.take_dropped_bytes()[1]), (0, ("downlink", 0)));
+    });
+}
