@@ -13,6 +13,8 @@ const fn ms(milliseconds: u64) -> Duration {
 pub const PATH_MTU: usize = 1280;
 /// The least that QUIC allows.
 pub const QUIC_PACKET_BYTES: usize = 1200;
+/// What a packet has room for, besides QUIC's headers and its tag.
+pub const PACKET_DATA_BYTES: usize = QUIC_PACKET_BYTES - 32;
 /// The most that a handshake's envelope or a parity header adds to that.
 pub const ENVELOPE_BYTES_MAX: usize = 28;
 /// What each relay on the way adds. There are at most two.
@@ -86,7 +88,7 @@ pub const CLASS_WEIGHTS: [f64; 3] = [16.0, 6.0, 2.0];
 /// The share of a link that long transfers get however many calls there are.
 pub const TRANSFER_SHARE: f64 = CLASS_WEIGHTS[2] / (CLASS_WEIGHTS[1] + CLASS_WEIGHTS[2]);
 /// The most that a message sends each time that it reaches the front of the queue. It is one parity group.
-pub const QUANTUM_BYTES: usize = (PARITY_GROUP - 1) * (QUIC_PACKET_BYTES - 32);
+pub const QUANTUM_BYTES: usize = (PARITY_GROUP - 1) * PACKET_DATA_BYTES;
 /// How often a receiver revises its grants.
 pub const GRANT_PERIOD: Duration = ms(250);
 /// Messages to a peer that is backing off keep to its grants after this much, since they would otherwise arrive at

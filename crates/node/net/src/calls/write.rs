@@ -13,8 +13,8 @@ use super::hoards::Delivery;
 use crate::Class;
 use crate::handles::{CallNumber, StreamKey};
 use crate::limits::{
-    CALL_TIME_MAX, DEADLINE_MARGIN, GRANT_PERIOD, HEADER_BYTES, PACKETS_PER_TURN, PARITY_GROUP,
-    PARITY_PACKETS_MIN, QUANTUM_BYTES, QUEUE_MAX, QUEUE_TARGET, QUIC_PACKET_BYTES,
+    CALL_TIME_MAX, DEADLINE_MARGIN, GRANT_PERIOD, HEADER_BYTES, PACKET_DATA_BYTES, PACKETS_PER_TURN,
+    PARITY_GROUP, PARITY_PACKETS_MIN, QUANTUM_BYTES, QUEUE_MAX, QUEUE_TARGET, QUIC_PACKET_BYTES,
 };
 use crate::pace::{QueuePosition, time_for, unscheduled_bytes, with_headers, with_parity};
 use crate::transport::{Connection, Transport};
@@ -24,6 +24,8 @@ use crate::wire::message::{MessageHeader, MessageKind, Rejection, encode};
 const UNFLUSHED_BYTES_MAX: usize = 4096;
 /// Behind this backlog the link has nothing to spare, and only messages of half a group or more get parity.
 const PARITY_BACKLOG_MAX: Duration = Duration::from_millis(300);
+/// On an uplink that is fuller than this, parity takes room from calls, and has to be worth its bytes.
+const PARITY_FREE_SHARE: f64 = 0.4;
 /// A caller sets the rate of its long replies. If the backlog counted those that take less than this share of the
 /// uplink, one caller could keep it long, and everyone else refused, at next to no cost.
 const TRICKLE_SHARE: f64 = 0.25;
@@ -218,9 +220,10 @@ impl CallLayer {
         if self.time_to_send(transport, unsent.class, 0) > PARITY_BACKLOG_MAX {
             return packets >= PARITY_GROUP / 2;
         }
+        let is_free = transport.link.up_used.bytes_per_s() < transport.link.up.rate() * PARITY_FREE_SHARE;
         // A shorter message is seldom lost twice, so it needs parity only if there is no time to retransmit it.
-        packets >= PARITY_PACKETS_MIN
-            || connection.ack_timeout() + connection.rtt().smoothed() + DEADLINE_MARGIN > time_left
+        packets >= PARITY_PACKETS_MIN && (is_free || connection.transfers.loss.is_worth_parity(packets))
+            || connection.ack_timeout() + connection.rtt().smoothed() + DEADLINE_MARGIN > time_left && is_free
     }
 
     /// Returns how many bytes of the body were written, and whether any are left.
@@ -260,7 +263,9 @@ impl CallLayer {
         let allowed = (transport.link.up.rate().min(granted) * QUEUE_TARGET.as_secs_f64()) as usize;
         // A stand-in's calls keep their size, and would need more parity if they were cut up further.
         let allowed = if unsent.class == Class::Bulk { allowed } else { allowed * scale() as usize };
-        let quantum_bytes = allowed.clamp(QUIC_PACKET_BYTES * 3, QUANTUM_BYTES).min(unsent.body.len());
+        let whole_packets =
+            (allowed - allowed % PACKET_DATA_BYTES).clamp(3 * PACKET_DATA_BYTES, QUANTUM_BYTES);
+        let quantum_bytes = (whole_packets - header.len()).min(unsent.body.len());
         let is_long_reply = exchange.side == CallSide::Server && unsent.body_bytes > QUANTUM_BYTES;
         connection.transfers.choke.has_had_long_reply |= is_long_reply;
         if exchange.side == CallSide::Server {

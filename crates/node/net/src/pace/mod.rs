@@ -6,6 +6,7 @@ mod choke;
 mod downlink;
 mod estimate;
 mod leaky_bucket;
+mod loss;
 mod queue;
 mod request_limit;
 mod reservations;

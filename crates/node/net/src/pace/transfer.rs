@@ -4,6 +4,7 @@ use hivemesh_ids::stand_in::scaled;
 
 use super::LeakyBucket;
 use super::choke::Choke;
+use super::loss::LossRate;
 use super::request_limit::RequestLimit;
 use crate::limits::{INITIAL_RATE, PACING_GAIN, QUANTUM_BYTES, RATE_MIN};
 
@@ -21,6 +22,7 @@ const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 pub struct TransferPacer {
     pub choke: Choke,
     pub request_limit: RequestLimit,
+    pub loss: LossRate,
     grant: f64,
     last_sent: Option<Instant>,
     ceiling: f64,
@@ -36,6 +38,7 @@ impl TransferPacer {
         Self {
             choke: Choke::new(now),
             request_limit: RequestLimit::default(),
+            loss: LossRate::default(),
             grant,
             last_sent: None,
             ceiling: f64::INFINITY,
@@ -76,6 +79,7 @@ impl TransferPacer {
 
     pub fn count(&mut self, acked: usize, lost: usize) {
         self.request_limit.count(acked, lost);
+        self.loss.lost(lost);
         self.acked += acked;
         self.lost += lost;
     }

@@ -43,6 +43,10 @@ impl Utilisation {
         }
     }
 
+    pub fn bytes_per_s(&self) -> f64 {
+        self.calls.bytes_per_s + self.transfers.bytes_per_s
+    }
+
     /// The share of `rate` that is not available to this node's own calls. Transfers count only up to their
     /// guaranteed share, since they would give up the rest.
     pub fn share_of(&self, rate: f64) -> f64 {

@@ -78,6 +78,7 @@ impl Transport {
             let needs_parity = has_data && connection.sending.with_parity && !is_handshake(&burst.scratch);
             if has_data {
                 connection.transfers.choke.sent(self.now, burst.scratch.len());
+                connection.transfers.loss.sent(burst.scratch.len(), needs_parity);
             } else {
                 self.link.tally.overhead("acks", burst.scratch.len());
             }

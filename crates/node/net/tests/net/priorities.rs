@@ -70,3 +70,18 @@ fn transfers_that_begin_together_do_not_overflow_a_downlink_that_is_busy_with_ca
         assert_eq!((failed, node.machine.take_dropped_bytes()[1]), (0, ("downlink", 0)));
     });
 }
+
+#[test]
+fn on_a_busy_link_short_calls_get_parity_only_if_the_path_loses_many_packets() {
+    let [clean, lossy] = [0.0, 0.04].map(|loss| {
+        run(1, |bed| async move {
+            let (node, peers) = star(&bed, 3, loss).await;
+            let parity = || node.net.world().meter().readings().counter("overhead_bytes", "parity");
+            keep_calling(&bed, &node, &peers, 10).await;
+            let before = parity();
+            keep_calling(&bed, &node, &peers, 10).await;
+            (parity() - before) / 1240
+        })
+    });
+    assert!(clean < 150 && lossy > 1200, "{clean} and {lossy} of 1,500 calls had parity");
+}
