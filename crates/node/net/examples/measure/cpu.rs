@@ -64,5 +64,27 @@ pub fn measure() {
             }
             println!("  a call of {bytes} B, both ends: {:.0} µs", (usage()[0] - before) / pairs / 30.0);
         }
+        fill(&nets[0], &nets[1..]).await;
     });
+}
+
+/// One node keeps many long calls under way. Each of its peers' ends costs about as much as its own.
+async fn fill(node: &Net, peers: &[Net]) {
+    const BYTES: usize = 100_000;
+    let request = Echo::<CALL> { body: Bytes::from(vec![0; BYTES]), reply_bytes: BYTES };
+    for _ in 0..3 {
+        let (before, end) = (usage()[0], Instant::now() + s(4.0));
+        let keep_calling = async |peer: &Net| {
+            let mut answered = 0.0;
+            while Instant::now() < end {
+                answered += f64::from(node.call(peer.id(), &request, end + s(20.0)).await.is_ok());
+            }
+            answered
+        };
+        let megabits =
+            join_all(peers.iter().map(keep_calling)).await.iter().sum::<f64>() * BYTES as f64 / 125e3;
+        let (mbps, cores) =
+            (megabits / (4.0 + end.elapsed().as_secs_f64()), (usage()[0] - before) / 2e6 / megabits * 500.0);
+        println!("  {mbps:.0} Mbps each way; 500 would take one end {cores:.2} cores");
+    }
 }

@@ -80,8 +80,11 @@ impl<K: Ord + Copy> FairQueue<K> {
         self.0.iter().flat_map(ClassQueue::firsts).map(|(from, _)| from).min()
     }
 
-    /// Calls may get `burst_bytes` ahead of their share before bulk has its turn. Bulk makes that up afterwards.
+    /// Calls may get `burst_bytes` ahead of their share before bulk has its turn. Bulk makes that up afterwards,
+    /// which it couldn't if their queue were so long that it never emptied.
     pub fn next(&self, now: Instant, burst_bytes: f64) -> Option<K> {
+        let burst_bytes =
+            if self.bytes_of(Class::Call) as f64 > 2.0 * burst_bytes { 0.0 } else { burst_bytes };
         let handicaps = [0.0, 0.0, burst_bytes / CLASS_WEIGHTS[Class::Call as usize]];
         let ready = (self.0.iter().zip(handicaps))
             .filter_map(|(queue, handicap)| Some((queue.lead + handicap, queue.ready(now)?)));

@@ -48,10 +48,10 @@ fn a_reply_does_not_wait_for_its_hosts_own_round() {
     });
 }
 
-/// Calls the hosts in turn with 5 KB each way, which takes 60% of the node's link. Returns how many calls failed.
+/// Calls the hosts in turn with 5 KB each way, which takes about half of the node's link. Returns how many calls failed.
 async fn keep_calling(bed: &Testbed, node: &Node, hosts: &[Node], seconds: usize) -> usize {
-    let calls = hosts.iter().cycle().take(150 * seconds).zip(0..).map(async |(host, turn)| {
-        bed.sleep(s(1.0) * turn / 150).await;
+    let calls = hosts.iter().cycle().take(110 * seconds).zip(0..).map(async |(host, turn)| {
+        bed.sleep(s(1.0) * turn / 110).await;
         node.echo::<CALL>(host, 5000, 5000, DEADLINE).await
     });
     join_all(calls).await.iter().filter(|outcome| outcome.is_err()).count()
@@ -83,5 +83,5 @@ fn on_a_busy_link_short_calls_get_parity_only_if_the_path_loses_many_packets() {
             (parity() - before) / 1240
         })
     });
-    assert!(clean < 150 && lossy > 1200, "{clean} and {lossy} of 1,500 calls had parity");
+    assert!(clean < 110 && lossy > 880, "{clean} and {lossy} of 1,100 calls had parity");
 }
