@@ -10,6 +10,12 @@ pub trait Socket: Send + Sync + 'static {
     /// Never blocks or fails: a packet that can't be sent is lost, as it might be at any later hop.
     fn send(&self, to: SocketAddr, packet: &[u8]);
 
+    /// Sends `packets`, cut into pieces of `packet_bytes`, of which the last may be shorter. A real socket does so in one
+    /// call to the system where it can (generic segmentation offload).
+    fn send_batch(&self, to: SocketAddr, packets: &[u8], packet_bytes: usize) {
+        packets.chunks(packet_bytes).for_each(|packet| self.send(to, packet));
+    }
+
     /// Like `send`, but from another port of this machine, where nothing listens. Only a peer that
     /// strangers can reach receives it, which is how peers test their NATs.
     ///

@@ -1,5 +1,6 @@
 //! The node's socket and its pacer. Every byte in or out passes here, and is counted.
 
+mod batch;
 mod flows;
 mod tally;
 mod written;
@@ -20,6 +21,7 @@ use crate::pace::{BackOff, Downlink, Rtt, StandingQueue, Uplink, Utilisation, Wi
 use crate::quic::AckReport;
 use crate::wire::envelope::{Packet, PacketCodec, Route, id_prefix};
 use crate::wire::parity::RecentPackets;
+use batch::Batch;
 use flows::FlowTable;
 use tally::Tally;
 use written::WrittenTo;
@@ -40,6 +42,7 @@ pub struct Link {
     standing_queue: StandingQueue,
     envelope: PacketCodec,
     socket: Arc<dyn Socket>,
+    batch: Batch,
     /// Bytes by purpose, since they were last reported.
     sent: [u64; Purpose::ALL.len()],
     received: [u64; Purpose::ALL.len()],
@@ -64,6 +67,7 @@ impl Link {
             standing_queue: StandingQueue::default(),
             envelope: PacketCodec::new(secret),
             socket,
+            batch: Batch::default(),
             sent: Default::default(),
             received: Default::default(),
             packet: Vec::new(),
@@ -91,9 +95,18 @@ impl Link {
             };
             self.wrap_for_relay(std::mem::replace(&mut to, relay));
         }
-        self.socket.send(to, &self.packet);
+        self.batch.push(&*self.socket, to, &self.packet);
         self.written_to.note(to.ip());
         self.count_sent(now, self.packet.len(), purpose);
+    }
+
+    /// What is sent from now on may wait for [`Self::end_batch`].
+    pub fn begin_batch(&mut self) {
+        self.batch.is_open = true;
+    }
+
+    pub fn end_batch(&mut self) {
+        self.batch.close(&*self.socket);
     }
 
     /// Wraps the packet that is being sent, so that a relay will pass it on to `to`.

@@ -47,6 +47,7 @@ impl Transport {
         burst.ends.clear();
         // How many of the burst's last packets await their parity, which must follow them with nothing in between.
         let mut uncovered = 0;
+        self.link.begin_batch();
         while let Some(connection) = self.connections.get_mut(number) {
             let before = connection.quic.stats().frame_tx;
             burst.scratch.clear();
@@ -93,6 +94,7 @@ impl Transport {
             (0..copies).for_each(|_| self.send_quic(number, &burst.scratch));
         }
         self.send_parity(number, &burst, uncovered);
+        self.link.end_batch();
         if !burst.ends.is_empty() {
             self.keep_tail(number, &burst.packets());
         }

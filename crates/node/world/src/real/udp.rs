@@ -124,6 +124,18 @@ impl Socket for Udp {
         }
     }
 
+    fn send_batch(&self, to: SocketAddr, packets: &[u8], packet_bytes: usize) {
+        let send_together = || {
+            let (segment_size, src_ip) = (Some(packet_bytes), self.called_at.lock().get(to));
+            let transmit = Transmit { destination: to, ecn: None, contents: packets, segment_size, src_ip };
+            self.state.try_send((&self.socket).into(), &transmit)
+        };
+        let count = packets.len().div_ceil(packet_bytes);
+        if !(2..=self.state.max_gso_segments()).contains(&count) || send_together().is_err() {
+            packets.chunks(packet_bytes).for_each(|packet| self.send(to, packet));
+        }
+    }
+
     fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
         if let Ok(socket) = std::net::UdpSocket::bind((self.address.ip(), 0)) {
             let _ = socket.send_to(packet, to);
@@ -166,6 +178,18 @@ mod tests {
         udp.socket.peek_sender().await.unwrap();
         while tokio::task::coop::consume_budget().now_or_never().is_some() {}
         assert!(poll_fn(|context| udp.poll_recv(context, &mut [0; 8])).now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn a_batch_arrives_as_its_packets() {
+        let udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let packets = [vec![1; 1200], vec![2; 1200], vec![3; 70]];
+        udp.send_batch(udp.local_addr(), &packets.concat(), 1200);
+        for packet in packets {
+            let mut buffer = [0; 1500];
+            let (length, _) = poll_fn(|context| udp.poll_recv(context, &mut buffer)).await.unwrap();
+            assert_eq!(buffer[..length], packet);
+        }
     }
 
     /// Only Linux has every address of 127.0.0.0/8.

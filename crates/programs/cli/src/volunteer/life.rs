@@ -135,6 +135,11 @@ impl Socket for ClosableSocket {
         self.count(to);
     }
 
+    fn send_batch(&self, to: SocketAddr, packets: &[u8], packet_bytes: usize) {
+        self.udp.read().iter().for_each(|udp| udp.send_batch(to, packets, packet_bytes));
+        packets.chunks(packet_bytes).for_each(|_| self.count(to));
+    }
+
     fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
         self.udp.read().iter().for_each(|udp| udp.send_aside(to, packet));
         self.count(to);
