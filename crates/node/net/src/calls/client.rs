@@ -24,6 +24,8 @@ use crate::{CallError, Class, Purpose};
 
 /// Enough for eight rounds to 4,000 hosts.
 const CALLS_MAX: usize = 32_768;
+/// The span of the moving average of a method's replies.
+const REPLIES_AVERAGED: usize = 64;
 
 type Caller = oneshot::Sender<Result<Bytes, CallError>>;
 
@@ -35,6 +37,8 @@ pub struct OutgoingCall {
     caller: Caller,
     /// The part of the reply for which the downlink has yet to be reserved.
     unreserved_bytes: usize,
+    /// Its caller has not said how long the reply will be.
+    is_unsized: bool,
     state: CallState,
     is_retry: bool,
     /// For a long push: what its connection had delivered when it got its stream.
@@ -74,6 +78,7 @@ impl OutgoingCall {
             deadline,
             caller,
             unreserved_bytes,
+            is_unsized: reply_bytes == 0 && method.class == Class::Call,
             state,
             is_retry: false,
             admitted: None,
@@ -89,7 +94,11 @@ impl OutgoingCall {
 
 impl CallLayer {
     /// Refuses a call at once if it can't succeed, or if the backlog ahead of it would make it late.
-    pub fn start(&mut self, transport: &mut Transport, call: OutgoingCall) -> Result<CallNumber, CallError> {
+    pub fn start(
+        &mut self,
+        transport: &mut Transport,
+        mut call: OutgoingCall,
+    ) -> Result<CallNumber, CallError> {
         if let Some(error) = transport.peers.why_not_callable(call.peer) {
             return Err(error);
         }
@@ -110,6 +119,9 @@ impl CallLayer {
         {
             transport.link.tally.refusal("caller_uplink");
             return Err(CallError::Busy);
+        }
+        if call.is_unsized && transport.link.down.has_calls() {
+            call.unreserved_bytes = self.usual_reply_bytes.get(&call.method.id).copied().unwrap_or(0);
         }
         self.last_number += 1;
         let number = CallNumber(self.last_number);
@@ -221,6 +233,11 @@ impl CallLayer {
     pub(super) fn finish(&mut self, number: CallNumber, outcome: Result<Bytes, CallError>) {
         if let Some(call) = self.outgoing.remove(&number) {
             tracing::trace!(?number, outcome = ?outcome.as_ref().map(Bytes::len), "answer");
+            if let Some(reply) = outcome.as_ref().ok().filter(|_| call.is_unsized) {
+                let usual = self.usual_reply_bytes.entry(call.method.id).or_default();
+                let bytes = reply.len().min(unscheduled_bytes(Class::Call, false));
+                *usual = (*usual * (REPLIES_AVERAGED - 1) + bytes) / REPLIES_AVERAGED;
+            }
             let _ = call.caller.send(outcome);
         }
     }

@@ -39,6 +39,8 @@ use write::QueueEntry;
 pub struct CallLayer {
     outgoing: BTreeMap<CallNumber, OutgoingCall>,
     last_number: u64,
+    /// By method, what is reserved for a reply whose size the caller doesn't know.
+    usual_reply_bytes: BTreeMap<u8, usize>,
     services: Services,
     exchanges: BTreeMap<StreamKey, StreamExchange>,
     /// The requests and replies that are waiting for the uplink.
@@ -58,6 +60,7 @@ impl CallLayer {
         Self {
             outgoing: BTreeMap::new(),
             last_number: 0,
+            usual_reply_bytes: BTreeMap::new(),
             services: Services::default(),
             exchanges: BTreeMap::new(),
             queue: FairQueue::new(),
