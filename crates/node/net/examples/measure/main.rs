@@ -1,6 +1,6 @@
 //! Prints the figures in the journal's entries on the transport. All but `cpu` are on virtual time.
 //!
-//! `cargo run --release -p hivemesh-net --example measure -- [tails|bulk|rounds|mixed|loom|bytes|small|routers|household|cpu]`
+//! `cargo run --release -p hivemesh-net --example measure -- [tails|bulk|rounds|mixed|loom|fibre|bytes|small|routers|household|cpu]`
 
 mod cpu;
 #[path = "../../tests/net/household.rs"]
@@ -21,12 +21,13 @@ use support::*;
 
 fn main() {
     let wanted: Vec<_> = std::env::args().skip(1).collect();
-    let measures: [(&str, fn()); 10] = [
+    let measures: [(&str, fn()); 11] = [
         ("tails", tails),
         ("bulk", bulk),
         ("rounds", rounds),
         ("mixed", mixed),
         ("loom", loom::measure),
+        ("fibre", fibre),
         ("bytes", bytes),
         ("small", small),
         ("routers", routers),
@@ -193,6 +194,38 @@ fn mixed() {
             println!(
                 "  up {:.1} (believes {up:.1}, sent {sent:.1}), down {:.1} ({down:.1})",
                 access.up_mbps, access.down_mbps
+            );
+        }
+    });
+}
+
+/// How soon a node fills a link of 500 Mbps, when it calls homes as fast as its backlog allows.
+fn fibre() {
+    run(1, |bed| async move {
+        let (node, hosts) = (Node::new(&bed), nodes(&bed, 200));
+        node.machine.set_mbps(500.0, 500.0);
+        node.meet(&hosts).await;
+        let (mut hosts, outcomes) =
+            (hosts.iter().cycle(), std::sync::Arc::new(parking_lot::Mutex::new(Vec::new())));
+        for seconds in (4..=32).step_by(4) {
+            for _ in 0..400 {
+                let has_room = node.net.backlog(hivemesh_net::Class::Call) < s(0.3);
+                for host in hosts.by_ref().take(if has_room { 40 } else { 0 }).cloned() {
+                    let (node, outcomes) = (node.clone(), outcomes.clone());
+                    drop(bed.spawn(async move {
+                        let outcome = node.echo::<CALL>(&host, 16_000, 16_000, DEADLINE).await;
+                        outcomes.lock().push(outcome);
+                    }));
+                }
+                bed.sleep(s(0.01)).await;
+            }
+            let outcomes = std::mem::take(&mut *outcomes.lock());
+            let mbps = outcomes.iter().flatten().count() * 16_000 / 4 / 125_000;
+            let [up, down] =
+                [node.net.uplink_bytes_per_s(), node.net.downlink_bytes_per_s()].map(|rate| rate / 125_000);
+            println!(
+                "  by {seconds} s: {mbps} Mbps answered; believes {up} up, {down} down; {}",
+                summary(&outcomes)
             );
         }
     });

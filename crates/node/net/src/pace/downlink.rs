@@ -14,6 +14,12 @@ use crate::limits::{PACING_GAIN, TRANSFER_SHARE};
 const RESERVABLE_DECREASE: f64 = 0.8;
 const RESERVABLE_INCREASE: f64 = 0.04;
 const RESERVABLE_MIN: f64 = 0.4;
+/// Replies that keep to the estimate never show that the link is faster. So, as in BBR's startup, they may reserve this
+/// many times their share for as long as the estimate is rising and nothing queues.
+const STARTUP_GAIN: f64 = 1.3;
+/// The estimate is rising if it has grown by this factor in one of the last so many seconds.
+const STARTUP_GROWTH: f64 = 1.02;
+const STARTUP_SECONDS: u32 = 2;
 /// Peers' requests are negligible below this share of the link. It is more than the DHT asks of a node, and less than
 /// one full-size call a second.
 const REQUESTS_SHARE_NEGLIGIBLE: f64 = 0.02;
@@ -47,6 +53,9 @@ pub struct Downlink {
     /// The share of the rate that replies may reserve. What a flooded link drops is retransmitted without a
     /// reservation, so at the full rate a flood would never end.
     reservable: f64,
+    /// The estimate at the last tick, and for how many more ticks it counts as rising.
+    last_estimate: f64,
+    rising_ticks: u32,
     reservations: Reservations,
     /// What requests have reserved, less what has come of them.
     unarrived_bytes: usize,
@@ -87,6 +96,8 @@ impl Downlink {
             estimate: RateEstimate::default(),
             share: 1.0,
             reservable: 1.0,
+            last_estimate: RateEstimate::default().rate(),
+            rising_ticks: 0,
             reservations: Reservations::new(now),
             unarrived_bytes: 0,
             held_until: now,
@@ -151,6 +162,7 @@ impl Downlink {
         // The requests that will arrive together with this reply have reserved nothing yet.
         let rate =
             self.rate() * (1.0 - self.requests_rate / self.rate()).clamp(RESERVABLE_MIN, self.reservable);
+        let rate = if self.rising_ticks > 0 { rate * STARTUP_GAIN } else { rate };
         let delay = self.reservations.delay(now, now + rtt, bytes, rate);
         self.second.held |= !delay.is_zero();
         (delay <= delay_max).then(|| {
@@ -206,12 +218,19 @@ impl Downlink {
             self.unarrived_bytes.saturating_sub((self.rate() * UNARRIVED_SHARE_FORGIVEN) as usize);
         self.requests_rate += REQUESTS_EWMA_WEIGHT * (arrived_request_bytes as f64 - self.requests_rate);
         self.calls_rate += CALLS_EWMA_WEIGHT * (bytes.saturating_sub(granted_bytes) as f64 - self.calls_rate);
+        let has_grown = self.estimate.rate() > self.last_estimate * STARTUP_GROWTH;
+        self.last_estimate = self.estimate.rate();
+        self.rising_ticks = match has_grown {
+            _ if late_acks * 4 > acks || self.share < 1.0 => 0,
+            true => STARTUP_SECONDS,
+            false => self.rising_ticks.saturating_sub(1),
+        };
         let saturated = late_acks * 4 > acks * 3 && bytes as f64 > 0.8 * best_rate;
         // A long-standing queue becomes part of the minimum RTT and stops showing as delay, so the bytes count too.
         let flooded = saturated && !granting || bytes.saturating_sub(granted_bytes) as f64 > self.rate();
         // Others' requests take whatever room is left, so among them reserving less would only starve our replies.
         let is_ours = request_bytes as f64 <= self.rate() * REQUESTS_SHARE_NEGLIGIBLE;
-        let reservable = if held && flooded && is_ours {
+        let reservable = if held && flooded && is_ours && self.rising_ticks == 0 {
             self.reservable * RESERVABLE_DECREASE
         } else {
             self.reservable + RESERVABLE_INCREASE

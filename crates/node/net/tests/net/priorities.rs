@@ -85,3 +85,21 @@ fn on_a_busy_link_short_calls_get_parity_only_if_the_path_loses_many_packets() {
     });
     assert!(clean < 110 && lossy > 880, "{clean} and {lossy} of 1,100 calls had parity");
 }
+
+#[test]
+fn replies_soon_find_out_a_downlink_that_is_far_faster_than_the_first_guess() {
+    run(1, |bed| async move {
+        let (node, hosts) = (Node::new(&bed), nodes(&bed, 40));
+        node.machine.set_mbps(100.0, 100.0);
+        node.meet(&hosts).await;
+        let turns = (0..1200).map(async |turn| {
+            bed.sleep(s(0.01) * turn).await;
+            if node.net.backlog(Class::Call) < s(0.3) {
+                join_all(hosts.iter().map(|host| node.echo::<CALL>(host, 16_000, 16_000, DEADLINE))).await;
+            }
+        });
+        join_all(turns).await;
+        let mbps = node.net.downlink_bytes_per_s() / 125_000;
+        assert!((85..=100).contains(&mbps), "it believes {mbps} Mbps after 12 s");
+    });
+}
