@@ -6,9 +6,6 @@ use super::time_for;
 const SLOT: Duration = Duration::from_millis(20);
 /// How long a reserved reply may stand in the downlink's queue.
 const SLACK: Duration = Duration::from_millis(100);
-/// Replies that always came at the estimated rate would never show that the link is faster. So the slack falls to
-/// nothing over most of each period of reserved time, and is given back in the rest, in which they come twice as fast.
-const PROBE_PERIOD: Duration = Duration::from_millis(800);
 /// How far ahead reservations go.
 const HORIZON: Duration = Duration::from_secs(10);
 
@@ -19,19 +16,17 @@ pub struct Reservations {
     from: Instant,
     /// How much of each slot is taken.
     taken: VecDeque<Duration>,
-    /// All the time that has ever been reserved.
-    total: Duration,
 }
 
 impl Reservations {
     pub fn new(now: Instant) -> Self {
-        Self { from: now, taken: VecDeque::new(), total: Duration::ZERO }
+        Self { from: now, taken: VecDeque::new() }
     }
 
     /// How much later than `arrival` these bytes must come if they are not to overfill the queue.
     pub fn delay(&mut self, now: Instant, arrival: Instant, bytes: usize, bytes_per_s: f64) -> Duration {
         let (first, needed) = (self.slot(now, arrival), time_for(bytes, bytes_per_s));
-        let span = slots(needed + self.slack()) + 1;
+        let span = slots(needed + SLACK);
         let free = |slot: usize| SLOT - self.taken.get(slot).copied().unwrap_or_default();
         let (mut start, mut room) = (first, (first..first + span).map(free).sum::<Duration>());
         while room < needed {
@@ -43,21 +38,11 @@ impl Reservations {
 
     pub fn reserve(&mut self, now: Instant, arrival: Instant, bytes: usize, bytes_per_s: f64) {
         let (mut slot, mut needed) = (self.slot(now, arrival), time_for(bytes, bytes_per_s));
-        self.total += needed;
         while !needed.is_zero() && slot < slots(HORIZON) {
             self.taken.resize(self.taken.len().max(slot + 1), Duration::ZERO);
             let share = needed.min(SLOT - self.taken[slot]);
             self.taken[slot] += share;
             (slot, needed) = (slot + 1, needed - share);
-        }
-    }
-
-    fn slack(&self) -> Duration {
-        let phase = Duration::from_nanos((self.total.as_nanos() % PROBE_PERIOD.as_nanos()) as u64);
-        let falling = PROBE_PERIOD - 2 * SLACK;
-        match phase.checked_sub(falling) {
-            None => SLACK.mul_f64(1.0 - phase.div_duration_f64(falling)),
-            Some(probed) => probed / 2,
         }
     }
 
