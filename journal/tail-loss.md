@@ -2,7 +2,7 @@
 
 **Decision.** A message of three packets or more gets one XOR parity packet for each 16, and an unacknowledged last
 packet is repeated early. At a round trip of 1,000 ms with 1% loss, 10 of 2,000 calls of 130 KB missed their 3 s
-deadline, where 833 did with QUIC alone.
+deadline, where 833 did with QUIC alone. On a busy link, parity now [follows the loss](the-wire.md).
 
 ## The problem
 

@@ -19,14 +19,14 @@ const CALLS_A_ROUND: usize = 200;
 const CALL_BYTES: usize = 6000;
 const SAVE_BYTES: usize = 2_000_000;
 const HOLDERS: usize = 3;
+/// Of each node's narrower direction, before overhead.
+const CALLS_SHARE: f64 = 0.5;
+const SAVES_SHARE: f64 = 0.18;
 const WARM_UP_S: f64 = 14.0;
 const END_S: f64 = 36.0;
 
 pub fn measure() {
-    for (calls_share, saves_share) in [(0.5, 0.18)] {
-        println!("  calls fill {calls_share} of each link, and saves {saves_share}, before overhead");
-        run(1, |bed| story(bed, calls_share, saves_share));
-    }
+    run(1, story);
 }
 
 fn bytes_per_s(node: &Node) -> f64 {
@@ -41,7 +41,7 @@ fn starts(bed: &Testbed, gap_s: f64) -> Vec<f64> {
     times.take_while(|&time| time < END_S).collect()
 }
 
-async fn story(bed: Testbed, calls_share: f64, saves_share: f64) {
+async fn story(bed: Testbed) {
     let swarm = nodes(&bed, NODES);
     for node in &swarm {
         let world = node.net.world().clone();
@@ -82,8 +82,8 @@ async fn story(bed: Testbed, calls_share: f64, saves_share: f64) {
             saves.borrow_mut().extend(copies.into_iter().filter(|_| start > WARM_UP_S));
         };
         let every = |bytes: usize, share: f64| starts(&bed, bytes as f64 / (share * bytes_per_s(node)));
-        let training = every(2 * CALLS_A_ROUND * CALL_BYTES, calls_share).into_iter().map(round);
-        let saving = every(HOLDERS * SAVE_BYTES, saves_share).into_iter().map(save);
+        let training = every(2 * CALLS_A_ROUND * CALL_BYTES, CALLS_SHARE).into_iter().map(round);
+        let saving = every(HOLDERS * SAVE_BYTES, SAVES_SHARE).into_iter().map(save);
         join(join_all(training), join_all(saving)).await;
     });
     let counting = async {

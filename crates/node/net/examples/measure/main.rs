@@ -210,8 +210,8 @@ fn fibre() {
         for seconds in (4..=32).step_by(4) {
             for _ in 0..400 {
                 let has_room = node.net.backlog(hivemesh_net::Class::Call) < s(0.3);
-                for host in hosts.by_ref().take(if has_room { 40 } else { 0 }).cloned() {
-                    let (node, outcomes) = (node.clone(), outcomes.clone());
+                for host in hosts.by_ref().take(if has_room { 40 } else { 0 }) {
+                    let (node, host, outcomes) = (node.clone(), host.clone(), outcomes.clone());
                     drop(bed.spawn(async move {
                         let outcome = node.echo::<CALL>(&host, 16_000, 16_000, DEADLINE).await;
                         outcomes.lock().push(outcome);
