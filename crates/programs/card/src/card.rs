@@ -16,6 +16,8 @@ use crate::{Checked, Comparison, Failure, Gpu, Trial};
 
 /// A guess at the width under which starting the card's kernels takes longer than the processor's whole step.
 const WIDTH_MIN: usize = 256;
+/// A checked step has the processor multiply at full precision, which takes about this many times as long as usual.
+const SPEEDUP_MIN: u32 = 2;
 /// The first checked step also compiles shaders, so it alone doesn't show that a card is slow.
 const SLOW_STEPS_MAX: u32 = 2;
 /// A wait doubles at most this many times.
@@ -285,7 +287,9 @@ impl Open {
         let comparison @ Comparison { is_complete: true, .. } = checked.comparison() else { return };
         tracing::info!("checked a step on {}: {comparison:?}", self.gpu.name());
         // Later checks share the card with other steps, so their times say nothing.
-        if comparison.card_time < comparison.processor_time || self.checks_passed > 0 || config.ignores_speed
+        if SPEEDUP_MIN * comparison.card_time < comparison.processor_time
+            || self.checks_passed > 0
+            || config.ignores_speed
         {
             (self.next_check, self.checks_passed) =
                 (config.wait_after(self.checks_passed), self.checks_passed + 1);

@@ -1,5 +1,5 @@
-//! The card as a [`Device`](hivemesh_model::device::Device). It computes in 32-bit floats, as the processor does, so the two
-//! differ only by rounding.
+//! The card as a [`Device`](hivemesh_model::device::Device). It computes in 32-bit floats, so it differs only by
+//! rounding from the processor at full precision.
 
 mod attention;
 mod device;
