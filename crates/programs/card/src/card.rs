@@ -16,7 +16,7 @@ use crate::{Checked, Comparison, Failure, Gpu, Trial};
 
 /// A guess at the width under which starting the card's kernels takes longer than the processor's whole step.
 const WIDTH_MIN: usize = 256;
-/// A checked step has the processor multiply at full precision, which takes about this many times as long as usual.
+/// A checked step has the processor multiply at full precision, which takes up to this many times as long as usual.
 const SPEEDUP_MIN: u32 = 2;
 /// The first checked step also compiles shaders, so it alone doesn't show that a card is slow.
 const SLOW_STEPS_MAX: u32 = 2;
