@@ -173,7 +173,7 @@ impl RestartPoint {
         chain: Chain,
     ) -> Option<(LogId, Base<CouncilState>)> {
         let mut machine = self.state.machine.clone();
-        let last_term = era_start(offer.from.ballot().era) + u64::from(u32::MAX);
+        let last_term = era_start(offer.from.ballot().era) | u64::from(u32::MAX);
         let place = if offer.is_certain { Place { term: last_term, ..offer.from } } else { offer.from };
         machine.era_ends.push(EraPlace { place, epoch_floor: machine.era.epoch_floor });
         if machine.witnesses.is_empty() {
