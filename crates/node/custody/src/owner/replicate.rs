@@ -138,8 +138,7 @@ impl PartOwner {
                 return true;
             }
             if !has_enough && drafts.iter().all(|draft| draft.holders.len() >= COPIES_MIN) {
-                (deadline, has_enough) =
-                    (world.now() + straggler_wait(drafts, world.since(began), may_give_way), true);
+                (deadline, has_enough) = (world.now() + straggler_wait(drafts, world.since(began)), true);
             }
             let has_dropped_out =
                 |peer: &PeerId| refusers.contains(peer) || context.directory.net.is_silent(*peer);
@@ -278,13 +277,11 @@ impl PartOwner {
 }
 
 /// How long a save whose first three copies `took` this long waits for the rest. A new holder is also given time to
-/// receive the bases. Otherwise it would always be too late, and would never come to have one. An ordinary save
-/// gives time for large deltas too, since a holder that misses one must be sent the whole checkpoint next time.
-fn straggler_wait(drafts: &[Draft], took: Duration, is_ordinary: bool) -> Duration {
+/// receive the bases. Otherwise it would always be too late, and would never come to have one.
+fn straggler_wait(drafts: &[Draft], took: Duration) -> Duration {
     let extra_bytes = |draft: &Draft| {
         let awaited = draft.asked.iter().filter(|peer| !draft.holders.contains(peer));
-        let delta_bytes = if is_ordinary && draft.is_large() { draft.cost.sent_bytes } else { 0 };
-        awaited.map(|&peer| delta_bytes + draft.extra_bytes_for(peer)).max().unwrap_or(0)
+        awaited.map(|&peer| draft.extra_bytes_for(peer)).max().unwrap_or(0)
     };
     let extra_s = drafts.iter().map(extra_bytes).sum::<usize>() as f64 / scaled(TRANSFER_BYTES_PER_S_MIN);
     STRAGGLER_WAIT + took / 2 + Duration::from_secs_f64(extra_s)
