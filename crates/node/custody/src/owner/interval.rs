@@ -12,10 +12,10 @@ const NEGLIGIBLE_SHARE: RangeInclusive<f32> = 0.01..=0.03;
 const UNSAVED_AGE_AIM: Duration = Duration::from_secs(85);
 /// That aim gives way where it would take more than this share of a node's time. A host of twenty experts would
 /// otherwise do nothing but save, and a crash loses far less than that (journal/the-whole-loom.md).
-const SHARE_MAX: f32 = 0.25;
-/// Where that would leave work unsaved for longer than this, saves may take up to the share below. The rest is for
-/// serving the parts, without which there would be nothing to save.
-const UNSAVED_AGE_LONG: Duration = Duration::from_secs(300);
+const SHARE_MAX: f32 = 0.1;
+/// Where that would put saves further apart than this, they may take up to the share below. The rest is for serving
+/// the parts, without which there would be nothing to save. With the time that a batch takes, it makes five minutes.
+const UNSAVED_AGE_LONG: Duration = Duration::from_secs(220);
 const SHARE_WHEN_LONG: f32 = 0.5;
 /// A save takes 2 to 3 s: a round trip to the holders, and two to commit.
 const INTERVAL_MIN: Duration = Duration::from_secs(2);
@@ -51,16 +51,16 @@ mod tests {
     #[test]
     fn dear_saves_space_out_until_work_would_go_unsaved_too_long() {
         assert_eq!(intervals_s(4.0, 25, 0.5), [2, 20, 40, 60]);
-        assert_eq!(intervals_s(4.0, 200, 0.5), [2, 16, 16, 16]);
+        assert_eq!(intervals_s(4.0, 200, 0.5), [2, 20, 40, 40]);
     }
 
     #[test]
     fn a_host_of_many_experts_does_not_spend_all_its_time_saving() {
-        assert_eq!(intervals_s(50.0, 200, 0.5), [2, 71, 141, 200]);
+        assert_eq!(intervals_s(50.0, 200, 0.5), [2, 71, 141, 220]);
     }
 
     #[test]
-    fn saves_take_up_to_half_of_a_link_before_they_come_over_five_minutes_apart() {
-        assert_eq!([100.0, 150.0, 400.0].map(|cost_s| intervals_s(cost_s, 400, 0.5)[3]), [300, 300, 800]);
+    fn saves_take_up_to_half_of_a_link_before_work_goes_unsaved_for_five_minutes() {
+        assert_eq!([100.0, 150.0, 400.0].map(|cost_s| intervals_s(cost_s, 400, 0.5)[3]), [220, 300, 800]);
     }
 }
