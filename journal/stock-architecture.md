@@ -89,6 +89,9 @@ keys to choose from, and a short convolution doesn't reach as far as ALiBi.
 The stock trunks here have 3 to 14% more weights than the old. Other rates for attention, the gate and the projections
 changed the loss by under 0.02.
 
+At the real width, with 2 layers and only 16 turnarounds, the old architecture had 2.568. The stock form had 2.670 with experts
+512 wide, and 2.687 with 256. So narrower experts cost less there, and the preset has them, for half the calls' bytes.
+
 On words the gap is smaller. The study tied at a context of 128. At 1,024 it had 4.452 nats against 4.371, which is about 1.15
 times the tokens.
 
