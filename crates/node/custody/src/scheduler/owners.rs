@@ -387,7 +387,7 @@ impl OwnerPlanner {
                 true => CAPACITY_SLOW,
                 false => report.capacity(),
             },
-            expert_share: (report.expert_share() / usual_share).min(1.0),
+            expert_share: relative_share(report.expert_share(), usual_share),
             is_slow: report.rating == 0 && spares_slow,
             parts_max: report.parts_max.unwrap_or(u32::MAX),
             room: report.room,
@@ -426,6 +426,12 @@ impl OwnerPlanner {
     }
 }
 
+/// A host's share of the experts, where a sound host has the `usual` one. When all are overloaded, they all cut their
+/// shares, at different moments. So the lower the usual share, the further below it a host must be to lose experts.
+fn relative_share(share: f32, usual: f32) -> f32 {
+    (share / (usual * usual * usual)).min(1.0)
+}
+
 /// How many holders of the part's save are not known to be dead, if it has a save.
 fn copies(record: &PartRecord, members: &MemberTable) -> Option<usize> {
     Some(record.saved.as_ref()?.holders.iter().filter(|&&holder| !members.is_dead(holder)).count())
@@ -459,4 +465,13 @@ impl Grants {
         let vacate = (!self.vacated.is_empty()).then_some(Command::Unassign { parts: self.vacated });
         self.given.into_iter().map(|(to, parts)| Command::Assign { by, to, parts }).chain(vacate).collect()
     }
+}
+
+#[test]
+fn hosts_that_are_all_overloaded_keep_their_experts_though_some_have_cut_their_shares_more_often() {
+    assert_eq!([1.0, 0.5, 0.25].map(|share| relative_share(share, 1.0)), [1.0, 0.5, 0.25]);
+    assert_eq!(
+        [0.5, 0.25, 0.125, 1.0 / 64.0].map(|share| relative_share(share, 0.5)),
+        [1.0, 1.0, 1.0, 0.125]
+    );
 }
