@@ -44,6 +44,8 @@ pub struct Peer {
     is_warm: bool,
     /// When a dial last failed, or its connection ended because it had gone.
     failed: Option<Instant>,
+    /// How many dials in a row have failed, with no news of it in between.
+    failed_dials: u8,
     last_rtt: Option<Duration>,
     /// Where its last connection's packets came from, if its contact names another IP address.
     moved_to: Option<SocketAddr>,
@@ -82,6 +84,10 @@ impl Peer {
 
     pub fn has_failed(&self) -> bool {
         self.failed.is_some()
+    }
+
+    pub fn failed_dials(&self) -> u8 {
+        self.failed_dials
     }
 
     pub fn has_failed_lately(&self, now: Instant) -> bool {
@@ -200,11 +206,12 @@ impl Peers {
         let peer = self.entry(now, id);
         peer.dial = None;
         peer.failed = peer.connection.is_none().then_some(now);
+        peer.failed_dials = peer.failed_dials.saturating_add(peer.failed.is_some().into());
     }
 
     pub fn forget_failure(&mut self, id: PeerId) {
         if let Some(peer) = self.table.get_mut(&id) {
-            peer.failed = None;
+            (peer.failed, peer.failed_dials) = (None, 0);
         }
     }
 
@@ -217,7 +224,7 @@ impl Peers {
         is_preferred: bool,
     ) -> Option<ConnectionNumber> {
         let peer = self.entry(now, id);
-        peer.failed = None;
+        (peer.failed, peer.failed_dials) = (None, 0);
         let superseded = if is_preferred { peer.connection.replace(number)? } else { number };
         peer.superseded.replace(superseded)
     }

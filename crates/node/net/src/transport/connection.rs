@@ -19,6 +19,8 @@ use crate::wire::envelope::Route;
 const CONTROL_MESSAGE_BYTES_MAX: usize = 512;
 /// The least time between two probes of all of a silent peer's routes.
 const PATH_PROBE_PERIOD_MIN: Duration = Duration::from_millis(700);
+/// After this many failed dials the wait is longer than a dial lasts, so each sends its packets only once.
+const REDIAL_DOUBLINGS_MAX: u8 = 4;
 
 pub struct Connection {
     pub quic: quinn_proto::Connection,
@@ -49,6 +51,8 @@ pub(super) struct Handshake {
     pub first_flight: Vec<Vec<u8>>,
     /// A call is waiting, so each handshake packet is sent twice.
     pub urgent: bool,
+    /// How many dials to this peer have failed in a row. Each makes this one cheaper.
+    pub failed_dials: u8,
     /// It was dialled by its address alone, as the node that a newcomer joins through is.
     pub is_bootstrap: bool,
     /// The peer's `Hello` has arrived. No request is served before that.
@@ -258,7 +262,16 @@ impl Connection {
         self.path.unanswered_since.get_or_insert(now);
         self.path.unacked_since.get_or_insert(now);
         // A relay is as likely to have died as the peer is, so a relayed connection probes sooner.
-        let timeouts = if self.peer().is_some() && !self.is_relayed() { 2 } else { 1 };
+        let timeouts = match self.peer() {
+            Some(_) => {
+                if self.is_relayed() {
+                    1
+                } else {
+                    2
+                }
+            }
+            None => 1 << self.handshake.failed_dials.min(REDIAL_DOUBLINGS_MAX),
+        };
         let due = now + (self.ack_timeout() * timeouts).max(PATH_PROBE_PERIOD_MIN);
         self.path.probe_due.get_or_insert(due);
     }

@@ -11,7 +11,7 @@ use super::Transport;
 use super::connection::Handshake;
 use crate::DialError;
 use crate::handles::{CallNumber, ConnectionNumber};
-use crate::limits::SIMULTANEOUS_DIAL_WINDOW;
+use crate::limits::{REDIAL_PERIOD, SIMULTANEOUS_DIAL_WINDOW};
 use crate::pace::LeakyBucket;
 use crate::wire::envelope::{HandshakeMac, Route};
 
@@ -96,10 +96,17 @@ impl Transport {
     /// Has the peer dialled, and keeps `call` until that has succeeded or failed.
     pub fn dial_for(&mut self, id: PeerId, call: CallNumber) {
         self.peers.add_waiting(self.now, id, call);
-        match self.peers.get(id).and_then(|peer| self.connections.get_mut(peer.dial()?)) {
-            Some(connection) => connection.handshake.urgent = true,
-            None => drop(self.dial_queue.needed.insert(id)),
-        }
+        let dial = self.peers.get(id).and_then(|peer| peer.dial());
+        let Some((number, connection)) = dial.zip(dial.and_then(|dial| self.connections.get_mut(dial)))
+        else {
+            self.dial_queue.needed.insert(id);
+            return;
+        };
+        connection.handshake.urgent = true;
+        // However seldom the dial is being repeated, each call gets a try of its own.
+        let soonest = (connection.path.last_sent + REDIAL_PERIOD).max(self.now);
+        connection.path.probe_due = connection.path.probe_due.map(|due| due.min(soonest));
+        self.connections.update_timer(number);
     }
 
     pub fn next_dial(&mut self) -> Option<NextDial> {
@@ -114,11 +121,15 @@ impl Transport {
     /// Sends the first packet of a handshake.
     pub fn connect(&mut self, route: Route, target: DialTarget, urgent: bool) -> Option<ConnectionNumber> {
         let is_bootstrap = matches!(target, DialTarget::Address(_));
+        let failed_dials = match target {
+            DialTarget::Peer(id) => self.peers.get(id).map_or(0, |peer| peer.failed_dials()),
+            DialTarget::Address(_) => 0,
+        };
         let dial = Some(Box::new(PendingDial { target, mac: None }));
         let number = self.connections.connect(
             self.now,
             route,
-            Handshake { dial, urgent, is_bootstrap, ..Handshake::default() },
+            Handshake { dial, urgent, failed_dials, is_bootstrap, ..Handshake::default() },
         )?;
         self.flush(number);
         Some(number)

@@ -71,6 +71,7 @@ impl Transport {
     /// A new and authentic packet has come by `route`, so the connection migrates to that.
     pub(super) fn on_authentic_packet(&mut self, number: ConnectionNumber, route: Route) {
         let Some(connection) = self.connections.get_mut(number) else { return };
+        connection.handshake.failed_dials = 0;
         let (peer, path) = (connection.peer(), &mut connection.path);
         self.online.on_packet(self.now);
         path.unanswered_since = None;

@@ -74,8 +74,8 @@ impl Transport {
             }
             let has_data =
                 after.stream + after.crypto > before.stream + before.crypto || connection.quic.is_closed();
-            let copies =
-                if has_data && connection.handshake.urgent && is_handshake(&burst.scratch) { 2 } else { 1 };
+            let is_doubled = connection.handshake.urgent && connection.handshake.failed_dials == 0;
+            let copies = if has_data && is_doubled && is_handshake(&burst.scratch) { 2 } else { 1 };
             let needs_parity = has_data && connection.sending.with_parity && !is_handshake(&burst.scratch);
             if has_data {
                 connection.transfers.choke.sent(self.now, burst.scratch.len());
