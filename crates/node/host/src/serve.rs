@@ -117,7 +117,7 @@ impl Host {
         let sending = Duration::from_secs_f64(reply_bytes as f64 / self.net.uplink_bytes_per_s() as f64);
         let (reading, computing) = (self.net.read_backlog(), self.cpu.wait(queue));
         let estimate = Estimate {
-            wait: reading + computing.max(self.net.backlog(Class::Call)),
+            wait: reading + computing.max(self.net.uplink_backlog(Class::Call)),
             processor_wait: reading + computing,
             work: self.cpu.time_for(flops) + sending,
             reply_bytes,
@@ -129,7 +129,6 @@ impl Host {
         }
         // The reason is the largest part of the time that the message would have taken.
         let reasons = [
-            (self.net.backlog(Class::Call), "host_downlink"),
             (self.net.uplink_backlog(Class::Call), "host_uplink"),
             (computing, "host_processor"),
             (reading, "host_network_thread"),
