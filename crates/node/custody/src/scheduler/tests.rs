@@ -297,9 +297,14 @@ fn starved_hosts_hand_their_parts_over_unless_most_are_starved() {
 }
 
 #[test]
-fn a_host_whose_answers_are_dropped_has_fewer_experts_unless_most_are_like_it() {
-    for (late, declined, expected) in [(1, 255, [8, 8, 8, 0]), (1, 128, [7, 7, 7, 3]), (3, 255, [6; 4])] {
-        let mut harness = Harness::of(4, 24, 0);
+fn a_host_whose_answers_are_dropped_has_fewer_experts_unless_over_three_quarters_are_like_it() {
+    for (late, declined, expected) in [
+        (1, 255, vec![8, 8, 8, 0]),
+        (1, 128, vec![7, 7, 7, 3]),
+        (6, 255, vec![12, 12, 0, 0, 0, 0, 0, 0]),
+        (7, 255, vec![3; 8]),
+    ] {
+        let mut harness = Harness::of(expected.len() as _, 24, 0);
         harness.run(A_WHILE);
         harness.reports.values_mut().rev().take(late).for_each(|report| report.experts_declined = declined);
         harness.run(3 * A_WHILE);
