@@ -47,7 +47,9 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Balancing](balancing.md): the routing bias that keeps experts' loads even.
 - [Staying with calls](staying-with-calls.md): why trainers hold no copies of the experts.
 - [A backward pass by hand](trunk-arithmetic.md): a third of the memory of autodiff.
-- [The GPU](gpu.md): why it is optional.
+- [The trunk on a graphics card](gpu.md): hand-written shaders, in a process that may crash.
+- [Starting the stock form](starting-the-stock-form.md): first weights that made up for a missing bias and positions.
+- [The stock architecture](stock-architecture.md): one transformer for two forms, and which is the default.
 - [Counting tokens](counting-tokens.md): a learning-rate schedule with no central counter.
 - [The held-out curve](the-held-out-curve.md): seven members at a time score the model.
 
@@ -56,6 +58,9 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [What compression costs](what-to-compress.md): activations at 1 to 4 bits, and gradients at a low rank.
 - [Trunk exchange](trunk-exchange.md): pushed gradients, against top-k and local steps.
 - [Exact deltas](exact-deltas.md): one set of weights for each version, exchanged at every step.
+- [Low-rank deltas](low-rank-deltas.md): half the lag in the same bytes.
+- [Richer pushes](richer-pushes.md): what each compression costs early in a run.
+- [The wire](the-wire.md): replies first, and parity only where it pays.
 - [Step size](step-size.md): how a trainer sizes and spaces its steps without being told its link.
 - [Stragglers](the-tail-of-a-round.md): how long a trainer waits, and a faster design that we didn't take.
 - [Slow links](slow-links.md): a full downlink that nobody could see, and gains that didn't last.
@@ -79,6 +84,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Saving the model
 
+- [Forgotten saves](forgotten-saves.md): telling a save that disks forgot from one that was never confirmed.
 - [Saves](saves.md): deltas, and a square-root rule for when.
 - [Waiting for holders](waiting-for-holders.md): no timer gives up a save.
 - [Checkpoint format](checkpoint-format.md): a version names 8-bit weights.
@@ -103,6 +109,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## The network
 
+- [Small packets](small-packets.md): fitting every path that carries 1,280 bytes.
 - [Transport](transport.md): one engine over QUIC's state machines, for thousands of idle connections.
 - [The engine's layers](engine-layers.md): splitting one large object, with the same replay before and after.
 - [The pacer](pacer.md): finding the rate of a link that nobody tells us about.
@@ -124,6 +131,9 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Volunteers, organisers and researchers
 
+- [Exports for stock programs](stock-exports.md): `transformers` with no remote code, and GGUF.
+- [Generating](generating.md): a cache, and experts that are mapped.
+- [Ordinary datasets](ordinary-datasets.md): more forms of file, and how many bad rows are too many.
 - [One reader](one-reader.md): every command reads data alike, and refuses what it would misread.
 - [Undoing a mix](undoing-a-mix.md): a rollback that leaves bad data behind.
 - [What the page promises](what-the-page-promises.md): it says what has happened, and changes only what it was asked to.
@@ -178,6 +188,11 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 One entry for each: how it showed, its cause, the fix, what that cost, and the test. [The ledger](ledger.md) says in one line how each stood at 1.0.0-rc.2, and [another entry](changes-of-rc2.md) what the fixes cost.
 
+- [The last ways to lose an owner's work](bug-last-ways-to-lose-work.md)
+- [An order that one member had taken](bug-order-taken-by-one.md): it was reported as given.
+- [Hosts near the limit](bug-hosts-near-the-limit.md) and [behind relays](bug-relayed-hosts-rows.md): their experts learned from too few rows.
+- [A slow trainer was accused](bug-slow-trainer-accused.md): stale gradients looked reversed.
+- [One absent holder](bug-one-absent-holder.md) and [seed 23](seed-23.md): a wrong test, and probably a wrong judge.
 - [A holder that died with the leader](bug-holder-that-died-with-the-leader.md): it cost its owner 90 s of work.
 - [The exported model ignored its arguments](bug-ignored-arguments.md): wrong losses and gradients in `transformers`.
 - [An export without links](bug-swap-without-links.md): a kill during the swap left no model, on Windows and FAT.
