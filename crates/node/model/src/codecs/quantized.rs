@@ -267,7 +267,7 @@ impl Quantized {
 }
 
 #[inline(always)]
-fn dequantize_group(bytes: &[u8], group: &mut [f32]) {
+pub(crate) fn dequantize_group(bytes: &[u8], group: &mut [f32]) {
     let scale = f32::from_bits(u32::from_le_bytes([0, 0, bytes[0], bytes[1]]));
     for (value, &code) in group.iter_mut().zip(&bytes[2..]) {
         *value = f32::from(code as i8) * scale;

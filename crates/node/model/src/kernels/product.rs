@@ -5,8 +5,10 @@ use faer::{Accum, MatMut, MatRef, Par};
 
 #[cfg(target_arch = "x86_64")]
 use super::int16::InstructionSet;
+use super::matrix::view;
+use super::simd::with_simd;
 use super::threads;
-use crate::codecs::quantized::GROUP_SIZE;
+use crate::codecs::quantized::{GROUP_SIZE, dequantize_group};
 use crate::{Bits, Quantized};
 
 /// Rounding costs more than it saves in a product of floats with a side shorter than this.
@@ -73,7 +75,7 @@ impl Precision {
             columns.is_multiple_of(GROUP_SIZE) && parts.clone().all(|part| part.bits() == Bits::Eight);
         let is_large = parts.clone().map(Quantized::width).sum::<usize>() >= ROUNDED_LEN_MIN;
         let rows = parts.flat_map(move |part| part.bytes().as_chunks().0.chunks(columns / GROUP_SIZE));
-        (is_whole_groups && is_large && self.instruction_set().is_some()).then_some(rows)
+        (is_whole_groups && is_large && self == Self::Half).then_some(rows)
     }
 
     /// In row order.
@@ -111,10 +113,12 @@ impl Precision {
             rows.min(columns).min(left.ncols()) < ROUNDED_SIDE_MIN || rows * columns < ROUNDED_LEN_MIN;
         match (right.into(), self.instruction_set()) {
             _ if rows == 0 => {}
-            (Operand::Floats(right), set) if is_small || set.is_none() => {
-                in_floats(result, accum, left, right, scale)
+            (Operand::Floats(right), _) if is_small => in_floats(result, accum, left, right, scale),
+            (right, Some(set)) => set.multiply(result, accum, left, right, scale),
+            (Operand::Floats(right), None) => in_floats(result, accum, left, right, scale),
+            (Operand::Codes { rows, is_transposed }, None) => {
+                codes_in_floats(result, accum, left, (rows, is_transposed), scale)
             }
-            (right, set) => set.expect("`stored_rows` found one").multiply(result, accum, left, right, scale),
         }
     }
 
@@ -132,6 +136,39 @@ fn in_floats(mut result: MatMut<f32>, accum: Accum, mut left: MatRef<f32>, right
     }
     let shares = shares.into_iter().chain([(result, left)]);
     threads::for_each(shares, |(result, left)| matmul(result, accum, left, right, scale, Par::Seq));
+}
+
+/// Dequantizes a few rows of weights at a time, so that their floats stay in the cache.
+fn codes_in_floats(
+    mut result: MatMut<f32>,
+    accum: Accum,
+    left: MatRef<f32>,
+    (rows, is_transposed): (&[&[Group]], bool),
+    scale: f32,
+) {
+    const BLOCK_LEN: usize = 1 << 16;
+    let (columns, mut values) = (rows[0].len() * GROUP_SIZE, Vec::new());
+    let count = (BLOCK_LEN / columns).max(left.nrows()).next_multiple_of(16);
+    for (start, rows) in (0..).step_by(count).zip(rows.chunks(count)) {
+        values.resize(rows.len() * columns, 0.0);
+        with_simd(
+            #[inline(always)]
+            || {
+                for (values, row) in values.chunks_mut(columns).zip(rows) {
+                    for (values, &group) in values.as_chunks_mut::<GROUP_SIZE>().0.iter_mut().zip(*row) {
+                        dequantize_group(&group, values);
+                    }
+                }
+            },
+        );
+        let (block, own) = (view(&values, columns), start..start + rows.len());
+        if is_transposed {
+            in_floats(result.as_mut().get_mut(.., own), accum, left, block.transpose(), scale);
+        } else {
+            let accum = if start == 0 { accum } else { Accum::Add };
+            in_floats(result.as_mut(), accum, left.get(.., own), block, scale);
+        }
+    }
 }
 
 /// Other processors multiply floats at either precision.

@@ -2,7 +2,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::kernels::matrix::view;
 
 /// Neighbouring groups differ in size, so that a scale from the wrong one shows.
 fn noise(len: usize, seed: u64) -> Vec<f32> {
@@ -14,7 +13,7 @@ fn shaped(values: &[f32], rows: usize, is_transposed: bool) -> MatRef<'_, f32> {
     if is_transposed { view(values, rows).transpose() } else { view(values, values.len() / rows) }
 }
 
-/// Checks `1 + 2 · left · right`, and the same without the 1, on every instruction set. `floats` is `right`.
+/// Checks `1 + 2 · left · right`, and the same without the 1, on every instruction set and on none. `floats` is `right`.
 fn check(left: MatRef<f32>, right: Operand, floats: MatRef<f32>) {
     let (rows, columns) = (left.nrows(), floats.ncols());
     let entry = |row, column| {
@@ -24,15 +23,16 @@ fn check(left: MatRef<f32>, right: Operand, floats: MatRef<f32>) {
     let size = (expected.iter().map(|value| value * value).sum::<f64>() / expected.len() as f64).sqrt();
     for (accum, before) in [(Accum::Add, 1.0), (Accum::Replace, 0.0)] {
         let mut first = None;
-        for set in InstructionSet::available() {
+        for set in InstructionSet::available().map(Some).chain([None]) {
             let mut result = vec![1.0; expected.len()];
-            set.multiply(
-                MatMut::from_row_major_slice_mut(&mut result, rows, columns),
-                accum,
-                left,
-                right,
-                2.0,
-            );
+            let place = MatMut::from_row_major_slice_mut(&mut result, rows, columns);
+            match (set, right) {
+                (Some(set), _) => set.multiply(place, accum, left, right, 2.0),
+                (None, Operand::Floats(right)) => in_floats(place, accum, left, right, 2.0),
+                (None, Operand::Codes { rows, is_transposed }) => {
+                    codes_in_floats(place, accum, left, (rows, is_transposed), 2.0)
+                }
+            }
             for (&value, expected) in result.iter().zip(&expected) {
                 let error = (f64::from(value) - before - expected).abs();
                 assert!(
@@ -41,7 +41,10 @@ fn check(left: MatRef<f32>, right: Operand, floats: MatRef<f32>) {
                     left.shape()
                 );
             }
-            assert!(*first.get_or_insert(result.clone()) == result, "{set:?} differs from the fastest");
+            assert!(
+                set.is_none() || *first.get_or_insert(result.clone()) == result,
+                "{set:?} differs from the fastest"
+            );
         }
     }
 }
