@@ -47,6 +47,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Balancing](balancing.md): the routing bias that keeps experts' loads even.
 - [Staying with calls](staying-with-calls.md): why trainers hold no copies of the experts.
 - [A backward pass by hand](trunk-arithmetic.md): a third of the memory of autodiff.
+- [Arithmetic on the processor](processor-arithmetic.md): 16-bit integers, straight from the stored weights.
 - [The trunk on a graphics card](gpu.md): hand-written shaders, in a process that may crash.
 - [Starting the stock form](starting-the-stock-form.md): first weights that made up for a missing bias and positions.
 - [The stock architecture](stock-architecture.md): one transformer for two forms, and which is the default.
