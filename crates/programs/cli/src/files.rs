@@ -77,7 +77,12 @@ pub fn decode_json<T: Json>(file: &[u8]) -> Result<T, Unreadable> {
     let Tagged::<serde_json::Map<_, _>> { format, .. } =
         serde_json::from_slice(file).map_err(|_| Unreadable::Damaged)?;
     let version = T::FORMAT.version_of(&format.ok_or(Unreadable::Older)?)?;
-    T::FORMAT.read_body(version, file, |file| Some(serde_json::from_slice::<Tagged<T>>(file).ok()?.fields))
+    T::FORMAT.read_body(version, file, fields_of)
+}
+
+/// All of a JSON file but its `format`.
+pub fn fields_of<T: DeserializeOwned>(file: &[u8]) -> Option<T> {
+    Some(serde_json::from_slice::<Tagged<T>>(file).ok()?.fields)
 }
 
 #[cfg(test)]

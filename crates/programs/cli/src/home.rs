@@ -93,7 +93,8 @@ impl files::Json for PendingInvite {
 }
 
 impl files::Json for Settings {
-    const FORMAT: Format<Self> = Format::new("settings", 1);
+    /// Version 1 only lacks the graphics card's limits.
+    const FORMAT: Format<Self> = Format::new("settings", 3).reading_older(|_, file| files::fields_of(file));
 }
 
 /// All of `folder.json` is its `format` field. Each file in the folder sees to its own upgrade.
