@@ -85,6 +85,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Saving the model
 
+- [Cheap saves](cheap-saves.md): large experts are rounded only as finely as they are saved.
 - [Forgotten saves](forgotten-saves.md): telling a save that disks forgot from one that was never confirmed.
 - [Saves](saves.md): deltas, and a square-root rule for when.
 - [Waiting for holders](waiting-for-holders.md): no timer gives up a save.

@@ -1,9 +1,4 @@
 //! Sparse updates of the 8-bit weights, and exact deltas between their versions.
-//!
-//! The optimizer changes every master weight at every step, which no home link could pass on. So the 8-bit weights
-//! that are served get a top-k update with error feedback: only those furthest from the master weights are updated,
-//! and the difference that remains counts toward a later step. The [`Delta`] between two versions is then small, and
-//! whoever applies it has the owner's weights bit for bit.
 
 use std::ops::Range;
 
