@@ -14,6 +14,8 @@ from lm_eval.tasks import TaskManager
 from peft import LoraConfig, get_peft_model
 from transformers import AutoModelForCausalLM, AutoTokenizer, Trainer, TrainingArguments, pipeline
 
+from hivemesh.torch import load_export
+
 TEXT = "pub fn load(dir: &Path) -> Resul"
 TOKENS = torch.tensor([list(TEXT.encode())])
 
@@ -54,6 +56,29 @@ def test_transformers_gives_our_logits_with_none_of_our_code(stock, name):
     # The agreement is worth something only if the experts count.
     model.model.layers[-1].mixer.experts.down_proj.data.zero_()
     assert (model(TOKENS).logits[0, -1] - stock.logits(name, TEXT)).abs().max() > 0.01
+
+
+@pytest.mark.parametrize("name", ["model", "compact"])
+def test_load_export_gives_our_logits_and_our_loss(stock, name):
+    model, text = load_export(stock.folder / name), ROOT / "LICENSE"
+    for length in (1, 2, 5, 17, len(TEXT)):
+        ours = stock.logits(name, TEXT[:length])
+        torch.testing.assert_close(model(TOKENS)[0, length - 1], ours, atol=1e-4, rtol=0)
+    expected = json.loads(stock.run("eval", name, "--held-out", text, "--json").stdout)["bits_per_token"]
+    assert model.bits_per_token(torch.tensor(list(text.read_bytes()))) == pytest.approx(expected, abs=0.001)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_what_load_export_gives_can_be_trained_further(stock, dtype):
+    model, losses = load_export(stock.folder / "model", dtype), []
+    optimizer = torch.optim.Adam(model.parameters(), lr=0.005)
+    for _ in range(8):
+        loss = torch.nn.functional.cross_entropy(model(TOKENS)[0, :-1], TOKENS[0, 1:])
+        optimizer.zero_grad()
+        loss.backward()
+        optimizer.step()
+        losses.append(loss.item())
+    assert losses[-1] < losses[0] - 0.5
 
 
 def test_a_pipeline_writes_our_text_from_a_model_of_bytes(stock):

@@ -1,6 +1,7 @@
 """PyTorch layers over a swarm. They need `pip install ".[torch]"`."""
 
-from .exported import ExportedModel, load_export
+from .exported import ExportedModel
+from .loading import load_export
 from .moe import Pending, RemoteMoE, Visits
 from .shared import SharedParameters
 

@@ -12,7 +12,7 @@ import contextlib
 import itertools
 import json
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from os import PathLike
 from pathlib import Path
 from types import SimpleNamespace
@@ -63,19 +63,17 @@ def key_of(name: str) -> str:
     return name if name.startswith("routing.") else f"{name}.weight"
 
 
-def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32) -> ExportedModel:
-    """Reads a folder that `hivemesh export` wrote. The model can be moved and fine-tuned as any other."""
+@contextlib.contextmanager
+def reading(folder: str | PathLike[str]) -> Iterator[tuple[SimpleNamespace, dict[str, Tensor]]]:
+    """The config and the tensors of one export. If they make no model, the error names the folder."""
     try:
         files = files_of(folder)
         before = identity_of(files), [path.read_bytes() for path in files.glob("versions.json")]
         config = SimpleNamespace(**json.loads(Path(files, "config.json").read_text()))
         if getattr(config, "format", None) != FORMAT:
             raise ValueError(f"its format is not {FORMAT}, so another version of hivemesh wrote it")
-        config.experts_per_token = getattr(config, "experts_per_token", None) or config.top_k
-        with torch.device("meta"):
-            model = ExportedModel(config)
         tensors = {
-            key_of(name): tensor if "routing." in name else tensor.to(dtype)
+            name: tensor
             for path in files.glob("model*.safetensors")
             if path.exists()  # An export that was cut off may leave a link to nothing.
             for name, tensor in load_file(path).items()
@@ -83,13 +81,27 @@ def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32)
         after = identity_of(files), [path.read_bytes() for path in files.glob("versions.json")]
         if files_of(folder) != files or after != before:
             raise ValueError(REPLACED)
-        model.load_state_dict(tensors, assign=True)
-        return model
+        yield config, tensors
     except (AttributeError, OSError, RuntimeError, SafetensorError, ValueError) as why:
         raise ValueError(f"can't load {folder}: {why}; give a folder that `hivemesh export` wrote") from why
 
 
-class ExportedModel(nn.Module):
+class LanguageModel(nn.Module):
+    """A module from token ids `[B, T]` to logits `[B, T, vocab]`."""
+
+    config: Any
+
+    @torch.no_grad()
+    def bits_per_token(self, tokens: Tensor) -> float:
+        """The loss on a text `[tokens]`, cut into windows as `hivemesh eval` cuts it."""
+        context = self.config.context
+        nats = 0.0
+        for inputs, targets in zip(tokens[:-1].split(context), tokens[1:].split(context), strict=True):
+            nats += functional.cross_entropy(self(inputs[None])[0], targets, reduction="sum").item()
+        return nats / (len(tokens) - 1) / math.log(2)
+
+
+class ExportedModel(LanguageModel):
     """Hivemesh's causal transformer, with all its experts. Its weights are unset until they are loaded."""
 
     def __init__(self, config: Any) -> None:
@@ -177,15 +189,6 @@ class ExportedModel(nn.Module):
         slopes = torch.exp2(-6 * torch.arange(heads, device=device) / heads)
         penalty = (slopes[:, None, None] * distance[:, None]).clamp(max=30)
         return torch.where(hidden[:, None], -math.inf, -penalty)
-
-    @torch.no_grad()
-    def bits_per_token(self, tokens: Tensor) -> float:
-        """The loss on a text `[tokens]`, cut into windows as `hivemesh eval` cuts it."""
-        context = self.config.context
-        nats = 0.0
-        for inputs, targets in zip(tokens[:-1].split(context), tokens[1:].split(context), strict=True):
-            nats += functional.cross_entropy(self(inputs[None])[0], targets, reduction="sum").item()
-        return nats / (len(tokens) - 1) / math.log(2)
 
 
 class Routing(nn.Module):
