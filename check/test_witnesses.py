@@ -30,6 +30,12 @@ class Planted(Record):
         rows["learned"] = 74
         self.breaks("P74")
 
+    def test_a_packet_is_too_large(self):
+        packets = self.add("packets", 60, passed=100, oversized=0)
+        self.breaks()
+        packets["oversized"] = 1
+        self.breaks("P78")
+
     def test_an_upgrade_loses_a_save_or_changes_a_snapshot(self):
         self.export(12, {PART: [0, 1, 5]}, snapshot="7", trunk="same")
         after = self.export(50, {PART: [0, 1, 5]}, snapshot="7-ab", trunk="same")

@@ -1,4 +1,4 @@
-"""The strict judge's rules for minorities, running owners' work, slow hosts and upgrades. Each takes a `Judge`."""
+"""Rules for minorities, running owners' work, slow hosts, narrow paths and upgrades. Each takes a `Judge`."""
 
 from itertools import groupby, pairwise
 from typing import Any
@@ -49,6 +49,11 @@ def rows(judge: Any) -> None:
         judge.need("P74", e["learned"] >= LEARNED_SHARE_MIN * e["sent"], "a host's experts missed their rows", e)
 
 
+def packets(judge: Any) -> None:
+    for e in judge.ev["packets"]:
+        judge.need("P78", e["passed"] and not e["oversized"], "a packet was too large, or none was counted", e)
+
+
 def upgrades(judge: Any) -> None:
     for e in judge.ev["upgraded"]:
         for part, save in e["saves"].items():
@@ -59,4 +64,4 @@ def upgrades(judge: Any) -> None:
         judge.need("P59", before and before == after, "an older snapshot gives other weights", e["after"])
 
 
-ALL = (running_owners, minorities, rows, upgrades)
+ALL = (running_owners, minorities, rows, packets, upgrades)
