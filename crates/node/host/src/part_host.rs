@@ -6,7 +6,7 @@ use std::time::Instant;
 use async_trait::async_trait;
 use hivemesh_custody::{InstallError, PartHost, PartState, Training};
 use hivemesh_ids::{PartId, Version};
-use hivemesh_model::TrainablePart;
+use hivemesh_model::{BYTES_PER_MOVE, TrainablePart};
 use hivemesh_trust::OwnershipCertificate;
 use hivemesh_world::history::Event;
 
@@ -114,7 +114,9 @@ impl PartHost for Host {
     fn movement(&self, id: PartId, base: Option<&[u8]>, state: &[u8], training: Training) -> f32 {
         let rate_scale = training.rate_scale.max(1.0) * self.peak_rate;
         // If only a share f of the weights may move, each that does goes 1/f as far, and their norm 1/√f.
-        let moving = |per_s: f64| (per_s * SHORT_SAVE_S / self.spec.shard_len(id) as f64).min(1.0) as f32;
+        let moving = |bytes_per_s: f64| {
+            (bytes_per_s / BYTES_PER_MOVE * SHORT_SAVE_S / self.spec.shard_len(id) as f64).min(1.0) as f32
+        };
         let scale = rate_scale / self.delta_rate(id, 0).map_or(1.0, moving).sqrt();
         self.spec.movement(id, base, state, training.elapsed_s as f32, scale).unwrap_or(f32::INFINITY)
     }

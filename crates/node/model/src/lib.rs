@@ -50,7 +50,7 @@ pub use codecs::delta::Delta;
 pub use codecs::power_sgd::{ErrorFeedback, ShardGradient};
 pub use codecs::precision::RowPrecision;
 pub use codecs::quantized::{Bits, DequantizeError, MAGNITUDE_MAX, Quantized};
-pub use codecs::shard_delta::ShardDelta;
+pub use codecs::shard_delta::{BYTES_PER_MOVE, ShardDelta};
 pub use costs::bench::Bench;
 pub use costs::footprint::Footprint;
 pub use costs::kernel::{Costs, Kernel};

@@ -15,7 +15,7 @@ use crate::stand_in::Ballast;
 use crate::{DequantizeError, Quantized};
 
 /// What it takes to move one weight, measured with 0.4% of them moving.
-const BYTES_PER_MOVE: f64 = 2.0;
+pub const BYTES_PER_MOVE: f64 = 2.0;
 
 /// What turns one version of a shard's weights into the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
