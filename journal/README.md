@@ -61,6 +61,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Exact deltas](exact-deltas.md): one set of weights for each version, exchanged at every step.
 - [Low-rank deltas](low-rank-deltas.md): half the lag in the same bytes.
 - [Richer pushes](richer-pushes.md): what each compression costs early in a run.
+- [Shorter rounds](shorter-rounds.md): early pulls, and a budget that a few slow hosts don't cut.
 - [The wire](the-wire.md): replies first, and parity only where it pays.
 - [Step size](step-size.md): how a trainer sizes and spaces its steps without being told its link.
 - [Stragglers](the-tail-of-a-round.md): how long a trainer waits, and a faster design that we didn't take.
@@ -111,6 +112,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## The network
 
+- [The dead get cheap](cheap-dead.md): dialling them less and less.
 - [Small packets](small-packets.md): fitting every path that carries 1,280 bytes.
 - [Transport](transport.md): one engine over QUIC's state machines, for thousands of idle connections.
 - [The engine's layers](engine-layers.md): splitting one large object, with the same replay before and after.
