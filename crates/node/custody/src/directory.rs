@@ -335,6 +335,13 @@ impl Directory {
         reply
     }
 
+    /// Looks for the peer's address if none is known, since a call would then fail at once.
+    pub async fn locate(&self, peer: PeerId, limit: Duration) {
+        if self.net.contact_of(peer).is_none() {
+            self.dht.find_peer(peer, self.world().now() + limit).await;
+        }
+    }
+
     fn find(&self, peer: PeerId) {
         let now = self.world().now();
         let looked_up = &mut self.known.lock().looked_up;

@@ -19,6 +19,8 @@ const FREE_LENGTH: usize = 32;
 const GROWS_EVERY: Duration = Duration::from_secs(1200);
 /// It leaves time to answer the leader's call.
 const ANSWER_AWAITED: Duration = Duration::from_secs(4);
+/// If that makes the answer late, the leader asks again, and the address is then known.
+const ADDRESS_SOUGHT: Duration = Duration::from_secs(2);
 
 pub struct ChainGrowth {
     length: usize,
@@ -43,11 +45,15 @@ impl ChainGrowth {
 }
 
 impl Replica {
-    /// Whether one of these former signers no longer answers.
+    /// Whether one of these former signers no longer answers. A newcomer may never have met them.
     pub(super) async fn has_one_gone(&self, dropped: Vec<PeerId>) -> bool {
         let (directory, question) = (&self.directory, &Ping);
         let has_gone = async |peer| {
-            directory.net.is_silent(peer) || directory.call(peer, question, ANSWER_AWAITED).await.is_err()
+            if directory.net.is_silent(peer) {
+                return true;
+            }
+            directory.locate(peer, ADDRESS_SOUGHT).await;
+            directory.call(peer, question, ANSWER_AWAITED).await.is_err()
         };
         dropped.into_iter().map(has_gone).collect::<FuturesUnordered<_>>().any(std::future::ready).await
     }
