@@ -8,6 +8,7 @@ use super::last_resort::council_state;
 use super::swarm::Swarm;
 use crate::codec::{decode, encode};
 use crate::consensus::AppliedState;
+use crate::read_checkpoint;
 use crate::state_machine::CouncilState;
 use crate::wire::{AskStance, BeginEra, Promise, Witness};
 use crate::witness::{Ballot, Mark, Offer, OfferedState, Place, SignedMark, Stance};
@@ -190,5 +191,46 @@ fn a_signer_cannot_restart_a_council_that_works() {
         swarm.train(true);
         swarm.save_all(30).await;
         assert_eq!(swarm.leaders()[0].1.era, 0);
+    });
+}
+
+/// Seven of nine go back by one save. One of the other two holds it but has signed no mark for it, like any member that
+/// is not on the list of witnesses. See `journal/forgotten-saves.md`.
+#[test]
+#[should_panic(expected = "a confirmed save has been deleted")]
+fn known_bug_a_forgotten_save_is_kept_by_a_holder_that_never_signed_its_mark() {
+    run(647, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        swarm.rest().await;
+        let (voters, before) = (swarm.voters(), swarm.histories.lock().clone());
+        let (holder, forgetful) = (voters[1], &voters[2..]);
+        let disks = Vec::from_iter(forgetful.iter().map(|&node| swarm.machine(node).disk().snapshot()));
+        swarm.life(holder).net.serve(|_, _: Witness| std::future::ready(None));
+        swarm.train(true);
+        swarm.wait(1).await;
+        swarm.rest().await;
+        let mut held = Vec::from_iter(swarm.parts().map(|part| (part, swarm.saved(part).unwrap())));
+        held.retain(|&(part, saved)| {
+            Some(saved) > before[&part].saved && swarm.holders(part).contains(&holder)
+        });
+        assert!(!held.is_empty());
+
+        swarm.kill(&voters);
+        *swarm.histories.lock() = before;
+        for (&node, disk) in forgetful.iter().zip(&disks) {
+            swarm.machine(node).disk().restore(disk);
+            swarm.restart(node).await;
+        }
+        swarm.train(true);
+        swarm.wait(300).await;
+        for &(part, saved) in &held {
+            assert!(read_checkpoint(swarm.machine(holder).disk(), part, saved).await.is_some());
+        }
+        swarm.restart(holder).await;
+        swarm.wait(180).await;
+        for (part, saved) in held {
+            let copy = read_checkpoint(swarm.machine(holder).disk(), part, saved).await;
+            assert!(copy.is_some(), "a confirmed save has been deleted: {part:?} {saved}");
+        }
     });
 }
