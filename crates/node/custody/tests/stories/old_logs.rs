@@ -143,6 +143,21 @@ async fn order_snapshot_and_wait(swarm: &mut Swarm, is_last: bool) -> SnapshotId
 }
 
 #[test]
+fn no_snapshot_takes_the_recorded_save_of_a_part_that_waits_for_a_later_one() {
+    for is_last in [false, true] {
+        run(241, async |bed| {
+            let (mut swarm, part, saved, away) = remembered_by_one(bed, false).await;
+            let id = order_snapshot_and_wait(&mut swarm, is_last).await;
+            for holder in away {
+                swarm.restart(holder).await;
+            }
+            swarm.fill_snapshot(id, 120).await;
+            assert!(swarm.read_snapshot(id).await[&part].version >= saved, "it has an older save");
+        });
+    }
+}
+
+#[test]
 fn a_snapshot_is_completed_when_one_absent_holder_returns() {
     for is_last in [false, true] {
         run(241, async |bed| {
