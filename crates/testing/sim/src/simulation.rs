@@ -14,6 +14,7 @@ use hivemesh_world::Attack;
 use crate::draw::{Draw, Extras, draw};
 use crate::export::SCORES_DIFFER;
 use crate::fault_budget::FaultBudget;
+use crate::history::events;
 use crate::known_issues::{self, FALSE_WEIGHTS, PATIENT_OWNER, TWO_TRAINERS};
 use crate::limits::{HEALING_MAX, POLL_EVERY};
 use crate::lone_liar::LoneLiar;
@@ -250,12 +251,12 @@ async fn score(swarm: &Swarm, scorer: &Scorer, view: &mut View, last: bool) -> R
 
 /// Nobody has gone for good in a sequel, so the organiser isn't needed.
 async fn play_sequel(swarm: &Swarm, sequel: &Sequel) -> Result<(), String> {
-    let (losses, saved) = (swarm.losses(), swarm.saved_versions());
+    let (losses, saved) = (events(swarm.record(), "lost"), swarm.saved_versions());
     sequel.play(swarm).await?;
     let before = swarm.saved_versions();
     let result = swarm.wait_until_clear(HEALING_MAX, async || swarm.stalled(&before).await).await;
     result.map_err(|why| format!("no progress: {why}\n{}", swarm.describe()))?;
-    match swarm.losses() - losses {
+    match swarm.losses_since(&losses, &saved) {
         0 => swarm.broken_descent(&saved).map_or(Ok(()), Err),
         lost => Err(format!("{lost} saves were lost")),
     }
