@@ -1,8 +1,9 @@
 # Cheap saves
 
-**Decision.** A large expert's served weights are rounded about as coarsely as they move between saves. A large part keeps its
-holders when its owner changes. Saves aim at a tenth of a node's time, and not a quarter. Together these halve the bytes of
-saves on the stand-in, from 33% of all to 20%. **We aimed at 15% and at five minutes of unsaved work, and reached neither.**
+**Decision.** A large expert's served weights are rounded about as coarsely as they move between saves. Saves aim at a tenth
+of a node's time, and not a quarter. That takes saves on the stand-in from 31% of all bytes to 28%. Keeping a large part's holders under a new
+owner took them to 19%, but [left every copy on one crowd for minutes](second-reading-of-the-speed-work.md#kept-holders), so "Keep a large part's holders when its owner changes" is reverted.
+**We aimed at 15% and at five minutes of unsaved work, and reached neither.**
 At the better scale the stand-in made no more tokens for it.
 
 ## The roofline
@@ -59,11 +60,11 @@ dropped and then sent everything. Mending both changed nothing ("Wait no longer 
 rows were run with it). The history showed the cause: **an expert had a new owner at nearly every save,** and each heir sent it to its own partners.
 
 There are still four copies, so a crash of random members is as likely to take all of them as it was. But an heir may share an
-address with a kept holder, or all four may be of one crowd, for up to seven saves. We haven't measured that risk.
+address with a kept holder, or all four may be of one crowd, for up to seven saves. That is why holders are no longer kept, and the rows with them are not today's figures.
 
 ## Left to do
 
-- **Experts should move far less often.** Each move still costs a whole checkpoint, and the optimizer's state. We didn't trace why they move.
+- **Experts should move far less often.** Each move costs two or three whole checkpoints, and the optimizer's state. We didn't trace why they move.
 - A budget from the owner, so that a node with few experts keeps all eight bits.
 - Serving fine weights between saves, and coarse ones only in the version that is saved. The saved model would have the same noise.
 - Holders that forward a copy would spare a slow owner's uplink, though not the swarm's bytes.

@@ -1,7 +1,7 @@
 # A second reading of the speed work
 
 A model that wrote none of it read every changed or deleted test, and the changes that could lose a save or give a wrong answer.
-It fixed one bug and one judge, restored one story, and gave two open bugs their tests. Findings without a number or a test are from reading alone.
+It fixed one bug and one judge, restored one story, reverted one gain, and gave an open bug its test. Findings without a number or a test are from reading alone.
 
 ## Two failures
 
@@ -13,12 +13,14 @@ could get round the limit on the chain's growth. The story had passed by luck. A
 next audit, here from 550 to 559 s, and the judge blamed the sequel for every line written during it. It now leaves out a save of an earlier generation
 that the `own` lines show the part had already left behind. Any other report still fails the seed, and so does a broken descent.
 
-## Open bugs
+## An open bug
 
 **A holder that never signed the mark deletes a forgotten save,** as [that entry](forgotten-saves.md) says. The test makes one holder of nine deaf to marks.
 A council lists at most 63 witnesses, so in a large one most holders are like it.
 
-**Kept holders go round the rules for partners.** Only those rules put a copy outside the owner's crowd, and at other addresses. Here 15 members join
+## Kept holders
+
+**Keeping a large part's holders went round the rules for partners, so it is reverted.** Only those rules put a copy outside the owner's crowd, and at other addresses. Here 15 members join
 9 founders, who have 16 experts of 1.1 MB and two shards. Seeds 1 to 3:
 
 | | parts on founders alone after 20 s | after 40 s | after 160 s |
@@ -26,10 +28,10 @@ A council lists at most 63 witnesses, so in a large one most holders are like it
 | always the owner's partners | 4, 5, 9 | 0, 0, 0 | 0, 0, 0 |
 | kept holders | 13, 11, 12 | 9, 9, 9 | 3, 2, 2 |
 
-The last part took over 260 s. With saves 220 s apart, it would be up to half an hour. Any two crashes are still survived. The leader knows each holder's
+The last part took over 260 s. With saves 220 s apart, it would be up to half an hour. Any two crashes were still survived. The revert gives up [most of the gain in bytes](cheap-saves.md). The leader knows each holder's
 crowd and address, so it could ask for a repair of just those saves. That is not built.
 
-Two more rules still assume that holders are partners. A repair goes to the partners, so an inherited part may need two whole checkpoints
+A second attempt must also mend two rules that assume that holders are partners. A repair goes to the partners, so an inherited part may need two whole checkpoints
 for its third copy where one would do. And a collapsed link counts only partners when it asks whether deltas alone make three copies, so it may send its heir a whole checkpoint.
 A story for the second never reached that case, since the part was released with no heir, and we dropped it.
 

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::PartOwner;
@@ -11,7 +10,7 @@ use super::due::SaveJob;
 use super::part::{OwnedPart, PartPhase, SavedCheckpoint, Submission, version_in};
 use super::setback::Hindrance;
 use crate::checkpoint::{Checkpoint, hashing};
-use crate::limits::{BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX, COPIES_MIN};
+use crate::limits::{BUNDLE_PARTS_MAX, COPIES_MIN};
 use crate::receipt::Voucher;
 use crate::state_machine::Copies;
 use crate::wire::{CopyOffer, LastSave, PartCopy};
@@ -21,9 +20,6 @@ use crate::{PartHost, PartState, Training};
 /// (`docs/suspects.md`). Holders refuse over 1. An owner holds back over this, so that no difference in rounding
 /// between machines can get it accused. What it may claim grows with time (`allowance.rs`), so it passes later.
 const MOVEMENT_SENT_MAX: f32 = 0.9;
-/// A new holder costs as much as five deltas. So a large part keeps its holders, even under a new owner, and its copies
-/// move to the owner's partners only at one save in this many.
-const SAVES_PER_MOVE: u32 = 8;
 
 /// A checkpoint on its way to being saved.
 #[derive(Clone)]
@@ -44,7 +40,6 @@ pub struct Draft {
     pub is_waypoint: bool,
     /// Its part's save has fewer than three live copies.
     pub is_urgent: bool,
-    is_repair: bool,
     /// It claims a rate that holders who have only just joined don't believe yet.
     pub is_stretched: bool,
     /// How many earlier attempts running were refused, and whether a holder has refused this one.
@@ -292,7 +287,6 @@ impl Draft {
             is_resent: false,
             is_waypoint: false,
             is_urgent: job.is_urgent,
-            is_repair: job.is_repair,
             is_stretched: false,
             refusals: owned.refusals(),
             is_refused: false,
@@ -369,16 +363,6 @@ impl Draft {
     /// The whole checkpoint, for a holder that relies on another's check.
     pub fn unchecked_offer(&self) -> CopyOffer {
         CopyOffer { copy: self.copy.clone(), is_delta: false, base: None, training: None }
-    }
-
-    pub fn is_large(&self) -> bool {
-        self.copy.checkpoint.bytes.len() > scaled(BUNDLE_BYTES_MAX)
-    }
-
-    /// The last save's holders, if they are to be asked before the owner's partners. In a repair some may be leaving.
-    pub fn kept_holders(&self) -> &[PeerId] {
-        let keeps = self.is_large() && !self.is_repair && !self.copy.serial.is_multiple_of(SAVES_PER_MOVE);
-        self.base.as_ref().filter(|_| keeps).map_or(&[], |base| &base.holders)
     }
 
     /// How many bytes more `peer` must be sent than those who have the base.

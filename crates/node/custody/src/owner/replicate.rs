@@ -63,26 +63,12 @@ impl PartOwner {
             let is_hurried = was_slow && !may_give_way && !draft.is_urgent;
             !is_hurried || has_base(&&peer) || candidates.iter().filter(has_base).count() < COPIES_MIN
         };
-        let choices = |draft: &Draft| {
-            let own =
-                candidates.iter().filter(|&&peer| peer == context.id() && !draft.kept_holders().is_empty());
-            let kept = own.chain(draft.kept_holders()).filter(|&&peer| {
-                let may_hold = if peer == context.id() {
-                    candidates.contains(&peer)
-                } else {
-                    !passed_over.contains(&peer)
-                };
-                may_hold && !self.is_failing(council, peer)
-            });
-            let mut choices = Vec::from_iter(draft.heir.iter().chain(kept).chain(&candidates).copied());
-            choices.retain(|&peer| is_worth_asking(draft, peer));
-            choices
-        };
-        let mut unsent =
-            plan_transfers(drafts, choices, |draft| match is_sparing && draft.is_resent && draft.is_urgent {
+        let mut unsent = plan_transfers(drafts, &candidates, is_worth_asking, |draft| {
+            match is_sparing && draft.is_resent && draft.is_urgent {
                 true => COPIES_MIN,
                 false => context.layout.copies_wanted(draft.part()),
-            });
+            }
+        });
         let bases = unsent
             .iter()
             .flat_map(|(peer, places)| places.iter().map(|&place| drafts[place].extra_bytes_for(*peer)));
@@ -142,8 +128,7 @@ impl PartOwner {
             }
             let has_dropped_out =
                 |peer: &PeerId| refusers.contains(peer) || context.directory.net.is_silent(*peer);
-            let known = BTreeSet::from_iter(drafts.iter().flat_map(Draft::kept_holders).chain(&candidates));
-            dropped_out = known.into_iter().copied().filter(has_dropped_out).collect();
+            dropped_out = candidates.iter().copied().filter(has_dropped_out).collect();
             // The extra time is not for holders that have fallen silent, unless that may be this link's doing.
             let is_overtime = !was_slow && world.since(began) >= usual_timeout;
             if (has_enough || is_overtime)
@@ -155,7 +140,8 @@ impl PartOwner {
                 candidates.iter().copied().filter(|peer| !dropped_out.contains(peer)).collect();
             unsent.extend(plan_transfers(
                 drafts,
-                |draft| draft.heir.into_iter().chain(spares.iter().copied()).collect(),
+                &spares,
+                |_, _| true,
                 |draft| {
                     let was_asked_in_vain =
                         |peer: &&PeerId| dropped_out.contains(peer) && !draft.holders.contains(peer);
@@ -204,19 +190,14 @@ impl PartOwner {
         let own = self.context.store.is_writable().then(|| self.context.id());
         let mut candidates: Vec<PeerId> =
             own.into_iter().chain(self.membership(council).partners()).collect();
-        self.council(council)
-            .failed_transfers
-            .0
-            .retain(|_, (_, last)| self.world().since(*last) < PARTNER_BACKOFF);
-        candidates.sort_by_key(|&peer| self.is_failing(council, peer));
+        let FailedTransfers(failures) = &mut self.council(council).failed_transfers;
+        failures.retain(|_, (_, last)| self.world().since(*last) < PARTNER_BACKOFF);
+        candidates.sort_by_key(|&peer| {
+            self.context.directory.net.is_silent(peer)
+                || self.failed_challenges.lock().is_unreliable(peer)
+                || failures.get(&peer).is_some_and(|&(marks, _)| marks >= MARKS_MAX)
+        });
         candidates
-    }
-
-    fn is_failing(&self, council: u16, peer: PeerId) -> bool {
-        let marks = self.council(council).failed_transfers.0.get(&peer).map_or(0, |&(marks, _)| marks);
-        marks >= MARKS_MAX
-            || self.context.directory.net.is_silent(peer)
-            || self.failed_challenges.lock().is_unreliable(peer)
     }
 
     /// The owner's own copy waits for a holder's receipt, which is kept with it. So does a spare's, while a holder is
@@ -287,18 +268,22 @@ fn straggler_wait(drafts: &[Draft], took: Duration) -> Duration {
     STRAGGLER_WAIT + took / 2 + Duration::from_secs_f64(extra_s)
 }
 
-/// Takes more peers for each draft from its `choices`, in order, until the `wanted` number have been asked.
-/// Returns the bundles to send them.
+/// Chooses more peers for each draft, until the `wanted` number have been asked: its heir first, and then the
+/// `candidates` in order. Returns the bundles to send them.
 fn plan_transfers(
     drafts: &mut [Draft],
-    choices: impl Fn(&Draft) -> Vec<PeerId>,
+    candidates: &[PeerId],
+    is_worth_asking: impl Fn(&Draft, PeerId) -> bool,
     wanted: impl Fn(&Draft) -> usize,
 ) -> Vec<Transfer> {
     let mut bundles = BTreeMap::<PeerId, Vec<Vec<usize>>>::new();
     for place in 0..drafts.len() {
         let wanted = wanted(&drafts[place]);
-        for peer in choices(&drafts[place]) {
-            if drafts[place].asked.len() >= wanted || drafts[place].asked.contains(&peer) {
+        for peer in drafts[place].heir.into_iter().chain(candidates.iter().copied()) {
+            if drafts[place].asked.len() >= wanted
+                || drafts[place].asked.contains(&peer)
+                || !is_worth_asking(&drafts[place], peer)
+            {
                 continue;
             }
             drafts[place].asked.push(peer);

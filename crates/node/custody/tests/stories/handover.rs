@@ -245,29 +245,3 @@ fn a_handover_ends_with_every_step_on_a_link_of_half_a_megabit_or_less() {
         });
     }
 }
-
-#[test]
-fn a_large_part_that_moves_gets_no_new_holder_but_its_heir() {
-    run(6, async |bed| {
-        let mut swarm = Swarm::new(bed, 5);
-        (swarm.config.checkpoint_bytes, swarm.config.retention.tiers) = ((1_100_000, 2000), Vec::new());
-        swarm.grow(12).await;
-        swarm.settle(60).await;
-        swarm.train(true);
-        swarm.save_all(120).await;
-        let (part, owner) = swarm.ordinary_part();
-        let before = swarm.holders(part);
-
-        swarm.life(owner).custody.set_parts_max(Some(0));
-        let has_moved = |swarm: &Swarm| swarm.served().get(&part).is_some_and(|one| one.1 != owner);
-        swarm.until("the part has moved", 120, has_moved).await;
-        swarm.save_all(120).await;
-
-        let (heir, after) = (swarm.owner(part), swarm.holders(part));
-        assert_eq!(after.len(), 4);
-        assert!(
-            after.iter().all(|holder| *holder == heir || before.contains(holder)),
-            "{before:?} became {after:?}"
-        );
-    });
-}
