@@ -49,8 +49,9 @@ def connect(invite):
 
 
 def shards_of(client):
-    """`tiny` has 29."""
-    return [f"trunk.{index}" for index in range(int(os.environ.get("SHARDS", 29)))]
+    """`tiny` has 28 as a `nemotron_h`, and otherwise 29."""
+    usual = 28 if 'kind = "nemotron_h"' in (out / "run/run.toml").read_text() else 29
+    return [f"trunk.{index}" for index in range(int(os.environ.get("SHARDS", usual)))]
 
 
 def recorder():
