@@ -89,7 +89,7 @@ impl DroppedRows {
         self.dropped_share = self.pooled_share();
 
         let is_fresh = self.members.values().any(|counts| now < counts.heard + FRESH_FOR);
-        if is_fresh && self.dropped_share > if self.expert_share < 1.0 { std::env::var("LIM").unwrap().parse().unwrap() } else { DROPPED_SHARE_MAX } {
+        if is_fresh && self.dropped_share > DROPPED_SHARE_MAX {
             self.too_many_for += elapsed;
         } else {
             // A host that has asked for fewer rows has good moments, which mustn't wipe out the bad ones.
@@ -99,7 +99,7 @@ impl DroppedRows {
             self.held_for = self.held_for.saturating_sub(elapsed);
         }
         if self.too_many_for >= BORNE_FOR {
-            self.too_many_for = Duration::from_secs(std::env::var("KEEP").unwrap().parse().unwrap());
+            self.too_many_for = Duration::ZERO;
             self.cuts = if self.expert_share < 1.0 { CUTS_MAX.min(self.cuts + 1) } else { 1 };
             self.held_for = SHARE_DOUBLES_IN * (self.cuts - 1);
             self.expert_share *= (1.0 - self.dropped_share).min(KEPT_MAX);
