@@ -153,6 +153,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## How we test
 
+- [A second reading](second-reading-of-the-speed-work.md) and [an outside check](outside-check-of-the-speed-work.md) of the speed work.
 - [The test loop](the-test-loop.md): an incremental profile with overflow checks, and nextest.
 - [The outside check of the witnesses](outside-check-of-witnesses.md), and [the strict check's earlier runs](strict-check-runs.md).
 - [A second reading of routing](second-reading-of-routing.md): where the rules for slow hosts still fail.
