@@ -62,7 +62,7 @@ pub fn generation_config_json(end_of_text: Option<u32>) -> Value {
 pub fn read_config(dir: &Path) -> Result<(ModelSpec, Vocabulary), FileError> {
     let config = Value::Object(read(dir, CONFIG, |bytes| Ok(serde_json::from_slice(bytes)?))?);
     let spec = match (&config["format"], &config["model_type"]) {
-        (Value::Null, Value::String(kind)) => {
+        (Value::Null, Value::String(kind)) if !has_versions(dir) => {
             Err(unsupported(dir, format!("it is a {kind} that no run trained")))
         }
         (format, _) if *format != FORMAT => Err(damaged(

@@ -212,6 +212,18 @@ fn a_folder_of_another_format_is_refused() {
     assert!(files::load(folder.path()).is_err_and(|error| error.to_string().contains("another version")));
 }
 
+#[test]
+fn an_export_whose_config_has_lost_its_format_is_damaged_and_not_another_tools() {
+    let (folder, versions) =
+        (tempfile::tempdir().unwrap(), PartVersions::from([(PartId(0), Version::default())]));
+    files::save(folder.path(), &Model::initial(&small()), &versions, Storage::EXACT).unwrap();
+    let path = folder.path().join("config.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("format", "f rmat")).unwrap();
+    assert!(matches!(files::load(folder.path()), Err(FileError::Damaged { .. })));
+    fs::remove_file(folder.path().join("versions.json")).unwrap();
+    assert!(matches!(files::load(folder.path()), Err(FileError::Unsupported { .. })));
+}
+
 proptest! {
     #[test]
     fn a_damaged_folder(name in select(&["config.json", "versions.json", "model.safetensors", "model.safetensors.index.json"]), damage in Damage::any()) {
