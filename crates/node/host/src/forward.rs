@@ -83,6 +83,6 @@ impl Host {
         }
         let rows = calls.iter().filter_map(|call| Some(call.input.rows()?.rows(width))).sum();
         let flops = self.flops(part, Op::Forward, rows);
-        self.cpu.run(self.queue(part.id), flops, move || state.forward(calls, width, now)).await
+        self.cpu.run(self.lane_of_calls(part.id), flops, move || state.forward(calls, width, now)).await
     }
 }

@@ -23,11 +23,10 @@ use hivemesh_model::Bits;
 use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, BackwardReply, Payload, Refusal};
 use hivemesh_world::history::Op;
-use hivemesh_world::{Offence, Suspicion, Work};
+use hivemesh_world::{Lane, Offence, Suspicion, Work};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::Host;
-use crate::cpu::JobQueue;
 use crate::part::{Accumulated, CheckedGradient, Part, QueuedBackward, TrainingState};
 use crate::serve::CallCost;
 
@@ -109,7 +108,7 @@ impl Host {
             Vec::from_iter(accumulated.into_iter().zip(gradients).map(describe))
         };
         let flops = self.flops(part, Op::Backward, rows);
-        let mut results = self.cpu.run(self.queue(part.id), flops, job).await.into_iter();
+        let mut results = self.cpu.run(self.lane_of_calls(part.id), flops, job).await.into_iter();
 
         let accept = |check: Result<(), Refusal>| {
             let (accumulated, member, staleness, is_reversing) =
@@ -205,7 +204,7 @@ impl Host {
         }
     }
 
-    /// Experts take turns, so that a call never waits behind more than one step.
+    /// An expert waits for its turn before it takes its lock, and so answers calls meanwhile.
     async fn step_and_rest(&self, part: &Arc<Part>) {
         let turn = if self.spec.is_expert(part.id) { Some(self.experts_turn.lock().await) } else { None };
         let state = part.lock().await;
@@ -224,17 +223,13 @@ impl Host {
     ) -> (OwnedMutexGuard<TrainingState>, Duration) {
         state.limit_deltas(|trainers| self.delta_rate(part.id, trainers));
         let (part, world, rates) = (part.clone(), self.world.clone(), *self.rates.lock());
-        let (queue, flops) = (self.queue(part.id), step_flops(&part));
-        let _admitted = self.cpu.enqueue(queue, flops);
+        let (lane, flops) = (self.lane_of_steps(part.id), step_flops(&part));
         let job = move || {
             part.step(&mut state, &world, rates);
             state
         };
-        let (state, spent) = self.cpu.run_timed(queue, flops, job).await;
-        let name = match queue {
-            JobQueue::Experts => "expert_step_cpu_s",
-            JobQueue::Shards => "shard_step_cpu_s",
-        };
+        let (state, spent) = self.cpu.run_timed(lane, flops, job).await;
+        let name = if lane == Lane::Shards { "shard_step_cpu_s" } else { "expert_step_cpu_s" };
         self.world.meter().observe(name, spent.as_secs_f64());
         (state, spent)
     }
@@ -257,7 +252,7 @@ impl Host {
     pub(crate) async fn take_checkpoint(&self, id: PartId) -> Option<PartState> {
         let part = self.held(id)?;
         let state = part.lock().await;
-        let state = self.cpu.run(self.queue(id), step_flops(&part), move || state.checkpoint()).await;
+        let state = self.cpu.run(self.lane_of_steps(id), step_flops(&part), move || state.checkpoint()).await;
         #[cfg(feature = "hostile")]
         let state = crate::attack::save(&self.world, &self.spec, id, state);
         Some(state)
@@ -269,7 +264,7 @@ impl Host {
         part.summary.lock().closed = true;
         let state = part.lock().await;
         let state = if state.has_pending() { self.step(&part, state).await.0 } else { state };
-        Some(self.cpu.run(self.queue(id), step_flops(&part), move || state.checkpoint()).await)
+        Some(self.cpu.run(self.lane_of_steps(id), step_flops(&part), move || state.checkpoint()).await)
     }
 }
 

@@ -35,13 +35,13 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::{Footprint, ModelSpec};
 use hivemesh_net::Net;
 use hivemesh_protocol::listing;
-use hivemesh_world::{Task, World};
+use hivemesh_world::{Lane, Task, World};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use admission::{Admission, USAGE_HALF_LIFE};
-use cpu::{CpuScheduler, JobQueue};
+use cpu::CpuScheduler;
 use dropped_rows::DroppedRows;
 use outcome_totals::LastTotals;
 use part::{Part, RateSettings};
@@ -178,7 +178,7 @@ impl Host {
         *self.refused_trainers.lock() = members;
     }
 
-    /// The share of one core that hosting may use. Calls beyond it are refused.
+    /// The cores that hosting may use. Calls beyond it are refused.
     pub fn set_cpu_share(&self, share: f32) {
         self.cpu.set_share(share);
     }
@@ -206,8 +206,12 @@ impl Host {
         self.draining.lock().get(&id).cloned().or_else(|| self.held(id))
     }
 
-    fn queue(&self, part: PartId) -> JobQueue {
-        if self.spec.is_expert(part) { JobQueue::Experts } else { JobQueue::Shards }
+    fn lane_of_calls(&self, part: PartId) -> Lane {
+        if self.spec.is_expert(part) { Lane::Calls } else { Lane::Shards }
+    }
+
+    fn lane_of_steps(&self, part: PartId) -> Lane {
+        if self.spec.is_expert(part) { Lane::Optimizer } else { Lane::Shards }
     }
 
     fn held(&self, id: PartId) -> Option<Arc<Part>> {

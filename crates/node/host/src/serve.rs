@@ -10,13 +10,14 @@ use hivemesh_net::Class;
 use hivemesh_protocol::calls::{
     Backward, CertificatesRefused, Forward, ForwardInput, ForwardItem, MESSAGE_BYTES_MAX, Pull, Push, Refusal,
 };
+use hivemesh_world::Lane;
 use hivemesh_world::history::{Event, Op};
 use parking_lot::Mutex;
 
 use crate::Host;
 use crate::admission::Estimate;
 use crate::batcher::BATCH_ROWS_MAX;
-use crate::cpu::{AdmittedWork, JobQueue};
+use crate::cpu::AdmittedWork;
 use crate::part::Part;
 use crate::tickets::TicketTable;
 
@@ -60,7 +61,7 @@ impl Host {
         if !self.spec.is_expert(part.id) {
             return (Duration::ZERO, BATCH_ROWS_MAX);
         }
-        let reading = self.cpu.time_for(self.flops(part, op, 0));
+        let reading = self.cpu.time_for(Lane::Calls, self.flops(part, op, 0));
         (reading.div_f32(READING_SHARE_MAX).min(BATCH_GAP_MAX), cost.rows)
     }
 
@@ -110,22 +111,21 @@ impl Host {
         mut parts: impl Iterator<Item = PartId>,
         costs: &[CallCost],
     ) -> Option<AdmittedWork<'_>> {
-        let queue =
-            if parts.any(|part| self.spec.is_expert(part)) { JobQueue::Experts } else { JobQueue::Shards };
+        let lane = if parts.any(|part| self.spec.is_expert(part)) { Lane::Calls } else { Lane::Shards };
         let flops: f64 = costs.iter().map(|cost| cost.flops).sum();
         let reply_bytes: usize = costs.iter().map(|cost| cost.reply_bytes).sum();
         let sending = Duration::from_secs_f64(reply_bytes as f64 / self.net.uplink_bytes_per_s() as f64);
-        let (reading, computing) = (self.net.read_backlog(), self.cpu.wait(queue));
+        let (reading, computing) = (self.net.read_backlog(), self.cpu.wait(lane));
         let estimate = Estimate {
             wait: reading + computing.max(self.net.uplink_backlog(Class::Call)),
             processor_wait: reading + computing,
-            work: self.cpu.time_for(flops) + sending,
+            work: self.cpu.time_for(lane, flops) + sending,
             reply_bytes,
         };
         let fits = reply_bytes <= MESSAGE_BYTES_MAX / 2;
         let member = self.net.member_behind(caller);
         if fits && self.admission.lock().admit(member, op, estimate) {
-            return Some(self.cpu.enqueue(queue, flops));
+            return Some(self.cpu.enqueue(lane, flops));
         }
         // The reason is the largest part of the time that the message would have taken.
         let reasons = [

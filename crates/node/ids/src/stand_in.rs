@@ -7,7 +7,7 @@
 //! always 1 and all this compiles to nothing.
 
 #[cfg(feature = "stand-in")]
-pub use simulated::{is_on, scale, spend, take_spent, with_scale};
+pub use simulated::{is_on, scale, serial_share, spend, take_spent, with_scale};
 
 #[cfg(not(feature = "stand-in"))]
 pub const fn is_on() -> bool {
@@ -17,6 +17,11 @@ pub const fn is_on() -> bool {
 #[cfg(not(feature = "stand-in"))]
 pub const fn scale() -> u32 {
     1
+}
+
+#[cfg(not(feature = "stand-in"))]
+pub const fn serial_share() -> f64 {
+    1.0
 }
 
 /// A full-size amount, divided by K.
@@ -48,6 +53,7 @@ mod simulated {
 
     thread_local! {
         static SCALE: Cell<Option<u32>> = const { Cell::new(None) };
+        static SERIAL_SHARE: Cell<f64> = const { Cell::new(1.0) };
         static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     }
 
@@ -59,8 +65,13 @@ mod simulated {
         SCALE.get().unwrap_or(1)
     }
 
+    /// The share of a trainer's stage that more cores don't shorten, as the bench measured it.
+    pub fn serial_share() -> f64 {
+        SERIAL_SHARE.get()
+    }
+
     /// Runs a stand-in on this thread.
-    pub fn with_scale<T>(scale: u32, run: impl FnOnce() -> T) -> T {
+    pub fn with_scale<T>(scale: u32, serial_share: f64, run: impl FnOnce() -> T) -> T {
         struct Ending;
         impl Drop for Ending {
             fn drop(&mut self) {
@@ -69,6 +80,7 @@ mod simulated {
             }
         }
         SCALE.set(Some(scale));
+        SERIAL_SHARE.set(serial_share);
         let _ending = Ending;
         run()
     }

@@ -59,6 +59,7 @@ pub use defences::plausibility::{Served, SizeMark};
 pub use inference::sampling::Sampling;
 pub use kernels::cpu::Cpu;
 pub use kernels::device;
+pub use kernels::threads::helped_while;
 pub use model::Model;
 pub use optimizer::StepTiming;
 pub use optimizer::trainable::{RowGradients, TrainablePart};

@@ -118,7 +118,7 @@ mod simulated {
         let shards = costs.model.trunk_params() as f64 / costs.shard_len as f64;
         let shards_per_weight = shards / toy.trunk_params() as f64;
         STAND_IN.set(Some(StandIn { costs: costs.clone(), shards_per_weight }));
-        stand_in::with_scale(scale, run)
+        stand_in::with_scale(scale, costs.serial_share.unwrap_or(1.0), run)
     }
 
     fn read<T>(read: impl FnOnce(&StandIn) -> T) -> Option<T> {

@@ -9,8 +9,10 @@ use hivemesh_run::{Invite, MemberKey, Organiser, RunFile};
 use hivemesh_train::TrainConfig;
 use hivemesh_world::Disk;
 
-/// When there is no limit: one core to host and one to train, which together fill a home link.
+/// For a node that is told nothing of its machine, as where the lab runs many on one. A volunteer's is always told.
 const CPU_CORES: f32 = 2.0;
+/// Hosting comes first, but leaves this much to the network and to training, or half of a smaller limit.
+const CORES_BESIDE_HOSTING: f32 = 0.25;
 /// The corpus's share of a disk limit. Saves get the rest, because only they can't be fetched again.
 const CORPUS_DISK_PERCENT: u64 = 25;
 /// The corpus's cache when there is no limit.
@@ -88,10 +90,10 @@ pub struct Allowance {
 }
 
 impl Allowance {
-    /// The cores for hosting's arithmetic, which never needs more than one, and for the whole node.
+    /// The cores for hosting's arithmetic, and for the whole node.
     pub(crate) fn cores(&self, trains: bool) -> (f32, f32) {
         let cores = self.cpu_cores.unwrap_or(CPU_CORES);
-        let hosting = if trains { cores / 2.0 } else { cores }.min(1.0);
+        let hosting = if trains { cores - CORES_BESIDE_HOSTING.min(cores / 2.0) } else { cores };
         (hosting, cores)
     }
 

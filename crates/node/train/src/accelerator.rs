@@ -1,10 +1,22 @@
 //! Where a step's arithmetic runs: on the node's own threads, or by a lease on a graphics card.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use hivemesh_model::device::Lease;
-use hivemesh_world::World;
+use hivemesh_model::helped_while;
+use hivemesh_world::{Lane, World};
 use tokio::sync::{Notify, oneshot};
+
+/// A stage gets helpers once it has run this long. A shorter one's pieces are too small to be worth waking them.
+const HELP_AFTER: Duration = Duration::from_millis(10);
+
+pub struct StageTime {
+    /// On all of its threads together.
+    pub cpu: Duration,
+    /// By the clock, from when its turn came.
+    pub elapsed: Duration,
+}
 
 /// The default is the processor.
 #[derive(Clone, Default)]
@@ -20,6 +32,29 @@ impl Hardware {
 
     pub fn is_processor(&self) -> bool {
         self.lease.is_none()
+    }
+
+    /// [`Self::compute`] for a stage of about `flops`. On the processor it waits for the stages of steps that began
+    /// earlier, and then spreads over the cores that are free.
+    pub async fn stage<T: Send + 'static>(
+        &self,
+        world: &World,
+        step_began: Instant,
+        flops: f64,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> (T, StageTime) {
+        let turn = if self.is_processor() { Some(world.turn(Lane::Stages, step_began).await) } else { None };
+        let (began, spreads, [runner, helper]) =
+            (world.now(), turn.is_some(), [world.clone(), world.clone()]);
+        let may_help = Arc::new(move || helper.since(began) > HELP_AFTER && helper.has_spare_core());
+        let timed = move || match spreads {
+            true => (runner.spread(flops, || helped_while(may_help, job)), runner.now()),
+            false => (runner.timed(flops, job), runner.now()),
+        };
+        let ((result, cpu), ended) = self.compute(world, timed).await;
+        world.meter().count("job_cpu_us", "stages", cpu.as_micros() as u64);
+        world.meter().count("job_elapsed_us", "stages", world.since(began).as_micros() as u64);
+        (result, StageTime { cpu, elapsed: ended - began })
     }
 
     /// Once the card has failed this never returns, so nothing that it gave is ever sent. Call it only within

@@ -367,12 +367,9 @@ impl<'a> Step<'a> {
 
     async fn compute<T: Send + 'static>(&mut self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let world = self.trainer.client.world();
-        let (timer, flops) = (world.clone(), self.job_flops);
-        let began = world.now();
-        let ((result, spent), ended) =
-            self.hardware.compute(world, move || (timer.timed(flops, job), timer.now())).await;
-        self.cpu_time += spent;
-        self.elapsed += ended - began;
+        let (result, time) = self.hardware.stage(world, self.began, self.job_flops, job).await;
+        self.cpu_time += time.cpu;
+        self.elapsed += time.elapsed;
         result
     }
 }

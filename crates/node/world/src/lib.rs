@@ -5,12 +5,14 @@
 
 mod attack;
 mod coalesce;
+mod cores;
 mod deadlines;
 mod disk;
 pub mod format;
 pub mod history;
 mod memory;
 mod meter;
+mod oldest_first;
 pub mod real;
 mod runtime;
 mod socket;
@@ -31,9 +33,11 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 
 pub use attack::{Attack, Attacks};
+pub use cores::Lane;
 pub use disk::{DRAFT_PREFIX, Disk, SET_ASIDE_PREFIX};
 pub use memory::{Memory, Reservation};
 pub use meter::{Histogram, Meter, Readings};
+pub use oldest_first::{OldestFirst, Turn};
 pub use runtime::{Runtime, Timer};
 pub use socket::{PACKET_BYTES_MAX, Socket};
 pub use suspicion::{Offence, Suspicion};
@@ -59,6 +63,7 @@ struct WorldInner {
     rng: Mutex<Rng>,
     meter: Meter,
     memory: Memory,
+    cores: cores::Cores,
     deadlines: Mutex<Deadlines>,
     throttle: Mutex<CpuThrottle>,
     started: Instant,
@@ -78,6 +83,7 @@ impl World {
         let throttle = Mutex::new(CpuThrottle::new(runtime.now()));
         Self(Arc::new(WorldInner {
             memory: Memory::default(),
+            cores: Default::default(),
             started: runtime.now(),
             runtime,
             disk,
@@ -253,15 +259,6 @@ impl World {
     /// The same for arithmetic too short to be worth timing. It only tells the simulator.
     pub fn count_flops(&self, flops: f64) {
         self.0.runtime.count_flops(flops);
-    }
-
-    /// How much of a core the node may use, up to a whole one. Upkeep that can wait is spaced by it.
-    pub fn cpu_share(&self) -> f32 {
-        self.0.throttle.lock().cores
-    }
-
-    pub fn set_cpu_share(&self, cores: f32) {
-        self.0.throttle.lock().cores = cores.clamp(0.001, 1.0);
     }
 
     pub fn disk(&self) -> &dyn Disk {

@@ -12,6 +12,8 @@ pub trait Runtime: Send + Sync + 'static {
     fn spawn(&self, work: BoxFuture<'static, ()>);
     /// Runs `job` soon, where it can't delay the tasks given to [`Runtime::spawn`].
     fn compute(&self, job: Box<dyn FnOnce() + Send>);
+    /// Within such a job, runs `job` in a pool of so many threads. Returns the processor time of all but its own.
+    fn spread(&self, threads: usize, job: Box<dyn FnOnce() + Send + '_>) -> Duration;
     /// A job passes its result on by this, so that a simulated processor can hold it back until the job's time is up.
     fn end_job(&self, deliver: Box<dyn FnOnce() + Send>) {
         deliver();

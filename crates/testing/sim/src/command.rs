@@ -99,7 +99,7 @@ impl Args {
             (Some(_), Some(path)) => read_bench(path).map_err(|error| {
                 format!("can't read {}: {error}; write it with `hivemesh bench --json`", path.display())
             })?,
-            (Some(_), None) => Bench::run(&scenario.model_spec(), || ProcessTime::now().as_duration()),
+            (Some(_), None) => measure(&scenario.model_spec()),
         };
         StandIn::new(&scenario, &bench.costs)?;
         println!("a token takes {:.1} ms of processor", bench.cpu_ms_per_token);
@@ -160,6 +160,12 @@ impl Args {
         print!("{lines}");
         passed
     }
+}
+
+#[allow(clippy::disallowed_methods, reason = "it times this machine, before any simulation")]
+fn measure(spec: &hivemesh_model::ModelSpec) -> Bench {
+    let began = std::time::Instant::now();
+    Bench::run(spec, || ProcessTime::now().as_duration()).with_serial_share(|| began.elapsed())
 }
 
 fn read_bench(path: &Path) -> Result<Bench, Box<dyn Error>> {

@@ -37,7 +37,7 @@ fn costs(model: ModelSpec, row_s: f64) -> Costs {
     let owning = [ExpertStep, ShardStep, ShardAccumulate, SaveDiff, SavePatch, SaveMovement];
     let training = [TrunkForward, TrunkLoss, TrunkBackward, ShardPull, ShardCompress];
     let others = owning.into_iter().chain(training).map(|kernel| (kernel, vec![(1, 1e-3)]));
-    Costs { model, shard_len: 1 << 17, kernels: others.chain(calls).collect() }
+    Costs { model, shard_len: 1 << 17, kernels: others.chain(calls).collect(), serial_share: None }
 }
 
 fn run(row_s: f64) -> Outcome {
@@ -123,6 +123,30 @@ fn jobs_take_their_measured_time_and_share_the_cores() {
     for (jobs, seconds) in [(1, 2), (2, 2), (3, 3), (6, 6)] {
         let took = seconds_for(jobs);
         assert!(took.abs_diff(Duration::from_secs(seconds)) < Duration::from_millis(150), "{jobs}: {took:?}");
+    }
+}
+
+#[test]
+fn a_stage_gains_from_the_cores_that_other_jobs_leave_by_its_measured_serial_share() {
+    let spec = ModelSpec::tiny();
+    for (serial_share, others, ms) in
+        [(None, 0, 2000), (Some(0.25), 0, 1000), (Some(0.25), 1, 1250), (Some(0.25), 2, 2000)]
+    {
+        let simulate = async |bed: hivemesh_testbed::Testbed| {
+            let machine = bed.machine();
+            machine.set_cpu_cap(Some(3.0));
+            let (world, work) = (machine.boot().0, || stand_in::charge(Kernel::ExpertForward, 1.0));
+            world.set_cpu_share(3.0);
+            let stage = async {
+                let spreader = world.clone();
+                world.compute(move || spreader.spread(0.0, work)).await;
+                bed.now()
+            };
+            tokio::join!(join_all((0..others).map(|_| world.compute(work))), stage).1
+        };
+        let costs = Costs { serial_share, ..costs(spec.clone(), 0.5) };
+        let took = stand_in::with_costs(&spec, &costs, 4, || hivemesh_testbed::run(1, simulate));
+        assert!(took.as_millis().abs_diff(ms) < 60, "{serial_share:?} beside {others}: {took:?}");
     }
 }
 

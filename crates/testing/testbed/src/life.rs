@@ -108,6 +108,13 @@ impl Runtime for Life {
         }));
     }
 
+    /// Only a stand-in's machines have several cores.
+    fn spread(&self, threads: usize, job: Box<dyn FnOnce() + Send + '_>) -> Duration {
+        self.process.processor.lock().threads = threads;
+        job();
+        Duration::ZERO
+    }
+
     fn end_job(&self, deliver: Box<dyn FnOnce() + Send>) {
         if stand_in::is_on() { self.process.processor.lock().deliver = Some(deliver) } else { deliver() }
     }

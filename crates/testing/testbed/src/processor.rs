@@ -34,6 +34,11 @@ pub struct SimProcessor {
     unpaid_kernels: Duration,
     pub jobs: u32,
     pub deliver: Option<Deliver>,
+    /// The threads over which the latest job may spread, and how many of the running jobs have several.
+    pub threads: usize,
+    pub spreading: u32,
+    /// The work that the tasks' thread has done.
+    pub spent_on_turns: Duration,
 }
 
 impl Default for SimProcessor {
@@ -52,6 +57,9 @@ impl Default for SimProcessor {
             unpaid_kernels: Duration::ZERO,
             jobs: 0,
             deliver: None,
+            threads: 1,
+            spreading: 0,
+            spent_on_turns: Duration::ZERO,
         }
     }
 }
@@ -86,9 +94,9 @@ impl SimProcessor {
         self.cap_cores.map_or(1.0, |cores| (f64::from(self.jobs.max(1)) / cores).max(1.0)) / self.factor
     }
 
-    /// The cost and the result of a stand-in's job, whose code has just run.
-    pub fn take_job(&mut self) -> (Duration, Option<Deliver>) {
-        (self.take_unpaid(), self.deliver.take())
+    /// The cost, the threads and the result of a stand-in's job, whose code has just run.
+    pub fn take_job(&mut self) -> (Duration, usize, Option<Deliver>) {
+        (self.take_unpaid(), std::mem::replace(&mut self.threads, 1), self.deliver.take())
     }
 
     fn take_unpaid(&mut self) -> Duration {
@@ -99,7 +107,9 @@ impl SimProcessor {
 
     pub fn end_turn(&mut self, now: Duration) {
         if stand_in::is_on() {
-            self.turn_ends = now + self.take_unpaid().mul_f64(self.slowdown());
+            let cost = self.take_unpaid();
+            self.spent_on_turns += cost;
+            self.turn_ends = now + cost.mul_f64(self.slowdown());
             return;
         }
         let (at_cap, at_speed) = self.pay(now);

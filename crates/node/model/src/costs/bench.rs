@@ -33,6 +33,9 @@ const USUAL_ROWS: f64 = 8.0;
 /// In that figure every part steps once in this many tokens, which is a few seconds of 4,000 volunteers.
 const TOKENS_PER_OPTIMIZER_STEP: f64 = (1 << 20) as f64;
 
+/// A node's share of a six-core PC.
+const USUAL_CORES: usize = 3;
+
 const MEMBER: PeerId = PeerId([0; 32]);
 const TIMING: StepTiming =
     StepTiming { elapsed: Duration::from_secs(1), planned: None, rate_scale: 1.0, staleness: 2.0 };
@@ -74,7 +77,23 @@ impl Bench {
         for ((kernel, count), (total, laps)) in watch.laps {
             kernels.entry(kernel).or_default().push((count, total.as_secs_f64() / f64::from(laps)));
         }
-        Self::of(Costs { model: spec.clone(), shard_len, kernels })
+        Self::of(Costs { model: spec.clone(), shard_len, kernels, serial_share: None })
+    }
+
+    /// Times the trunk again on a few cores, if the machine has several, and solves Amdahl's law for its serial
+    /// share. `elapsed` reads a clock.
+    pub fn with_serial_share(mut self, elapsed: impl Fn() -> Duration + Send) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from).min(USUAL_CORES);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(cores).build();
+        self.costs.serial_share = pool.ok().filter(|_| cores > 1).map(|pool| {
+            let (spec, mut watch) =
+                (&self.costs.model, Stopwatch { cpu_time: elapsed, laps: BTreeMap::new() });
+            pool.install(|| time_trunk(spec, &mut watch));
+            let spread_s: f64 = watch.laps.values().map(|(total, _)| total.as_secs_f64()).sum();
+            let (alone_s, cores) = (self.ms_per_token.trunk * spec.context as f64 / 1e3, cores as f64);
+            ((cores * spread_s / alone_s - 1.0) / (cores - 1.0)).clamp(0.0, 1.0)
+        });
+        self
     }
 
     fn of(costs: Costs) -> Self {

@@ -42,6 +42,8 @@ pub struct Costs {
     pub shard_len: usize,
     /// `(count, seconds)`, in order of count.
     pub kernels: BTreeMap<Kernel, Vec<(usize, f64)>>,
+    /// The share of the trunk's time that more cores don't shorten. Without it, they are taken to gain nothing.
+    pub serial_share: Option<f64>,
 }
 
 impl Kernel {
@@ -58,9 +60,11 @@ impl Costs {
                 && points.iter().all(|(_, seconds)| (0.0..3600.0).contains(seconds))
         };
         let is_whole = self.kernels.len() == Kernel::COUNT && self.shard_len > 0;
-        (is_whole && self.kernels.values().all(is_sound))
-            .then_some(())
-            .ok_or("a measurement is missing or absurd")
+        (is_whole
+            && self.serial_share.is_none_or(|share| (0.0..=1.0).contains(&share))
+            && self.kernels.values().all(is_sound))
+        .then_some(())
+        .ok_or("a measurement is missing or absurd")
     }
 
     /// On a straight line between the measured counts, and in proportion outside them. `None` if it wasn't measured.
@@ -82,7 +86,7 @@ impl Costs {
 #[test]
 fn a_time_is_interpolated_between_counts_and_in_proportion_beyond_them() {
     let kernels = [(Kernel::ExpertForward, vec![(2, 4.0), (10, 8.0)])].into();
-    let costs = Costs { model: ModelSpec::tiny(), shard_len: 1, kernels };
+    let costs = Costs { model: ModelSpec::tiny(), shard_len: 1, kernels, serial_share: None };
     let seconds = [0.0, 1.0, 2.0, 6.0, 10.0, 20.0].map(|rows| costs.seconds(Kernel::ExpertForward, rows));
     assert_eq!(seconds, [0.0, 2.0, 4.0, 6.0, 8.0, 16.0].map(Some));
     assert_eq!(costs.seconds(Kernel::ExpertStep, 1.0), None);

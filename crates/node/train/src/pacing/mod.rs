@@ -32,7 +32,6 @@
 mod cpu_budget;
 mod link_budget;
 mod message_rate;
-mod oldest_first;
 mod overload;
 mod plan;
 
@@ -42,10 +41,10 @@ use std::time::{Duration, Instant};
 
 use hivemesh_model::{Batch, ModelSpec};
 use hivemesh_net::Class;
+pub use hivemesh_world::OldestFirst;
 use rand::Rng as _;
 
 use self::cpu_budget::CpuBudget;
-pub use self::oldest_first::OldestFirst;
 pub use self::overload::HostRows;
 use self::plan::{Resources, StepPlan};
 pub use self::plan::{StepPlanner, StepStats};

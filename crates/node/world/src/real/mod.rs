@@ -3,6 +3,7 @@
 
 mod folder;
 mod no_disk;
+mod pools;
 mod runtime;
 mod udp;
 

@@ -7,22 +7,25 @@ use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio::time::Sleep;
 
+use super::pools::Pools;
 use crate::{Runtime, Timer};
 
 /// Usable from any thread, not only the runtime's own.
 pub struct TokioRuntime {
     tasks: Handle,
     arithmetic: Handle,
+    pools: Pools,
 }
 
 impl TokioRuntime {
     pub fn current() -> Self {
-        Self { tasks: Handle::current(), arithmetic: Handle::current() }
+        Self { tasks: Handle::current(), arithmetic: Handle::current(), pools: Pools::new(|| ()) }
     }
 
-    /// Runs arithmetic on another runtime's blocking threads, apart from the disk's.
-    pub fn computing_on(self, pool: &Handle) -> Self {
-        Self { arithmetic: pool.clone(), ..self }
+    /// Runs arithmetic on another runtime's blocking threads, apart from the disk's. The threads over which a job
+    /// spreads are not that runtime's, and each begins with `on_thread_start`.
+    pub fn computing_on(self, pool: &Handle, on_thread_start: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { arithmetic: pool.clone(), pools: Pools::new(on_thread_start), ..self }
     }
 }
 
@@ -46,6 +49,10 @@ impl Runtime for TokioRuntime {
 
     fn compute(&self, job: Box<dyn FnOnce() + Send>) {
         self.arithmetic.spawn_blocking(job);
+    }
+
+    fn spread(&self, threads: usize, job: Box<dyn FnOnce() + Send + '_>) -> Duration {
+        self.pools.run(threads, job)
     }
 
     fn process_time(&self) -> Duration {

@@ -1,6 +1,6 @@
 //! `hivemesh bench`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use cpu_time::ProcessTime;
@@ -24,9 +24,11 @@ pub struct Args {
 
 pub fn main(args: Args) -> Result<()> {
     eprintln!(
-        "Timing `loom` on one core, and on the graphics card. This takes about a minute, and 2 GB of memory."
+        "Timing `loom` on the processor, and on the graphics card. This takes about a minute, and 2 GB of memory."
     );
-    let mut bench = Bench::run(&ModelSpec::loom(), || ProcessTime::now().as_duration());
+    let began = Instant::now();
+    let mut bench = Bench::run(&ModelSpec::loom(), || ProcessTime::now().as_duration())
+        .with_serial_share(|| began.elapsed());
     let card = time_card(&bench.costs.model);
     bench.devices.extend(card.iter().map(|(_, speed)| speed.clone()));
     let of_card = match card {
@@ -47,6 +49,9 @@ pub fn main(args: Args) -> Result<()> {
     println!("  {:5.1} ms for the trunk", each.trunk);
     println!("  {:5.1} ms for experts, at 8 rows a call", each.experts);
     println!("  {:5.1} ms for optimizers, which step once in a million tokens", each.optimizers);
+    if let Some(share) = bench.costs.serial_share {
+        println!("More cores shorten {:.0}% of the trunk's time.", 100.0 * (1.0 - share));
+    }
     println!("{of_card}");
     Ok(())
 }

@@ -43,8 +43,9 @@ impl Life {
             let runtime =
                 Builder::new_current_thread().max_blocking_threads(WORKER_THREADS).enable_all().build();
             runtime.expect("the system has room for an event loop").block_on(async {
-                let world =
-                    real::world_with(TokioRuntime::current().computing_on(workers.handle()), Arc::new(disk));
+                let runtime =
+                    TokioRuntime::current().computing_on(workers.handle(), move || lower_priority(policy));
+                let world = real::world_with(runtime, Arc::new(disk));
                 let _ = sender.send((world, ClosableSocket::bind(address, any_port_will_do)));
                 let _ = ended.await;
             });
@@ -77,7 +78,8 @@ pub fn lower_priority(policy: BackOffPolicy) {
 fn arithmetic_pool(policy: BackOffPolicy) -> io::Result<Runtime> {
     Builder::new_current_thread()
         .thread_name("arithmetic")
-        .max_blocking_threads(WORKER_THREADS)
+        // Every lane must find a thread, and they widen with the cores.
+        .max_blocking_threads(WORKER_THREADS.max(super::limits::machine_cores()))
         .on_thread_start(move || lower_priority(policy))
         .build()
 }
@@ -171,5 +173,7 @@ fn only_arithmetic_runs_at_the_lowest_priority() {
         let world = life.world.clone();
         let both = within(&life.world, async move { (world.compute(niceness).await, niceness()) });
         assert_eq!(futures::executor::block_on(both), Some((expected, niceness())));
+        life.world.set_cpu_share(2.0);
+        assert_eq!(life.world.spread(0.0, niceness).0, expected);
     }
 }

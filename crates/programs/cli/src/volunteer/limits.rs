@@ -86,17 +86,27 @@ impl Limits {
         self.monthly_gb.map(|gb| (gb * 1e9) as u64)
     }
 
+    /// Without a limit a node takes half of the machine, though it takes a whole core of the smallest.
+    fn cores_of(&self, machine_cores: usize) -> f64 {
+        self.cpu_cores.unwrap_or((machine_cores as f64 / 2.0).max(1.0))
+    }
+
     /// The limits that the node keeps by itself. Monthly traffic is the supervisor's.
     pub fn allowance(&self) -> Allowance {
         Allowance {
             upload_bytes_per_s: self.upload_mbps.map(|mbps| (mbps * 1e6 / 8.0) as u64),
-            cpu_cores: self.cpu_cores.map(|cores| cores as f32),
+            cpu_cores: Some(self.cores_of(machine_cores()) as f32),
             disk_bytes: self.disk_mb.map(|mb| (mb * 1e6) as u64),
             memory_bytes: Some(self.memory_bytes()),
             flows: self.flows.map(|flows| flows as usize),
             ..Allowance::default()
         }
     }
+}
+
+/// Those that this process may run on. As in the system's own figures of load, each hardware thread counts.
+pub fn machine_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 impl fmt::Display for Limits {
@@ -117,7 +127,7 @@ pub struct LimitFlags {
     /// Upload, in megabits a second
     #[arg(long, value_name = "N")]
     upload_mbps: Option<Flag>,
-    /// Processor time, in cores; 0.5 is half of one [without it: up to 2]
+    /// Processor time, in cores; 0.5 is half of one [without it: half of the machine's]
     #[arg(long, value_name = "N")]
     cpu_cores: Option<Flag>,
     /// Memory, in megabytes [without it: 4000, or half of a smaller machine's]
@@ -185,4 +195,12 @@ impl LimitFlags {
         ];
         flags.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
     }
+}
+
+#[test]
+fn a_node_takes_half_of_the_cores_unless_it_is_given_a_limit() {
+    let cores =
+        |cpu_cores| [1, 2, 6, 16].map(|machine| Limits { cpu_cores, ..Limits::default() }.cores_of(machine));
+    assert_eq!(cores(None), [1.0, 1.0, 3.0, 8.0]);
+    assert_eq!(cores(Some(0.5)), [0.5; 4]);
 }

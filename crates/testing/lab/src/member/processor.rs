@@ -45,6 +45,10 @@ impl LabProcessor {
         self.slowed.store(factor < 1.0, Ordering::Relaxed);
     }
 
+    pub fn is_slowed(&self) -> bool {
+        self.slowed.load(Ordering::Relaxed)
+    }
+
     /// How long the node's thread has been made to sleep, in all.
     pub fn held_up(&self) -> Duration {
         self.account.lock().held_up
@@ -52,7 +56,7 @@ impl LabProcessor {
 
     /// Runs one turn of a task on the node's thread.
     pub fn run_task<T>(&self, work: impl FnOnce() -> T) -> T {
-        if !self.slowed.load(Ordering::Relaxed) {
+        if !self.is_slowed() {
             return work();
         }
         let (result, owed) = self.timed(work);
@@ -69,7 +73,7 @@ impl LabProcessor {
     /// Runs a job on a thread of its own. A job returns its result before it can be delayed, so the next job waits
     /// for what this one cost.
     pub fn run_job(&self, job: impl FnOnce()) {
-        if self.cores_max.is_none() && !self.slowed.load(Ordering::Relaxed) {
+        if self.cores_max.is_none() && !self.is_slowed() {
             return job();
         }
         let turn = self.turn.lock();

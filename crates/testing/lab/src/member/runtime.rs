@@ -96,6 +96,15 @@ impl Runtime for LabRuntime {
         self.real.compute(Box::new(move || processor.run_job(job)));
     }
 
+    /// A slowed processor knows only the time of a job's own thread, so it gives no others.
+    fn spread(&self, threads: usize, job: Box<dyn FnOnce() + Send + '_>) -> Duration {
+        if self.processor.is_slowed() {
+            job();
+            return Duration::ZERO;
+        }
+        self.real.spread(threads, job)
+    }
+
     fn process_time(&self) -> Duration {
         self.real.process_time()
     }
