@@ -1,6 +1,7 @@
 //! Kademlia's id space, which keys and peers share.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use hivemesh_ids::PeerId;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,17 @@ impl Key {
     /// The k-bucket that `peer` has in the table of a node at this point, which is how many leading bits they share.
     pub(crate) fn bucket(self, peer: PeerId) -> u32 {
         self.distance(peer).leading_zeros()
+    }
+
+    /// The ids whose first `bits` bits are this point's.
+    pub(crate) fn sharing_bits(self, bits: u32) -> RangeInclusive<PeerId> {
+        let free = u64::MAX.checked_shr(bits).unwrap_or(0);
+        let id = |point: u64, rest: u8| {
+            let mut bytes = [rest; 32];
+            bytes[..8].copy_from_slice(&point.to_be_bytes());
+            PeerId(bytes)
+        };
+        id(self.0 & !free, 0)..=id(self.0 | free, u8::MAX)
     }
 
     /// A point in one of this point's buckets, picked by `random`.

@@ -136,14 +136,14 @@ impl RoutingTable {
 
     /// The servers nearest to `key`, other than this node.
     pub fn closest_servers(&self, key: Key, count: usize) -> Vec<PeerId> {
-        nearest(key, count, self.all_servers())
+        self.closest(key, count, |_, entry| entry.is_live_server())
     }
 
     /// Whether this node is one of the closest servers to `key`. One that has only
     /// just fallen silent still counts, since its writers may not yet have noticed and come here instead.
     pub fn is_near(&self, key: Key, now: Instant) -> bool {
-        let mine = key.distance(self.me);
-        self.servers_with_writers(now).filter(|peer| key.distance(*peer) < mine).count() < REPLICAS
+        let servers = self.servers_with_writers(key, now);
+        servers.get(REPLICAS - 1).is_none_or(|&last| key.distance(last) >= key.distance(self.me))
     }
 
     /// The key's servers, with those that have fallen silent so lately that its writers may have found no others yet.
@@ -154,22 +154,21 @@ impl RoutingTable {
         let may_have_writers = |silence: Silence| {
             now < silence.since.max(online) + SETTLED_AFTER || silence.named >= Some(began)
         };
-        let is_recent = |entry: &RoutingEntry| {
+        self.closest(key, REPLICAS, |_, entry| {
             entry.role == DhtRole::Server && entry.silence.is_none_or(may_have_writers)
-        };
-        nearest(key, REPLICAS, self.select(is_recent))
+        })
     }
 
     /// The key's servers that have just fallen silent, if fewer than two are left.
     pub fn missed_servers(&self, key: Key, now: Instant) -> Vec<PeerId> {
-        let mut silent = nearest(key, REPLICAS, self.servers_with_writers(now));
+        let mut silent = self.servers_with_writers(key, now);
         let is_missed = |entry: &RoutingEntry| entry.silence.is_some() && entry.heard.is_some();
         silent.retain(|server| self.entries.get(server).is_some_and(is_missed));
         if silent.len() >= REPLICAS - 1 { silent } else { Vec::new() }
     }
 
-    fn servers_with_writers(&self, now: Instant) -> impl Iterator<Item = PeerId> {
-        self.select(move |entry| {
+    fn servers_with_writers(&self, key: Key, now: Instant) -> Vec<PeerId> {
+        self.closest(key, REPLICAS, |_, entry| {
             entry.role == DhtRole::Server
                 && entry.silence.is_none_or(|silence| now < silence.since + SETTLED_AFTER)
         })
@@ -179,7 +178,7 @@ impl RoutingTable {
     pub fn seeds(&self, key: Key) -> Vec<PeerId> {
         let mut seeds = self.closest_servers(key, K);
         if seeds.is_empty() {
-            seeds = nearest(key, SHORTLIST, self.entries.keys().copied());
+            seeds = self.closest(key, SHORTLIST, |_, _| true);
         }
         seeds
     }
@@ -187,14 +186,14 @@ impl RoutingTable {
     pub fn known_peers(&self, key: Key) -> KnownPeers {
         let known = self.closest_servers(key, SHORTLIST);
         let radius = known.get(SHORTLIST - 1).map_or(u64::MAX, |last| key.distance(*last));
-        let silent =
-            self.select(|entry| entry.silence.is_some()).filter(|peer| key.distance(*peer) <= radius);
+        let around = self.entries.range(key.sharing_bits(radius.leading_zeros()));
+        let silent = around.filter(|&(&peer, entry)| entry.silence.is_some() && key.distance(peer) <= radius);
         let short_ids = |peers: Vec<PeerId>| peers.into_iter().map(ShortId::of).collect();
         KnownPeers {
             key,
             radius,
             known: short_ids(known),
-            unresponsive: short_ids(nearest(key, SHORTLIST, silent)),
+            unresponsive: short_ids(nearest(key, SHORTLIST, silent.map(|(peer, _)| *peer))),
         }
     }
 
@@ -202,11 +201,10 @@ impl RoutingTable {
     /// server or not, which is how a peer's new address is found.
     pub fn referrals(&self, known_peers: &KnownPeers, asker: PeerId, now: Instant) -> Vec<PeerId> {
         let KnownPeers { key, radius, known, unresponsive } = known_peers;
-        let useful = self.entries.iter().filter(|&(&peer, entry)| {
+        let mut referrals = self.closest(*key, SHORTLIST, |peer, entry| {
             let sought = key.distance(peer) == 0 && entry.silence.is_none();
             (entry.is_live_server() || sought) && entry.heard.is_some() && peer != asker
         });
-        let mut referrals = nearest(*key, SHORTLIST, useful.map(|(peer, _)| *peer));
         referrals.retain(|&peer| {
             let (distance, short_id) = (key.distance(peer), ShortId::of(peer));
             let fresh = || within(VOUCH_WITHIN, self.entries.get(&peer).and_then(|entry| entry.heard), now);
@@ -306,6 +304,26 @@ impl RoutingTable {
             self.revision += 1;
         }
         self.entries.get_mut(&peer)
+    }
+
+    /// The `count` wanted peers nearest to `key`, nearest first.
+    ///
+    /// Those that share more leading bits with the key are nearer than all others, and lie side by side in the table. So
+    /// the search widens from the key, and a trainer that knows thousands of peers looks at a few dozen.
+    fn closest(&self, key: Key, count: usize, wanted: impl Fn(PeerId, &RoutingEntry) -> bool) -> Vec<PeerId> {
+        let mut bits = (self.entries.len() / (2 * count + 1)).checked_ilog2().unwrap_or(0);
+        loop {
+            let around = self.entries.range(key.sharing_bits(bits));
+            let found = nearest(
+                key,
+                count,
+                around.filter(|&(&peer, entry)| wanted(peer, entry)).map(|(peer, _)| *peer),
+            );
+            if found.len() == count || bits == 0 {
+                return found;
+            }
+            bits = bits.saturating_sub(2);
+        }
     }
 
     fn select(&self, wanted: impl Fn(&RoutingEntry) -> bool) -> impl Iterator<Item = PeerId> {

@@ -70,3 +70,23 @@ fn a_peer_that_stays_silent_is_forgotten_only_if_enough_live_ones_are_nearer() {
     table.prune([].into_iter(), later);
     assert!(table.contains(far(0)) && !table.contains(far(15)));
 }
+
+proptest::proptest! {
+    /// A shift crowds the peers together, far from most keys.
+    #[test]
+    fn the_closest_servers_are_those_that_sorting_the_whole_table_gives(
+        points in proptest::collection::btree_map(1..u64::MAX, proptest::bool::ANY, 0..400),
+        shift in proptest::sample::select(vec![0, 3, 20]),
+        key: u64,
+        count in 0..=K,
+    ) {
+        let (mut table, now) = table_of(points.keys().map(|point| peer_at(point >> shift)));
+        for (point, _) in points.iter().filter(|(_, is_silent)| **is_silent) {
+            table.unanswered(peer_at(point >> shift), now);
+        }
+        let mut sorted: Vec<_> = table.all_servers().collect();
+        sorted.sort_by_key(|&peer| Key(key).distance(peer));
+        sorted.truncate(count);
+        assert_eq!(table.closest_servers(Key(key), count), sorted);
+    }
+}
