@@ -9,12 +9,10 @@ use hivemesh_model::ModelSpec;
 use hivemesh_world::format::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::{SIGNED_RUN_FILE_BYTES_MAX, Schedule, Validation};
+use crate::{SIGNED_RUN_FILE_BYTES_MAX, Schedule, Validation, default_councils};
 
 /// A guess at what fits a page's title.
 const NAME_CHARS_MAX: usize = 60;
-/// A leader then commits about 100 saves a second, which costs it some 50 KB/s.
-const PARTS_PER_COUNCIL: u32 = 512;
 
 /// The `format` key of `run.toml`. A file that was written by hand may leave it out.
 pub const RUN_FILE_FORMAT: Format<RunFile> = Format::new("run file", 1);
@@ -68,11 +66,6 @@ pub struct Data {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct RunFileError(pub String);
-
-/// How many councils a run of this many parts has if its file does not say.
-pub fn default_councils(parts: u32) -> u16 {
-    (parts / PARTS_PER_COUNCIL).clamp(1, COUNCILS_MAX) as u16
-}
 
 fn invalid(words: impl ToString) -> RunFileError {
     RunFileError(words.to_string().split_whitespace().collect::<Vec<_>>().join(" "))

@@ -3,6 +3,7 @@
 //! A run's identity is its organiser's first public key. The invite carries that key, so whatever the
 //! organiser signed can be taken from any peer.
 
+mod councils;
 mod file;
 mod invite;
 mod mixes;
@@ -12,7 +13,8 @@ mod organiser;
 mod schedule;
 mod signed_file;
 
-pub use file::{Data, RUN_FILE_FORMAT, RunFile, RunFileError, default_councils};
+pub use councils::{councils_for, default_councils};
+pub use file::{Data, RUN_FILE_FORMAT, RunFile, RunFileError};
 pub use invite::{HostName, Invite, InviteError, MemberKey};
 pub use mixes::{KnownSnapshots, MixHistory, MixNote};
 pub use model::{choose_architecture, fill_in, model_from_table};
