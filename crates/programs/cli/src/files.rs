@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, anyhow, bail};
 use hivemesh_world::format::{Format, Unreadable};
+use hivemesh_world::real::sync_name;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -50,11 +51,6 @@ pub fn rename(from: &Path, to: &Path) -> Result<()> {
 /// The file stays away after a power cut, once this returns.
 pub fn remove(path: &Path) -> Result<()> {
     fs::remove_file(path).and_then(|()| sync_name(path)).map_err(|error| unwritable(path, error))
-}
-
-/// Windows can't open a directory, and journals names by itself.
-fn sync_name(path: &Path) -> io::Result<()> {
-    path.parent().filter(|_| cfg!(unix)).map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
 /// A JSON file, whose `format` field says its kind and version.

@@ -205,8 +205,11 @@ fn take(steps: impl IntoIterator<Item = Step>) -> io::Result<()> {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed,
         },
-        // Windows can't open a directory, and journals names by itself.
-        Step::SyncDir(path) if cfg!(unix) => open_synced(&path, File::options().read(true)).map(drop),
+        // Windows can't open a directory, and some shared folders can't sync one. Both keep names by themselves.
+        Step::SyncDir(path) if cfg!(unix) => match open_synced(&path, File::options().read(true)) {
+            Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => Ok(()),
+            synced => synced.map(drop),
+        },
         Step::SyncDir(_) => Ok(()),
     })
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 
-pub use folder::Folder;
+pub use folder::{Folder, sync_folder, sync_name};
 pub use no_disk::NoDisk;
 pub use runtime::TokioRuntime;
 pub use udp::Udp;
