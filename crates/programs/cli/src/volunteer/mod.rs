@@ -236,6 +236,7 @@ impl Volunteer {
         status
             .troubles
             .extend(status.node.iter().flat_map(|node| compatibility::troubles(&node.compatibility)));
+        status.troubles.extend(crate::mirror::trouble());
         if let Some(node) = state.node.as_ref().filter(|_| state.settings.organiser_folder.is_some()) {
             status.troubles.extend(compatibility::too_old(&self.watcher.too_old(node)));
         }

@@ -1,0 +1,130 @@
+//! Fetches corpus files from the run file's URLs.
+
+mod agent;
+mod metering;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use hivemesh_corpus::Mirror;
+use hivemesh_corpus::limits::PIECE_BYTES_MAX;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use ureq::http::{Response, StatusCode, header};
+use ureq::{Agent, Body, Error};
+
+pub use metering::take_fetched_bytes;
+
+/// The wait after "too many requests" from a mirror that doesn't say for how long.
+const WAIT_UNNAMED: Duration = Duration::from_secs(60);
+/// A wrong clock, here or there, must neither make a mirror's wait vanish nor lose us the mirror for good.
+const WAIT_MIN: Duration = Duration::from_secs(1);
+const WAIT_MAX: Duration = Duration::from_secs(3600);
+/// The volunteer is told once this many requests in a row have failed at every mirror.
+const FAILURES_TOLD: u32 = 3;
+/// A node that has asked for nothing in this time has the text that it needs.
+const TROUBLE_LASTS: Duration = Duration::from_secs(300);
+
+static FETCHES: AtomicU64 = AtomicU64::new(0);
+static TROUBLE: Mutex<Option<(Instant, String)>> = Mutex::new(None);
+
+pub fn is_fetching() -> bool {
+    FETCHES.load(Ordering::Relaxed) > 0
+}
+
+/// Why no mirror gives this node text, if that is so.
+pub fn trouble() -> Option<String> {
+    TROUBLE.lock().clone().filter(|(seen, _)| seen.elapsed() < TROUBLE_LASTS).map(|(_, words)| words)
+}
+
+pub fn on_the_web(urls: &[String]) -> Arc<dyn Mirror> {
+    Arc::new(Web(urls.iter().map(|url| Arc::new(Site::new(url, urls))).collect()))
+}
+
+struct Web(Vec<Arc<Site>>);
+
+#[async_trait]
+impl Mirror for Web {
+    /// Tries the sites in a random order.
+    async fn fetch(&self, path: &str) -> Option<Bytes> {
+        let (mut sites, path) = (self.0.clone(), path.to_owned());
+        sites.shuffle(&mut rand::rng());
+        let get = move || sites.iter().find_map(|site| site.get(&path, Instant::now()));
+        let bytes = tokio::task::spawn_blocking(get).await.ok()?;
+
+        let troubles: Option<Vec<_>> = self.0.iter().map(|site| site.trouble()).collect();
+        *TROUBLE.lock() = troubles.filter(|troubles| !troubles.is_empty()).map(|troubles| {
+            let advice = "if that lasts, check this computer's proxy and certificates, or tell the organiser";
+            (Instant::now(), format!("no mirror gives the run's text ({}); {advice}", troubles.join("; ")))
+        });
+        bytes.map(Bytes::from)
+    }
+}
+
+/// One mirror.
+struct Site {
+    url: String,
+    agent: Agent,
+    /// `None` if the last request succeeded.
+    failing: Mutex<Option<Failing>>,
+    /// It has asked to be left alone until then.
+    wait_until: Mutex<Option<Instant>>,
+}
+
+struct Failing {
+    in_a_row: u32,
+    why: String,
+}
+
+impl Site {
+    fn new(url: &str, all_urls: &[String]) -> Self {
+        let (url, agent) = (url.trim_end_matches('/').to_owned(), agent::for_mirror(url, all_urls));
+        Self { url, agent, failing: Mutex::default(), wait_until: Mutex::default() }
+    }
+
+    fn get(&self, path: &str, now: Instant) -> Option<Vec<u8>> {
+        if Some(now) < *self.wait_until.lock() {
+            self.failing.lock().iter_mut().for_each(|failing| failing.in_a_row = FAILURES_TOLD);
+            return None;
+        }
+        FETCHES.fetch_add(1, Ordering::Relaxed);
+        let body = self.request(path, now);
+        FETCHES.fetch_sub(1, Ordering::Relaxed);
+        let mut failing = self.failing.lock();
+        let in_a_row = failing.take().map_or(1, |failing| failing.in_a_row.saturating_add(1));
+        *failing = body.as_ref().err().map(|error| Failing { in_a_row, why: error.to_string() });
+        body.inspect_err(|error| tracing::debug!("{}/{path}: {error}", self.url)).ok()
+    }
+
+    fn request(&self, path: &str, now: Instant) -> Result<Vec<u8>, Error> {
+        let reply = self.agent.get(format!("{}/{path}", self.url)).call()?;
+        if !reply.status().is_success() {
+            let mut wait_until = self.wait_until.lock();
+            *wait_until = wait_until.max(wait_asked(&reply).map(|wait| now + wait));
+            return Err(Error::StatusCode(reply.status().as_u16()));
+        }
+        reply.into_body().into_with_config().limit(PIECE_BYTES_MAX as u64 + 1).read_to_vec()
+    }
+
+    fn trouble(&self) -> Option<String> {
+        let failing = self.failing.lock();
+        let Failing { why, .. } = failing.as_ref().filter(|failing| failing.in_a_row >= FAILURES_TOLD)?;
+        Some(format!("{}: {why}", self.url))
+    }
+}
+
+/// `Retry-After` gives either seconds or a date (RFC 9110).
+fn wait_asked(reply: &Response<Body>) -> Option<Duration> {
+    let named = reply.headers().get(header::RETRY_AFTER).and_then(|value| {
+        let text = value.to_str().ok()?;
+        let until = |date: SystemTime| date.duration_since(SystemTime::now()).unwrap_or_default();
+        text.parse().map(Duration::from_secs).ok().or(httpdate::parse_http_date(text).ok().map(until))
+    });
+    let unnamed = (reply.status() == StatusCode::TOO_MANY_REQUESTS).then_some(WAIT_UNNAMED);
+    Some(named.or(unnamed)?.clamp(WAIT_MIN, WAIT_MAX))
+}
