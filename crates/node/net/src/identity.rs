@@ -1,5 +1,7 @@
 //! A node's key, and signatures that can't be moved from one use to another.
 
+mod known;
+
 use std::fmt;
 use std::sync::Arc;
 
@@ -52,7 +54,15 @@ impl Identity {
 
     /// For TLS, whose transcripts are longer than a digest and so are never mistaken for one.
     pub(crate) fn sign_bare(&self, message: &[u8]) -> Vec<u8> {
-        self.0.pair.sign(message).as_ref().to_vec()
+        let signature = self.0.pair.sign(message).as_ref().to_vec();
+        known::or_verify(self.id(), message, &signature, || true);
+        signature
+    }
+
+    /// For many nodes on one thread. While `run` runs, a signature that one of them has made or verified is not
+    /// verified again.
+    pub fn sharing_verifications<T>(run: impl FnOnce() -> T) -> T {
+        known::during(run)
     }
 }
 
@@ -68,7 +78,8 @@ pub fn verify(signer: PeerId, domain: &str, message: &[u8], signature: &Signatur
 }
 
 pub(crate) fn verify_bare(signer: PeerId, message: &[u8], signature: &[u8]) -> bool {
-    UnparsedPublicKey::new(&ED25519, signer.0).verify(message, signature).is_ok()
+    let verify = || UnparsedPublicKey::new(&ED25519, signer.0).verify(message, signature).is_ok();
+    known::or_verify(signer, message, signature, verify)
 }
 
 fn digest(domain: &str, message: &[u8]) -> [u8; 32] {
@@ -87,5 +98,13 @@ mod tests {
         assert!(!verify(other.id(), "record", b"text", &signature));
         assert!(!verify(signer.id(), "order", b"text", &signature));
         assert!(!verify(signer.id(), "record", b"test", &signature));
+        for _twice in 0..2 {
+            assert!(!verify(signer.id(), "record", b"text", &other.sign("record", b"text")));
+        }
+    }
+
+    #[test]
+    fn sharing_verifications_changes_no_verdict() {
+        Identity::sharing_verifications(a_signature_holds_only_for_its_signer_domain_and_message);
     }
 }
