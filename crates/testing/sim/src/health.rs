@@ -1,5 +1,6 @@
 //! Looking at a swarm from outside: who plays which role, and whether all is well.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -64,7 +65,8 @@ impl Swarm {
         if let Some(life) = volunteers.find(|life| life.mailbox.node.get().is_none()) {
             return Some(format!("{:?} has not joined", life.member.host));
         }
-        (0..self.councils()).find_map(|council| match self.leader(council) {
+        let leaders = self.leaders();
+        (0..self.councils()).find_map(|council| match leaders.get(&council) {
             None => Some(format!("council {council} has no leader")),
             Some((leader, replica)) => {
                 (!replica.settled).then(|| format!("council {council} isn't settled, says {leader:?}"))
@@ -75,9 +77,7 @@ impl Swarm {
     /// Tells the record of each change to a council's voters and witnesses. It never returns.
     pub async fn keep_noting_voters(&self) -> ! {
         loop {
-            for (council, (_, leader)) in
-                (0..self.councils()).filter_map(|one| Some((one, self.leader(one)?)))
-            {
+            for (council, (_, leader)) in self.leaders() {
                 self.log().changing_voters(council, &leader.voters, &self.note_change(council, &leader));
                 self.log().witnesses(council, &leader.witnesses);
             }
@@ -90,14 +90,19 @@ impl Swarm {
     }
 
     pub fn leader(&self, council: u16) -> Option<(Host, ReplicaStatus)> {
-        let awake = self
-            .plan()
-            .members
-            .iter()
-            .map(|member| member.host)
-            .filter(|&host| !self.machine(host).is_paused());
-        let replicas = awake.filter_map(|host| Some((host, self.replica(host, council)?)));
-        replicas.filter(|(_, replica)| replica.leads).max_by_key(|(_, replica)| replica.generation)
+        self.leaders().remove(&council)
+    }
+
+    /// For each council that has one, the leader of the newest generation that is awake.
+    pub fn leaders(&self) -> BTreeMap<u16, (Host, ReplicaStatus)> {
+        let hosts = self.plan().members.iter().map(|member| member.host);
+        let mut leading = Vec::new();
+        for host in hosts.filter(|&host| !self.machine(host).is_paused()) {
+            let replicas = self.node(host).into_iter().flat_map(|node| node.custody().status().replicas);
+            leading.extend(replicas.filter(|replica| replica.leads).map(|replica| (host, replica)));
+        }
+        leading.sort_by_key(|(_, replica)| replica.generation);
+        leading.into_iter().map(|(host, replica)| (replica.council, (host, replica))).collect()
     }
 
     /// What keeps the swarm from being whole and at work: every part must have saved a later version than
