@@ -10,6 +10,7 @@ mod manifest;
 mod mix;
 mod originals;
 mod piece;
+mod sample;
 mod seeding;
 mod store;
 mod text;

@@ -23,6 +23,7 @@ mod page_limits;
 mod progress;
 mod restore;
 mod snapshots;
+mod start;
 mod terminal;
 mod volunteer;
 
