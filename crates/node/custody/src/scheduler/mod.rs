@@ -1,6 +1,7 @@
 //! What a council's leader decides, from the council's state and its members' reports. Nothing here does I/O.
 //!
 //! - `members.rs` is the failure detector.
+//! - `cut_off.rs` says which silent owners keep their parts.
 //! - `owners.rs` gives parts to owners and rebalances them, by the rule in `placement.rs`.
 //! - `partners.rs` chooses the holders of each owner's copies.
 //! - `spares.rs` has more copies made of a save that its owner is not repairing.
@@ -14,6 +15,7 @@
 
 mod assignment;
 mod complaints;
+mod cut_off;
 mod members;
 mod owners;
 mod partners;
@@ -48,6 +50,7 @@ use crate::limits::{
 use crate::snapshots::MemberStatus;
 use crate::state_machine::{Command, Copies, CouncilState, Owner, PartRecord};
 use crate::{AbandonedCopy, Gathering, WaitingPart};
+use cut_off::CutOff;
 use members::MemberTable;
 use owners::OwnerPlanner;
 use partners::Ring;
@@ -67,6 +70,7 @@ pub struct Scheduler {
     layout: Layout,
     council: u16,
     members: MemberTable,
+    cut_off: CutOff,
     owners: OwnerPlanner,
     voter_planner: VoterPlanner,
     voters_settled: bool,
@@ -108,6 +112,7 @@ impl Scheduler {
             layout,
             council,
             members: MemberTable::default(),
+            cut_off: CutOff::default(),
             owners: OwnerPlanner::new(layout, me),
             voter_planner: VoterPlanner::new(salt, layout.voters_wanted(), me),
             voters_settled: false,
@@ -251,6 +256,7 @@ impl Scheduler {
         needed.extend(council_state.witnesses.electorate().members());
         self.members.keep(&needed);
         self.members.adjust_weights();
+        self.cut_off.observe(council_state, &mut self.members);
         self.owners.observe(council_state, &self.members);
         self.is_barred_from_hosting =
             self.owners.is_settled() && self.owners.has_nothing_for_itself(council_state);
@@ -274,7 +280,11 @@ impl Scheduler {
         if self.gathering().is_some() {
             self.owners.await_arrivals(&self.members);
         }
-        if self.started { self.owners.plan(council_state, &self.members) } else { Vec::new() }
+        if self.started {
+            self.owners.plan(council_state, &self.members, self.cut_off.awaited())
+        } else {
+            Vec::new()
+        }
     }
 
     pub fn pass_on(
@@ -332,7 +342,7 @@ impl Scheduler {
             witness_planner::plan(list, &self.members, &configuration.next_voters(), council_state.salt);
         self.witnesses_settled = confirmed == Some(list) && next.is_none();
         let roll_call = self.roll_call.take();
-        let to = next.filter(|_| confirmed == Some(list))?;
+        let to = next.filter(|_| confirmed == Some(list) && !self.cut_off.lacks_witnesses())?;
         if list.next().is_none() {
             let began = roll_call.unwrap_or(self.members.now);
             if !witness_planner::is_safe_to_begin(list, &to, &self.members, began) {
@@ -484,9 +494,10 @@ impl Scheduler {
 
         let voters: Vec<PeerId> = configuration.voters().map(|(_, peer)| peer).collect();
         let notices = self.notices(council_state);
-        // A leader that misses most of its voters is more likely deaf than right.
+        // A leader that misses most of its voters or witnesses is more likely deaf or cut off than right.
         let prompt = voters.iter().filter(|&&voter| self.members.silence(voter) < MEMBER_LATE).count();
-        let silences = if 2 * prompt > voters.len() { self.members.silences() } else { Vec::new() };
+        let is_in_touch = 2 * prompt > voters.len() && !self.cut_off.lacks_witnesses();
+        let silences = if is_in_touch { self.members.silences() } else { Vec::new() };
         let lacks_voters =
             2 * voters.iter().filter(|&&voter| self.members.is_dead(voter)).count() >= voters.len();
         let is_new = self.time_as_leader() < MEMBER_AWAITED;

@@ -2,7 +2,7 @@
 //! (rebalancing). A part that nobody has room for waits on disk.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId};
@@ -131,7 +131,13 @@ impl OwnerPlanner {
         self.last_spread = members.now;
     }
 
-    pub fn plan(&mut self, council_state: &CouncilState, members: &MemberTable) -> Vec<Command> {
+    /// The `awaited` parts stay with their silent owners.
+    pub fn plan(
+        &mut self,
+        council_state: &CouncilState,
+        members: &MemberTable,
+        awaited: &BTreeSet<PartId>,
+    ) -> Vec<Command> {
         let owned =
             council_state.records.iter().filter_map(|(&part, record)| Some((record.owner?.peer, part)));
         self.past.note(owned, members.now);
@@ -143,8 +149,12 @@ impl OwnerPlanner {
         let mut imports = self.room_for_imports(council_state, members);
 
         // Shards come first, so that they get the best hosts. Parts whose holders are all away come last.
-        let mut records: Vec<_> =
-            council_state.records.iter().rev().filter(|(_, record)| !record.in_census).collect();
+        let mut records: Vec<_> = council_state
+            .records
+            .iter()
+            .rev()
+            .filter(|(part, record)| !record.in_census && !awaited.contains(part))
+            .collect();
         records.sort_by_cached_key(|&(&part, record)| {
             !self.layout.is_shard(part) && is_out_of_reach(part, record, members)
         });

@@ -1,0 +1,60 @@
+//! A partition that heals costs an owner its unsaved steps only if an heir could have run the part meanwhile.
+
+use hivemesh_ids::PartId;
+use hivemesh_testbed::run;
+
+use crate::swarm::Swarm;
+
+/// The sides that are cut off, and the parts that no heir can then take over.
+type Partition = fn(&Swarm) -> (Vec<Vec<usize>>, Vec<PartId>);
+
+/// How many of those parts lose steps.
+fn set_back(seed: u64, for_s: u64, partition: Partition) -> usize {
+    run(seed, async |bed| {
+        let swarm = Swarm::training(bed, 12, 26).await;
+        swarm.wait(70).await;
+        let (before, (sides, parts)) = (swarm.served(), partition(&swarm));
+        sides.iter().for_each(|side| swarm.isolate(side));
+        swarm.wait(for_s).await;
+        let running = swarm.served();
+        assert!(parts.iter().all(|part| running[part] > before[part] && running[part].1 == before[part].1));
+        swarm.bed.heal();
+        swarm.wait(40).await;
+        swarm.save_all(60).await;
+        parts
+            .iter()
+            .filter(|&&part| !swarm.history(part).descends(swarm.saved(part), running[&part].0))
+            .count()
+    })
+}
+
+fn assert_no_steps_are_lost(partition: Partition) {
+    let runs = [(660, 9), (661, 15), (662, 30), (663, 102)];
+    assert_eq!(runs.map(|(seed, for_s)| set_back(seed, for_s, partition)), [0; 4]);
+}
+
+/// Five of twelve are too few to confirm a mark, and the other seven too few to restart.
+#[test]
+fn a_leader_that_is_cut_off_with_most_voters_and_too_few_witnesses_deposes_nobody() {
+    assert_no_steps_are_lost(|swarm| (vec![swarm.voters()[..5].to_vec()], swarm.parts().collect()));
+}
+
+#[test]
+fn a_leader_that_is_elected_among_too_few_witnesses_deposes_nobody() {
+    assert_no_steps_are_lost(|swarm| (vec![swarm.voters()[1..7].to_vec()], swarm.parts().collect()));
+}
+
+#[test]
+fn nobody_is_deposed_when_three_sides_that_had_no_leader_meet_again() {
+    assert_no_steps_are_lost(|swarm| {
+        (swarm.voters()[..8].chunks(4).map(<[_]>::to_vec).collect(), swarm.parts().collect())
+    });
+}
+
+#[test]
+fn an_owner_that_is_cut_off_with_all_its_holders_keeps_its_part() {
+    assert_no_steps_are_lost(|swarm| {
+        let (part, _) = swarm.ordinary_part();
+        (vec![swarm.holders(part)], vec![part])
+    });
+}
