@@ -10,7 +10,6 @@ mod manifest;
 mod mix;
 mod originals;
 mod piece;
-mod sample;
 mod seeding;
 mod store;
 mod text;

@@ -44,7 +44,6 @@ pub use architecture::pass::{Context, LazyGradient, Pass};
 pub use architecture::routes::{Routes, SIGMOID_BIAS_SCALE};
 pub use architecture::skew::{Skew, SkewLayout};
 pub use architecture::spec::{ModelSpec, SpecError};
-pub use architecture::start::Start;
 pub use architecture::trunk::Trunk;
 pub use codecs::checkpoint::CheckpointError;
 pub use codecs::delta::Delta;

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use hivemesh_dataset::{TEXT_COLUMN, TOKENIZER_FILE, Tokenized, Tokenizer, load_text};
-use hivemesh_model::Start;
 use hivemesh_scenario::{Overrides, Scenario};
 
 use crate::conductor::{self, Experiment};
@@ -159,7 +158,7 @@ impl Inputs {
         let tokenizer = Tokenizer::read(self.tokenizer.as_deref())?;
         let mut overrides = Overrides { seed: self.seed, sets: self.set.clone(), calm: self.calm };
         overrides.sets.push(format!("model.vocab={}", tokenizer.vocab()));
-        let mut scenario = Scenario::load(&self.scenario, &overrides)?.for_real_nodes()?;
+        let scenario = Scenario::load(&self.scenario, &overrides)?.for_real_nodes()?;
         if !hivemesh_node::HAS_ATTACKS && scenario.faults.iter().any(|fault| fault.kind.name() == "hostile") {
             let problem =
                 "this build has no attacks; run a `hostile` fault with that of `cargo build --release`";
@@ -171,8 +170,6 @@ impl Inputs {
             let problem = format!("the text is too short for a model that sees {context} tokens; give more");
             return Err(LabError::Usage(problem));
         }
-        let start = Start::for_corpus(&scenario.model_spec(), [(1.0, text.train.ids(0..text.train.count()))]);
-        scenario.start_by_default(&start);
         Ok((scenario, text))
     }
 

@@ -1,4 +1,4 @@
-//! The weights that a run begins with, which every node makes from the seed and the spec's [`Start`](crate::Start).
+//! The weights that a run begins with, which every node makes from the seed.
 //!
 //! A `nemotron_h` begins by doing what the other architecture has built in. Its residual stream has a constant
 //! direction, and its Mamba blocks pass on the last few tokens, as a lagged embedding does (journal/stock-architecture.md).
@@ -6,7 +6,6 @@
 use hivemesh_ids::PartId;
 use rand::Rng;
 
-use crate::architecture::induction::Wiring;
 use crate::architecture::layout::Weight;
 use crate::{Bits, CONVOLUTION_TAPS, Mamba, ModelSpec, Quantized};
 
@@ -21,20 +20,13 @@ const LAGS: [usize; 8] = [1, 2, 1, 3, 1, 2, 1, 0];
 impl ModelSpec {
     pub(crate) fn initial_weights(&self, part: PartId) -> Quantized {
         let mut rng = self.rng("weights", part.0.into());
-        let (mut weights, wiring) = (Vec::new(), Wiring::of(self).filter(|_| self.start.induction_heads));
+        let mut weights = Vec::new();
         for block in self.blocks(part) {
             let (start, reach) = (weights.len(), block.weight.initial_std(self) * 12f32.sqrt());
             weights.extend((0..block.len()).map(|_| (rng.random::<f32>() - 0.5) * reach));
-            for (values, row) in weights[start..].chunks_mut(block.columns).zip(block.rows) {
-                if self.nemotron_h().is_some() {
-                    block.weight.shape_row(self.mamba(), row, values);
-                }
-                if block.weight == Weight::HeadBias && !self.start.is_random() {
-                    values.fill(self.initial_bias(row));
-                }
-                if let Some(wiring) = &wiring {
-                    wiring.set_row(block.weight, row, values);
-                }
+            if self.nemotron_h().is_some() {
+                let rows = weights[start..].chunks_mut(block.columns).zip(block.rows);
+                rows.for_each(|(values, row)| block.weight.shape_row(self.mamba(), row, values));
             }
         }
         Quantized::new(&weights, weights.len(), Bits::Eight)

@@ -1,6 +1,6 @@
 //! The two sizes of model, each in both architectures.
 
-use crate::{Architecture, Mamba, ModelSpec, NemotronH, Start};
+use crate::{Architecture, Mamba, ModelSpec, NemotronH};
 
 impl ModelSpec {
     /// The small preset, over bytes.
@@ -25,7 +25,6 @@ impl ModelSpec {
             row_bits: None,
             lagged_embedding: None,
             architecture: Architecture::Hivemesh,
-            start: Start::default(),
         }
     }
 

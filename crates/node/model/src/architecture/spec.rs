@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::architecture::layout::SHARD_PARAMS_MIN;
 use crate::architecture::skew::Skew;
-use crate::{Architecture, NemotronH, Start};
+use crate::{Architecture, NemotronH};
 
 /// Sixteen times the largest planned grid.
 const EXPERTS_MAX: usize = 1 << 16;
@@ -66,8 +66,6 @@ pub struct ModelSpec {
     pub lagged_embedding: Option<bool>,
     #[serde(default, skip_serializing_if = "Architecture::is_hivemesh")]
     pub architecture: Architecture,
-    #[serde(default, skip_serializing_if = "Start::is_random")]
-    pub start: Start,
 }
 
 /// Why a [`ModelSpec`] can't be trained.
@@ -83,8 +81,6 @@ pub enum SpecError {
         "each of row_bits must be 1, 2, 3, 4, 8 or 32, with the second at most the first, and the fourth at most the third"
     )]
     RowBits,
-    #[error("start.token_bits is damaged; put it back as `init` wrote it, or leave it out")]
-    TokenBits,
     #[error(
         "the architecture's mixers have {0:?}; use M for Mamba and * for attention, since experts end each round"
     )]
@@ -154,9 +150,6 @@ impl ModelSpec {
         within("number of shards", self.shards() as usize, 0, 1 << 16)?;
         if self.row_bits.is_some_and(|bits| crate::RowPrecision::new(bits).is_none()) {
             return Err(SpecError::RowBits);
-        }
-        if !self.start.is_valid() {
-            return Err(SpecError::TokenBits);
         }
         match self.skew {
             Some(skew) if !skew.is_valid() => Err(SpecError::Skew),

@@ -7,7 +7,7 @@ use hivemesh_ids::Version;
 use serde_json::{Map, Value, json};
 
 use super::{FileError, FloatType, PartVersions, Why, damaged, locate, nemotron_h, read, unsupported};
-use crate::{FORMAT, ModelSpec, Start};
+use crate::{FORMAT, ModelSpec};
 
 pub const CONFIG: &str = "config.json";
 pub const VERSIONS: &str = "versions.json";
@@ -43,8 +43,7 @@ pub fn config_json(spec: &ModelSpec, float_type: FloatType, vocabulary: Vocabula
 }
 
 fn own_json(spec: &ModelSpec) -> Value {
-    // An export has all its weights, so how they began is of no use to its readers.
-    let mut config = json!(ModelSpec { start: Start::default(), ..spec.clone() });
+    let mut config = json!(spec);
     config["lagged_embedding"] = json!(spec.has_lagged_embedding());
     config["model_type"] = json!("hivemesh");
     config["architectures"] = json!(["HivemeshForCausalLM"]);

@@ -5,11 +5,10 @@ use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use hivemesh_corpus::{Digest, Manifest, Mix, Tokens};
+use anyhow::{Result, anyhow, ensure};
+use hivemesh_corpus::{Digest, Mix};
 use hivemesh_dataset::{BuildJob, Built, Input, Tokenizer, build_attachments};
 use hivemesh_model::files::Export;
-use hivemesh_model::{ModelSpec, Start};
 use hivemesh_node::{Allowance, Capacity};
 use hivemesh_run::{Data, Invite, Organiser, RunFile, Schedule, Validation};
 
@@ -216,7 +215,9 @@ fn build_corpus(
         tokenizer.json().is_empty() || vocab != Tokenizer::Bytes.vocab(),
         "a tokenizer of exactly {vocab} tokens would be taken for bytes; add a token, or leave it out"
     );
-    if args.from.is_none() && !is_set(args, "vocab") {
+    if args.from.is_none()
+        && !args.set.iter().any(|setting| setting.trim_start_matches("model.").starts_with("vocab"))
+    {
         run.model.vocab = vocab;
     }
     let data = |manifest| Some(Data { manifest, vocab, urls: args.url.clone() });
@@ -234,29 +235,7 @@ fn build_corpus(
         staging: &dir.join(STAGING),
     })?;
     run.data = data(built.digest);
-    if export.is_none() && !is_set(args, "start") {
-        run.model.start = start_for(&run.model, &built.manifest, &dir.join(STAGING), vocab)?;
-    }
     Ok(Some(built))
-}
-
-fn is_set(args: &Args, key: &str) -> bool {
-    args.set.iter().any(|setting| setting.trim_start_matches("model.").starts_with(key))
-}
-
-fn start_for(model: &ModelSpec, manifest: &Manifest, pieces: &Path, vocab: usize) -> Result<Start> {
-    let mut samples = Vec::new();
-    for source in &manifest.sources {
-        let chunks =
-            manifest.sample(source).into_iter().map(|chunk| fs::read(pieces.join(chunk.file_name())));
-        let chunks: Vec<_> =
-            chunks.collect::<Result<_, _>>().with_context(|| format!("can't read {}", pieces.display()))?;
-        samples.push((source.weight, Tokens::new(chunks.concat().into(), Tokens::width_for(vocab))));
-    }
-    Ok(Start::for_corpus(
-        model,
-        samples.iter().map(|(weight, tokens)| (*weight, tokens.ids(0..tokens.count()))),
-    ))
 }
 
 fn write(

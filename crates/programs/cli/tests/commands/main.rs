@@ -23,7 +23,6 @@ mod page_limits;
 mod progress;
 mod restore;
 mod snapshots;
-mod start;
 mod terminal;
 mod volunteer;
 

@@ -1,5 +1,5 @@
 use hivemesh_history::Setup;
-use hivemesh_model::{ModelSpec, Start};
+use hivemesh_model::ModelSpec;
 use hivemesh_run::{choose_architecture, model_from_table};
 use toml::{Table, Value};
 
@@ -13,13 +13,6 @@ impl Scenario {
     /// The scenario must have passed [`Scenario::check`].
     pub fn model_spec(&self) -> ModelSpec {
         self.resolve_model().expect("a checked scenario has a valid model")
-    }
-
-    /// Gives the model these first weights, unless the file names its own.
-    pub fn start_by_default(&mut self, start: &Start) {
-        if !start.is_random() {
-            self.model.entry("start").or_insert(Value::try_from(start).expect("it is a plain table"));
-        }
     }
 
     /// The setup of the record, for a run of this scenario on one machine.
