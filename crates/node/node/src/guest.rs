@@ -108,7 +108,14 @@ impl Guest {
     pub async fn progress(&self) -> Option<Progress> {
         let curve = self.curve.as_ref()?;
         self.orders.exchange(1).await;
-        curve.pull(true).await.then(|| Progress::new(self.schedule(), None, curve.points()))
+        curve.pull(true).await.then(|| curve.progress(&self.run, &self.orders, None))
+    }
+
+    /// When the model was last at its best, by one member's scores.
+    pub async fn best_until_s(&self) -> Option<u64> {
+        let curve = self.curve.as_ref()?;
+        curve.pull(true).await;
+        curve.best_until_s()
     }
 
     pub fn orders<T>(&self, reader: impl FnOnce(&OrderSet) -> T) -> T {

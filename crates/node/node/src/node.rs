@@ -229,7 +229,7 @@ impl Node {
             custody.clone(),
             orders.clone(),
         ));
-        if self.0.run.schedule != Schedule::default() {
+        if self.0.run.schedule != Schedule::default() || self.0.curve.is_some() {
             self.0.net.world().spawn(self.clone().follow_schedule());
         }
     }
@@ -255,8 +255,9 @@ impl Node {
         let (paused, mut snapshot_orders) = self.0.orders.read(|set| (set.paused(), set.snapshot_orders()));
         let progress = self.progress();
         self.0.host.set_rate_scale(snapshot_orders.rate_scale * progress.rate);
-        self.0.host.set_paused(paused || progress.has_ended);
+        self.0.host.set_paused(paused || progress.has_stopped());
         snapshot_orders.last = self.last_snapshot(&progress);
+        snapshot_orders.best_until_s = self.0.curve.as_deref().and_then(ScoreGossip::best_until_s);
         let signed = self.0.orders.read(|set| postcard::to_stdvec(&set.signed_rollback()));
         self.0.custody.set_signed_rollback(signed.unwrap_or_default().into());
         self.0.custody.set_orders(snapshot_orders);
@@ -269,7 +270,7 @@ impl Node {
             corpus.set_manifest(manifest);
         }
         if let Some(trainer) = &self.0.trainer {
-            let is_useful = !paused && !progress.has_ended && !*self.0.is_at_standstill.lock();
+            let is_useful = !paused && !progress.has_stopped() && !*self.0.is_at_standstill.lock();
             trainer.set_running(self.wants_to_train() && is_useful);
         }
     }
@@ -281,9 +282,15 @@ impl Node {
     }
 
     pub fn progress(&self) -> Progress {
-        let schedule = self.0.orders.read(|set| set.schedule(self.0.run.schedule));
-        let curve = self.0.curve.as_deref().map(ScoreGossip::points).unwrap_or_default();
-        Progress::new(schedule, self.counted_tokens(), curve)
+        let (Inner { run, orders, curve, .. }, counted) = (&*self.0, self.counted_tokens());
+        match curve {
+            Some(curve) => curve.progress(run, orders, counted),
+            None => Progress::new(orders.read(|set| set.schedule(run.schedule)), counted, Vec::new()),
+        }
+    }
+
+    pub fn orders<T>(&self, reader: impl FnOnce(&OrderSet) -> T) -> T {
+        self.0.orders.read(reader)
     }
 
     /// A trainer adds up the experts' own counts, and any other node takes the median of its callers' counts.

@@ -318,6 +318,13 @@ impl OrderSet {
         self.newest.get(&Subject::Pause).is_some_and(|signed| signed.order == Order::Pause(true))
     }
 
+    /// The stamp of the last order after which the held-out loss may rightly be higher, or by which the organiser has
+    /// accepted it as it was. Only losses since then can stop the run.
+    pub fn baseline(&self) -> u64 {
+        let subjects = [Subject::Pause, Subject::Rollback, Subject::Data, Subject::Mix];
+        subjects.iter().filter_map(|subject| Some(self.newest.get(subject)?.stamp)).max().unwrap_or(0)
+    }
+
     pub fn starts(&self) -> bool {
         self.newest.contains_key(&Subject::Start)
     }

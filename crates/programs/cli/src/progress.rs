@@ -29,7 +29,21 @@ pub fn loss_in_words(point: Point) -> Option<String> {
     ))
 }
 
-pub fn rise_in_words(Rise { best, latest }: Rise) -> Option<String> {
+/// The warning about a loss that has risen, if it has.
+pub fn loss_warning(progress: &Progress) -> Option<String> {
+    progress.divergence.and_then(divergence_in_words).or_else(|| rise_in_words(progress.rise?))
+}
+
+fn divergence_in_words(Rise { best, latest }: Rise) -> Option<String> {
+    Some(format!(
+        "the run has diverged, and stopped itself: the held-out loss went from {} to {}; the organiser can `order rollback` \
+         to a snapshot and lower the rate, or `order resume` to train on as it is",
+        loss_in_words(best)?,
+        loss_in_words(latest)?
+    ))
+}
+
+fn rise_in_words(Rise { best, latest }: Rise) -> Option<String> {
     Some(format!(
         "the held-out loss has turned up, from {} to {}; the organiser can lower the rate, or roll back",
         loss_in_words(best)?,

@@ -12,7 +12,7 @@ use hivemesh_node::NodeStatus;
 use hivemesh_train::Activity;
 use serde::{Deserialize, Serialize};
 
-use crate::progress::{loss_in_words, rise_in_words, tokens_in_words};
+use crate::progress::{loss_in_words, loss_warning, tokens_in_words};
 use crate::suspects;
 use crate::volunteer::{Hours, Limits, UsageTotals};
 use crate::waiting::{Abandoned, Lost, Waiting};
@@ -181,7 +181,7 @@ impl Status {
         self.troubles.extend(self.idle_text());
         self.troubles.extend(self.node.as_ref().and_then(lost_text));
         self.troubles.extend(self.node.as_ref().and_then(imports_text));
-        self.troubles.extend(self.node.as_ref().and_then(|node| rise_in_words(node.progress.rise?)));
+        self.troubles.extend(self.node.as_ref().and_then(|node| loss_warning(&node.progress)));
         self.troubles.extend(self.node.iter().flat_map(|node| suspects::in_words(&node.suspects, true)));
         self.notes.extend(self.node.iter().flat_map(|node| suspects::in_words(&node.suspects, false)));
         self.troubles.extend(self.node.as_ref().and_then(|node| node.duplicate).map(
@@ -233,6 +233,9 @@ impl Status {
                 (State::Training, "The organiser has paused training; finishing the last step.".into())
             }
             _ if node.run_paused => (State::Hosting, "The organiser has paused training.".into()),
+            _ if node.progress.divergence.is_some() => {
+                (State::Hosting, "Training has stopped itself, because the model was getting worse.".into())
+            }
             _ if node.custody.is_at_standstill => {
                 (State::Hosting, "Not training until the run can save its work again.".into())
             }

@@ -63,6 +63,8 @@ pub struct SnapshotOrders {
     pub snapshot: Option<SnapshotId>,
     /// The snapshot that follows the run's end. It waits for the last steps to be saved, and has a place of its own.
     pub last: Option<SnapshotId>,
+    /// When the held-out loss was last at its best, in Unix seconds.
+    pub best_until_s: Option<u64>,
     pub rollback: Option<Rollback>,
     /// The factor on the learning rate, which a snapshot records.
     pub rate_scale: f32,
@@ -70,7 +72,7 @@ pub struct SnapshotOrders {
 
 impl Default for SnapshotOrders {
     fn default() -> Self {
-        Self { snapshot: None, last: None, rollback: None, rate_scale: 1.0 }
+        Self { snapshot: None, last: None, best_until_s: None, rollback: None, rate_scale: 1.0 }
     }
 }
 

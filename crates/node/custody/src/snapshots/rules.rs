@@ -58,8 +58,24 @@ impl<'a> Rules<'a> {
                 || !(self.stands_in(id, tier, None) || self.stands_in(id, tier, elsewhere))
         };
         self.has_expired(id)
+            && !self.is_best(id, elsewhere)
             && (self.is_crowded_out(id)
                 || (has_lived(self.retention.keep_s(id)) && self.retention.tiers.iter().all(has_served)))
+    }
+
+    /// Whether it is from when the model was last at its best or before, and no later such one is full in every council.
+    fn may_be_best(&self, id: SnapshotId, elsewhere: Option<&Elsewhere>) -> bool {
+        let is_in_time = |id: SnapshotId| Some(id.0) <= self.orders.best_until_s;
+        let is_full =
+            |one: &Entry| self.is_full(one) && elsewhere.is_none_or(|all| all.full.contains(&one.header.id));
+        is_in_time(id) && !self.later(id).any(|later| is_in_time(later.header.id) && is_full(later))
+    }
+
+    /// The best snapshot stays until there is a better one.
+    fn is_best(&self, id: SnapshotId, elsewhere: Option<&Elsewhere>) -> bool {
+        self.has_full(id)
+            && elsewhere.is_none_or(|all| all.maybe_full.contains(&id))
+            && self.may_be_best(id, elsewhere)
     }
 
     /// Whether it is the first full snapshot since this tier's was due, as it is if that was skipped or has holes.
@@ -185,7 +201,9 @@ impl<'a> Rules<'a> {
 
     /// Whether the catalog lacks the manifest, and wants it. It doesn't want one that the holders have only yet to drop.
     pub fn may_inherit(&self, key: ManifestId) -> bool {
-        let is_replaced = self.has_expired(key.id) && self.later(key.id).any(|later| self.is_full(later));
+        let is_replaced = self.has_expired(key.id)
+            && self.later(key.id).any(|later| self.is_full(later))
+            && !self.may_be_best(key.id, None);
         !(self.catalog().has(key) || self.catalog().has_ended(key.id) || is_replaced)
             && self.of_its_kind(key.id).count() < PLACES
     }

@@ -6,13 +6,16 @@ use std::time::Duration;
 use hivemesh_corpus::Token;
 use hivemesh_model::Batch;
 use hivemesh_net::Identity;
+use hivemesh_run::OrderSet;
 
 use super::ScoreGossip;
-use super::scores::{HeldOutLoss, SCORERS, Score, distance};
+use super::scores::{Details, HeldOutLoss, SCORERS, Score, distance};
 use crate::Node;
 
 /// About a step, so that a batch asks no more of the link or of memory.
 const BATCH_TOKENS: usize = 1024;
+/// A model counts as whole with this share of its experts. In a large swarm some are always between owners.
+const WHOLE_SHARE: f32 = 0.9;
 
 /// Sequences from all over the held-out text. Every scorer takes the same ones at every turn, so that points
 /// differ by the model alone.
@@ -60,13 +63,16 @@ impl Evaluator {
             // After a restart the count also changes as experts are heard of, until it is the curve's again.
             let has_moved =
                 tokens != before && progress.curve.last().is_none_or(|last| last.tokens != tokens);
-            if !(self.is_chosen(interval) && (has_moved || progress.lacks_last_point())) {
+            if !(self.is_chosen(interval) && (has_moved || progress.awaits_scores())) {
                 continue;
             }
             world.meter().count("scores", "", 1);
+            let (baseline, was_whole) = (self.node.orders(OrderSet::baseline), self.is_whole());
             let loss = self.loss(&mut eval_set).await;
+            let details = Some(Details { baseline, is_whole: was_whole && self.is_whole() });
             let tokens = tokens.midpoint(self.node.counted_tokens().unwrap_or(tokens));
-            let score = Score { interval, tokens, loss }.sign(&self.identity, self.node.net().certificate());
+            let score =
+                Score { interval, tokens, loss, details }.sign(&self.identity, self.node.net().certificate());
             self.curve.merge(vec![score]).await;
         }
     }
@@ -77,6 +83,11 @@ impl Evaluator {
         let (net, own) = (self.node.net(), distance(interval, self.identity.id()));
         let is_nearer = |&peer: &_| distance(interval, peer) < own && !net.is_silent(peer);
         self.node.dht().members().into_iter().filter(is_nearer).count() < SCORERS
+    }
+
+    fn is_whole(&self) -> bool {
+        let client = self.node.client();
+        client.available_experts().len() as f32 >= WHOLE_SHARE * client.spec().experts() as f32
     }
 
     async fn loss(&self, eval_set: &mut Option<EvalSet>) -> Option<HeldOutLoss> {

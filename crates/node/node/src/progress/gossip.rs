@@ -5,17 +5,20 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use hivemesh_dht::Dht;
 use hivemesh_net::{Class, Net, Purpose, Rpc};
-use hivemesh_run::{RunFile, Validation};
+use hivemesh_run::{OrderSet, RunFile, Validation};
 use hivemesh_world::Disk;
+use hivemesh_world::format::Format;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::scores::{INTERVALS_MAX, SCORERS, Scores, SignedScore};
-use super::{Point, Progress};
+use super::scores::{INTERVALS_MAX, SCORERS, Scores, SignedScore, from_version_1};
+use super::{Point, Progress, divergence};
+use crate::order_gossip::OrderGossip;
 use crate::state_file::StateFile;
 
-const FILE: StateFile<Vec<SignedScore>> = StateFile::new("scores", 1);
+const FILE: StateFile<Vec<SignedScore>> =
+    StateFile { name: "scores", format: Format::new("scores", 3).reading_older(from_version_1) };
 
 /// A score reaches 4,000 members in about 16 rounds.
 const PULLS_PER_INTERVAL: u32 = 16;
@@ -43,7 +46,7 @@ impl Rpc for PullScores {
     const CLASS: Class = Class::Bulk;
     const PURPOSE: Purpose = Purpose::Dht;
     const BYTES_MAX: usize = 32;
-    const REPLY_BYTES_MAX: usize = INTERVALS_MAX * SCORERS * 400;
+    const REPLY_BYTES_MAX: usize = INTERVALS_MAX * SCORERS * 512;
 }
 
 /// The curve that stopped nodes had kept. The scores' dates and their scorers' membership are not checked again.
@@ -81,6 +84,22 @@ impl ScoreGossip {
     pub fn points(&self) -> Vec<Point> {
         let members = self.dht.peers().len();
         self.scores.lock().points(self.validation.every_s, members)
+    }
+
+    /// `counted` is this node's own count of the swarm's tokens.
+    pub fn progress(&self, run: &RunFile, orders: &OrderGossip, counted: Option<u64>) -> Progress {
+        let (schedule, baseline) =
+            (orders.read(|set| set.schedule(run.schedule)), orders.read(OrderSet::baseline));
+        let readings = self.scores.lock().readings(self.validation.every_s, self.net.id(), Some(baseline));
+        let divergence = divergence::divergence(&readings, (run.model.vocab as f32).log2());
+        Progress { divergence, ..Progress::new(schedule, counted, self.points()) }
+    }
+
+    /// When the model was last at its best. A swarm's only trainer is believed, since that can only keep a snapshot longer.
+    pub fn best_until_s(&self) -> Option<u64> {
+        let scores = self.scores.lock();
+        let believed = scores.only_trainer().unwrap_or(self.net.id());
+        divergence::best_until_s(&scores.readings(self.validation.every_s, believed, None))
     }
 
     pub fn last_sure_point(&self) -> Option<Point> {

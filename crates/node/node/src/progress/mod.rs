@@ -1,6 +1,7 @@
 //! How far a run has come: its tokens, its held-out loss and its expected end. `docs/progress.md` has the design.
 
 pub(crate) mod count;
+mod divergence;
 mod evaluator;
 mod gossip;
 mod scores;
@@ -41,6 +42,8 @@ pub struct Progress {
     /// Oldest first, without the points that a rollback has undone.
     pub curve: Vec<Point>,
     pub rise: Option<Rise>,
+    /// Set while the loss stays so far above its best that nobody trains.
+    pub divergence: Option<Rise>,
 }
 
 /// The held-out loss has turned up.
@@ -65,6 +68,7 @@ impl Progress {
             remaining_s: left.zip(tokens_per_s).map(|(left, speed)| (left as f64 / speed) as u64),
             rate: tokens.map_or(schedule.least_factor(), |done| schedule.factor(done)),
             rise: rise(&curve),
+            divergence: None,
             curve,
         }
     }
@@ -80,8 +84,14 @@ impl Progress {
         self.curve.iter().find(|point| point.tokens >= planned).copied()
     }
 
-    fn lacks_last_point(&self) -> bool {
-        self.has_ended && self.last_point().is_none()
+    /// Whether the run has stopped by itself.
+    pub fn has_stopped(&self) -> bool {
+        self.has_ended || self.divergence.is_some()
+    }
+
+    /// Whether the run is scored though its count stands still. A diverged one may only have been served badly.
+    fn awaits_scores(&self) -> bool {
+        if self.has_ended { self.last_point().is_none() } else { self.divergence.is_some() }
     }
 }
 

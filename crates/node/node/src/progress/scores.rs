@@ -11,6 +11,7 @@ use hivemesh_net::{Certificate, Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
 
 use super::Point;
+use super::divergence::Reading;
 
 const DOMAIN: &str = "hivemesh score";
 
@@ -28,13 +29,24 @@ pub struct HeldOutLoss {
     pub bits_per_byte: f32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// What else the scorer knew.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Details {
+    /// [`OrderSet::baseline`](hivemesh_run::OrderSet::baseline), as the score began.
+    pub baseline: u64,
+    /// Whether nearly all experts were in reach.
+    pub is_whole: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Score {
     /// Unix time, divided by the run file's `every_s`.
     pub interval: u64,
     pub tokens: u64,
     /// `None` from a member that doesn't train, or in a run without held-out text.
     pub loss: Option<HeldOutLoss>,
+    /// `None` in a file of version 1.
+    pub details: Option<Details>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,22 +60,34 @@ pub struct SignedScore {
 
 impl Score {
     pub fn sign(self, scorer: &Identity, certificate: Option<Certificate>) -> SignedScore {
-        SignedScore {
-            score: self,
-            scorer: scorer.id(),
-            certificate,
-            signature: scorer.sign(DOMAIN, &self.message()),
-        }
+        let signature = scorer.sign(DOMAIN, &self.message());
+        SignedScore { score: self, scorer: scorer.id(), certificate, signature }
     }
 
+    /// Without details it is what version 1 signed.
     fn message(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a score is plain data")
+        let figures = (self.interval, self.tokens, self.loss);
+        let message = match &self.details {
+            Some(details) => postcard::to_stdvec(&(figures, details)),
+            None => postcard::to_stdvec(&figures),
+        };
+        message.expect("a score is plain data")
     }
 
     fn is_sane(&self) -> bool {
         let mut numbers = self.loss.iter().flat_map(|loss| [loss.bits_per_token, loss.bits_per_byte]);
         numbers.all(|bits| (0.0..1e6).contains(&bits))
     }
+}
+
+pub fn from_version_1(_: u16, body: &[u8]) -> Option<Vec<SignedScore>> {
+    let upgrade = |((interval, tokens, loss), scorer, certificate, signature)| SignedScore {
+        score: Score { interval, tokens, loss, details: None },
+        scorer,
+        certificate,
+        signature,
+    };
+    Some(postcard::from_bytes::<Vec<_>>(body).ok()?.into_iter().map(upgrade).collect())
 }
 
 /// The nearest members to an interval are its scorers.
@@ -114,15 +138,19 @@ impl Scores {
         news
     }
 
-    /// Drops the interval that leaves the smallest gap. Those without a quorum go first, so that one member's
-    /// scores can't crowd out the history.
+    /// Drops the interval that leaves the smallest gap in tokens, so that a long stop costs no history. Those without a
+    /// quorum go first, so that one member's scores can't crowd out the rest.
     fn thin(&mut self) {
-        let intervals: Vec<u64> = self.0.keys().copied().collect();
-        let older = intervals[..intervals.len() - RECENT_INTERVALS].windows(3);
-        if let Some(three) =
-            older.min_by_key(|three| (self.0[&three[1]].len() >= QUORUM, three[2] - three[0]))
-        {
-            self.0.remove(&three[1]);
+        let tokens =
+            |scores: &BTreeMap<u64, SignedScore>| median(scores.values().map(|signed| signed.score.tokens));
+        let older = self.0.iter().take(self.0.len() - RECENT_INTERVALS);
+        let older = Vec::from_iter(older.filter_map(|(&interval, scores)| Some((interval, tokens(scores)?))));
+        let worth = |three: &&[(u64, u64)]| {
+            let gap_tokens = three[0].1.abs_diff(three[1].1).saturating_add(three[1].1.abs_diff(three[2].1));
+            (self.0[&three[1].0].len().min(QUORUM), gap_tokens, three[2].0 - three[0].0)
+        };
+        if let Some(three) = older.windows(3).min_by_key(worth) {
+            self.0.remove(&three[1].0);
         }
     }
 
@@ -151,18 +179,45 @@ impl Scores {
         // A large swarm may yet have only a trainer or two.
         let loss_quorum = quorum.min(self.0.values().map(|scores| losses(scores).len()).max().unwrap_or(0));
         let point = |(&interval, scores): (&u64, &BTreeMap<u64, SignedScore>)| {
-            let tokens = median(scores.values().map(|signed| signed.score.tokens))?;
-            let losses =
-                Some(losses(scores)).filter(|losses| losses.len() >= loss_quorum).unwrap_or_default();
-            Some(Point {
-                unix_s: interval * every_s,
-                tokens,
-                bits_per_token: median(losses.iter().map(|loss| loss.bits_per_token)),
-                bits_per_byte: median(losses.iter().map(|loss| loss.bits_per_byte)),
-                scorers: losses.len(),
-            })
+            point_of(
+                interval * every_s,
+                &Vec::from_iter(scores.values().map(|signed| &signed.score)),
+                loss_quorum,
+            )
         };
         self.0.iter().filter(|(_, scores)| scores.len() >= quorum).filter_map(point).collect()
+    }
+
+    /// The losses that no one other member can have made up, oldest first. With `baseline`, only scores that have it count.
+    pub fn readings(&self, every_s: u64, own: PeerId, baseline: Option<u64>) -> Vec<Reading> {
+        let counts = |signed: &&SignedScore| {
+            let Score { loss, details, .. } = &signed.score;
+            loss.is_some() && (baseline.is_none() || details.as_ref().map(|one| one.baseline) == baseline)
+        };
+        let reading = |(&interval, all): (&u64, &BTreeMap<u64, SignedScore>)| {
+            let signed = Vec::from_iter(all.values().filter(counts));
+            if signed.len() == 1 && signed[0].scorer != own {
+                return None;
+            }
+            let scores = Vec::from_iter(signed.iter().map(|signed| &signed.score));
+            let point = point_of(interval * every_s, &scores, 1)?;
+            let negated = scores.iter().filter_map(|score| Some(-score.loss?.bits_per_token));
+            let is_whole = scores.iter().map(|score| score.details.as_ref().is_some_and(|one| one.is_whole));
+            Some(Reading {
+                point,
+                at_least: point.bits_per_token?,
+                at_most: -median(negated)?,
+                is_whole: median(is_whole)?,
+            })
+        };
+        self.0.iter().filter_map(reading).collect()
+    }
+
+    /// The one member that has ever given a loss, if there is no other.
+    pub fn only_trainer(&self) -> Option<PeerId> {
+        let mut scorers =
+            self.since(0).filter(|signed| signed.score.loss.is_some()).map(|signed| signed.scorer);
+        scorers.next().filter(|&first| scorers.all(|other| other == first))
     }
 
     /// The last point whose count no one other member can have raised. In a small swarm one score makes a point.
@@ -172,6 +227,19 @@ impl Scores {
             scores.len() > 1 || scores.values().any(|signed| signed.scorer == own)
         })
     }
+}
+
+/// It has a loss only if `loss_quorum` of the scores have one.
+fn point_of(unix_s: u64, scores: &[&Score], loss_quorum: usize) -> Option<Point> {
+    let losses = Vec::from_iter(scores.iter().filter_map(|score| score.loss));
+    let losses = if losses.len() >= loss_quorum { &losses[..] } else { &[] };
+    Some(Point {
+        unix_s,
+        tokens: median(scores.iter().map(|score| score.tokens))?,
+        bits_per_token: median(losses.iter().map(|loss| loss.bits_per_token)),
+        bits_per_byte: median(losses.iter().map(|loss| loss.bits_per_byte)),
+        scorers: losses.len(),
+    })
 }
 
 /// Of two in the middle, the lower.
@@ -189,7 +257,7 @@ mod tests {
 
     fn score(scorer: u8, interval: u64, tokens: u64, bits: f32) -> SignedScore {
         let loss = Some(HeldOutLoss { bits_per_token: bits, bits_per_byte: bits });
-        Score { interval, tokens, loss }.sign(&Identity::from_seed([scorer; 32]), None)
+        Score { interval, tokens, loss, details: None }.sign(&Identity::from_seed([scorer; 32]), None)
     }
 
     #[test]
@@ -222,6 +290,17 @@ mod tests {
         assert_eq!(floor_after(score(1, 5, 100, 2.0)), Some(100));
         assert_eq!(floor_after(score(3, 6, u64::MAX, 2.0)), Some(100));
         assert_eq!(floor_after(score(2, 6, 200, 2.0)), Some(200));
+    }
+
+    #[test]
+    fn a_score_that_version_1_signed_still_counts() {
+        let (scorer, figures) = (Identity::from_seed([1; 32]), (5u64, 100u64, Some((2.0f32, 0.5f32))));
+        let signature = scorer.sign(DOMAIN, &postcard::to_stdvec(&figures).unwrap());
+        let body =
+            postcard::to_stdvec(&vec![(figures, scorer.id(), None::<Certificate>, signature)]).unwrap();
+        let mut scores = Scores::default();
+        scores.merge(from_version_1(1, &body).unwrap(), NOW, |_, _| true);
+        assert_eq!(scores.points(10, 1)[0].bits_per_byte, Some(0.5));
     }
 
     #[test]

@@ -13,7 +13,7 @@ fn with_length(run: RunFile) -> RunFile {
 }
 
 impl Swarm {
-    async fn until(&self, what: &str, holds: impl Fn(&Node) -> bool) {
+    pub async fn until(&self, what: &str, holds: impl Fn(&Node) -> bool) {
         for _ in 0..300 {
             if self.members.iter().all(|member| holds(&member.node)) {
                 return;
@@ -23,7 +23,7 @@ impl Swarm {
         panic!("never {what}: {:#?}", self.progress());
     }
 
-    fn progress(&self) -> Progress {
+    pub fn progress(&self) -> Progress {
         self.members[0].node.progress()
     }
 

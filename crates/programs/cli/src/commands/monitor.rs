@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use hivemesh_node::{Guest, Point, Progress};
 
 use crate::guest::{self, Target};
-use crate::progress::{loss_in_words, rise_in_words, tokens_in_words};
+use crate::progress::{loss_in_words, loss_warning, tokens_in_words};
 use crate::{files, tensorboard};
 
 const CSV_FILE: &str = "progress.csv";
@@ -78,7 +78,7 @@ fn say_news(said: &Progress, progress: &Progress) {
         let loss = progress.latest().and_then(loss_in_words).unwrap_or("not scored yet".into());
         println!("{}. Held out: {loss}.", tokens_in_words(progress).unwrap_or_default());
     }
-    if let Some(rise) = progress.rise.filter(|&rise| Some(rise) != said.rise).and_then(rise_in_words) {
+    if let Some(rise) = loss_warning(progress).filter(|words| Some(words) != loss_warning(said).as_ref()) {
         eprintln!("Warning: {rise}");
     }
     if progress.has_ended && !said.has_ended {

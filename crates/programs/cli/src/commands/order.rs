@@ -37,7 +37,7 @@ enum OrderCommand {
     Start,
     /// Stop all training. Nodes go on keeping the model
     Pause,
-    /// Train again
+    /// Train again, after a pause or after the run has stopped itself
     Resume,
     /// Multiply the learning rate by this factor; 1 is the run's own
     Rate { scale: f32 },

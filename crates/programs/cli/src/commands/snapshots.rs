@@ -23,12 +23,15 @@ pub struct Args {
 pub fn list(args: Args) -> Result<()> {
     let invite =
         args.target.invite()?.context("no node has run here; give the run's invite with --invite")?;
-    let (list, retention) = guest::block_on(async {
+    let (list, retention, best_until_s) = guest::block_on(async {
         let guest = guest::connect(&invite).await?;
         let list = guest.archive.checked_snapshots().await;
+        let best_until_s = guest.best_until_s().await;
         guest.net.close();
-        Ok((list?, guest.run.snapshots))
+        Ok((list?, guest.run.snapshots, best_until_s))
     })?;
+    let complete = list.snapshots.iter().filter(|snapshot| snapshot.is_complete());
+    let best = complete.map(|snapshot| snapshot.id).filter(|id| Some(id.0) <= best_until_s).max();
     if args.json {
         let describe = |snapshot: &SnapshotInfo| {
             json!({
@@ -39,6 +42,7 @@ pub fn list(args: Args) -> Result<()> {
                 "copies": snapshot.copies,
                 "rate": snapshot.rate_scale,
                 "ordered": retention.is_ordered(snapshot.id),
+                "best": Some(snapshot.id) == best,
                 "expires": retention.expiry_s(snapshot.id),
             })
         };
@@ -58,7 +62,8 @@ pub fn list(args: Args) -> Result<()> {
                 _ => format!("incomplete: {} out of reach", words::plural(missing as usize, "part")),
             };
             let name = name.map_or("-".into(), |name| name.to_string());
-            println!("{id:<12}{age:<10}{left:<10}{kind:<11}{rate_scale:<6}{name:<29}{state}");
+            let mark = if Some(id) == best { "; the best so far, so it stays" } else { "" };
+            println!("{id:<12}{age:<10}{left:<10}{kind:<11}{rate_scale:<6}{name:<29}{state}{mark}");
         }
     }
     Ok(())

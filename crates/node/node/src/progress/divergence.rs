@@ -1,0 +1,158 @@
+//! Whether the run has diverged, and until when the model was at its best. No clock and no I/O.
+//!
+//! Every member works both out from the same signed scores, so they agree without a vote, and nothing more is stored.
+//! `journal/stopping-a-diverged-run.md` has the reasons.
+
+use super::{Point, RISE_SHARE, Rise};
+
+/// A loss is far above the best once it is higher by both of these. Calls that fail under overload add up to 13%.
+const FAR_SHARE: f32 = 0.25;
+const FAR_BITS: f32 = 0.5;
+/// So many readings in a row must be that high, which lets a spike pass. A guess.
+pub const DIVERGED_READINGS: usize = 5;
+
+/// An interval's held-out loss, between bounds that one false score can't push inward.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub point: Point,
+    /// Some honest score is at least this.
+    pub at_least: f32,
+    /// Some honest score is at most this.
+    pub at_most: f32,
+    /// Whether nearly all experts were in reach. Without them a sound model scores badly too.
+    pub is_whole: bool,
+}
+
+/// It is not smoothed: the text is always the same, so chance can only raise a reading.
+fn best<'a>(readings: impl Iterator<Item = &'a Reading>) -> Option<&'a Reading> {
+    readings.min_by(|one, other| one.at_most.total_cmp(&other.at_most))
+}
+
+/// `readings` are oldest first, and `guess_bits` is the loss of a model that knows nothing.
+pub fn divergence(readings: &[Reading], guess_bits: f32) -> Option<Rise> {
+    let (earlier, last) = readings.split_last_chunk::<DIVERGED_READINGS>()?;
+    let latest = last.last()?.point;
+    // One with more tokens than the last few was scored before a rollback took effect.
+    let standing = earlier.iter().filter(|one| last.iter().all(|late| one.point.tokens <= late.point.tokens));
+    let best = best(standing)?;
+    let is_ruined = |reading: &Reading| {
+        let rise = reading.at_least - best.at_most;
+        rise > FAR_BITS
+            && (reading.at_least > guess_bits || (reading.is_whole && rise > FAR_SHARE * best.at_most))
+    };
+    last.iter().all(is_ruined).then_some(Rise { best: best.point, latest })
+}
+
+/// The time of the last reading that was as good as the best, but for noise.
+pub fn best_until_s(readings: &[Reading]) -> Option<u64> {
+    let limit = best(readings.iter())?.at_most * (1.0 + RISE_SHARE);
+    Some(readings.iter().rfind(|reading| reading.at_most <= limit)?.point.unix_s)
+}
+
+#[cfg(test)]
+mod tests {
+    use hivemesh_net::Identity;
+
+    use super::super::scores::{Details, HeldOutLoss, Score, Scores};
+    use super::*;
+
+    const GUESS_BITS: f32 = 8.0;
+    const RUINED: [f32; 8] = [4.0, 3.0, 3.05, 5.0, 5.0, 5.0, 5.0, 6.0];
+    const HEALTHY: [f32; 8] = [4.0, 3.0, 3.05, 3.3, 3.4, 3.3, 3.2, 3.3];
+
+    /// Scores that member 0 holds.
+    #[derive(Default)]
+    struct Curve(Scores);
+
+    impl Curve {
+        /// One member's losses, from the first interval on.
+        fn with_edited(mut self, member: u8, losses: &[f32], edit: impl Fn(&mut Score)) -> Self {
+            for (&bits, interval) in losses.iter().zip(1..) {
+                let loss = Some(HeldOutLoss { bits_per_token: bits, bits_per_byte: bits });
+                let details = Some(Details { is_whole: true, ..Details::default() });
+                let mut score = Score { interval, tokens: 100 * interval, loss, details };
+                edit(&mut score);
+                self.0.merge([score.sign(&Identity::from_seed([member; 32]), None)], 99_999, |_, _| true);
+            }
+            self
+        }
+
+        fn with(self, member: u8, losses: &[f32]) -> Self {
+            self.with_edited(member, losses, |_| {})
+        }
+
+        fn of_two(losses: &[f32], edit: impl Fn(&mut Score)) -> Self {
+            Self::default().with_edited(1, losses, &edit).with_edited(2, losses, &edit)
+        }
+
+        fn readings(&self, baseline: Option<u64>) -> Vec<Reading> {
+            self.0.readings(1, Identity::from_seed([0; 32]).id(), baseline)
+        }
+
+        /// The best loss and the latest, if the run has diverged since the order with that stamp.
+        fn verdict(&self, baseline: u64) -> Option<(f32, f32)> {
+            let Rise { best, latest } = divergence(&self.readings(Some(baseline)), GUESS_BITS)?;
+            best.bits_per_token.zip(latest.bits_per_token)
+        }
+    }
+
+    #[test]
+    fn a_loss_that_stays_far_above_its_best_stops_the_run_until_it_falls() {
+        let verdict = |losses: &[f32]| Curve::of_two(losses, |_| {}).verdict(0);
+        assert_eq!(verdict(&RUINED), Some((3.0, 6.0)));
+        assert_eq!(verdict(&RUINED[..7]), None);
+        assert_eq!(verdict(&[&RUINED[..], &[3.1]].concat()), None);
+        assert_eq!(verdict(&HEALTHY), None);
+        assert_eq!(verdict(&[0.2, 0.6, 0.6, 0.6, 0.6, 0.6]), None);
+        assert_eq!(verdict(&[7.5, 8.5, 8.5, 8.5, 8.5, 8.5]), Some((7.5, 8.5)));
+    }
+
+    #[test]
+    fn one_liar_stops_no_run_however_few_others_score() {
+        let false_best = [0.1, 0.1, 0.1, 99.0, 99.0, 99.0, 99.0, 99.0, 99.0, 99.0, 99.0, 99.0, 99.0];
+        for honest in [&[][..], &[0], &[1], &[0, 1], &[1, 2, 3]] {
+            let curve = honest.iter().fold(Curve::default(), |curve, &member| curve.with(member, &HEALTHY));
+            assert_eq!(curve.with(9, &false_best).verdict(0), None, "{honest:?}");
+        }
+    }
+
+    #[test]
+    fn one_liar_among_three_hides_neither_the_ruin_nor_the_best() {
+        let curve = Curve::of_two(&RUINED, |_| {}).with(9, &[9.0, 9.0, 9.0, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1]);
+        assert_eq!((curve.verdict(0), best_until_s(&curve.readings(None))), (Some((3.0, 6.0)), Some(3)));
+    }
+
+    #[test]
+    fn the_only_trainer_believes_itself() {
+        assert_eq!(Curve::default().with(0, &RUINED).verdict(0), Some((3.0, 6.0)));
+    }
+
+    #[test]
+    fn scores_from_before_an_order_stop_nothing_but_still_date_the_best() {
+        let after_order =
+            |score: &mut Score| score.details.as_mut().unwrap().baseline = score.interval.min(4) / 4;
+        let curve = Curve::of_two(&RUINED, after_order);
+        assert_eq!((curve.verdict(0), curve.verdict(1)), (None, None));
+        assert_eq!(best_until_s(&curve.readings(None)), Some(3));
+    }
+
+    #[test]
+    fn a_rollback_that_takes_effect_late_is_no_divergence() {
+        let go_back = |score: &mut Score| score.tokens += if score.interval <= 3 { 9000 } else { 0 };
+        assert_eq!(Curve::of_two(&RUINED, go_back).verdict(0), None);
+    }
+
+    #[test]
+    fn with_experts_away_only_a_loss_worse_than_guessing_counts() {
+        let away = |score: &mut Score| score.details.as_mut().unwrap().is_whole = false;
+        assert_eq!(Curve::of_two(&RUINED, away).with(9, &RUINED).verdict(0), None);
+        assert_eq!(Curve::of_two(&[3.0, 9.0, 9.0, 9.0, 9.0, 9.0], away).verdict(0), Some((3.0, 9.0)));
+    }
+
+    #[test]
+    fn a_long_stop_does_not_thin_the_best_away() {
+        let losses = [&RUINED[..], &[6.0; 600]].concat();
+        let curve = Curve::of_two(&losses, |score| score.tokens = score.tokens.min(800));
+        assert_eq!((curve.verdict(0), best_until_s(&curve.readings(None))), (Some((3.0, 6.0)), Some(3)));
+    }
+}

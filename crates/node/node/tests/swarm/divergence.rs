@@ -1,0 +1,61 @@
+use hivemesh_custody::{Retention, Tier};
+use hivemesh_run::{Order, Schedule, Validation};
+use hivemesh_testbed::run;
+
+use super::*;
+
+/// With an ordered rate of 0.1 it trains as usual, and with one of 10 a hundred times as fast.
+fn easily_ruined(run: RunFile) -> RunFile {
+    RunFile {
+        schedule: Schedule { rate: 10.0, ..Schedule::default() },
+        validation: Some(Validation { every_s: 10, tokens: 64 }),
+        snapshots: Retention { tiers: vec![Tier { every_s: 30, keep_s: 60 }], ..Retention::default() },
+        ..run
+    }
+}
+
+#[test]
+fn a_diverged_run_stops_through_a_blackout_and_keeps_its_best_snapshot_for_a_rollback() {
+    run(1, |bed| async move {
+        let mut swarm =
+            Swarm::of_run(&bed, 5, easily_ruined, TrainConfig { step_tokens_max: Some(64) }).await;
+        let trained = |swarm: &Swarm| swarm.members.iter().map(Member::tokens).sum::<u64>();
+        swarm.order(&swarm.organiser, Order::ScaleRate(0.1)).await;
+        swarm.members[..2].iter().for_each(|member| member.node.set_training(true));
+        bed.sleep(seconds(40)).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(10.0)).await;
+        swarm.until("stopped", |node| node.progress().divergence.is_some()).await;
+        let stopped = swarm.progress().divergence.unwrap();
+
+        bed.sleep(seconds(30)).await;
+        swarm.members.iter().for_each(|member| member.machine.power_loss());
+        for member in &mut swarm.members {
+            member.restart().await;
+        }
+        swarm.members[..2].iter().for_each(|member| member.node.set_training(true));
+        bed.sleep(seconds(300)).await;
+        assert_eq!(trained(&swarm), 0);
+        let latest = swarm.progress().divergence.unwrap().latest;
+        assert!(latest.unix_s > stopped.latest.unix_s + 250, "a stopped run is still scored");
+
+        let (machine, guest) = swarm.guest().await;
+        let list = machine.run(guest.archive.snapshots()).await.unwrap().unwrap();
+        let [best, next, ..] = list.snapshots[..] else { panic!("{list:?}") };
+        let best_until_s = machine.run(guest.best_until_s()).await.unwrap().unwrap();
+        assert_eq!(best.id.0, best_until_s - best_until_s % 30);
+        assert!(best.is_complete() && next.id.0 > list.now_s - 150, "{list:?}");
+
+        swarm.order(&swarm.organiser, Order::ScaleRate(0.0)).await;
+        swarm.order(&swarm.organiser, Order::Pause(false)).await;
+        bed.sleep(seconds(80)).await;
+        assert!(swarm.progress().divergence.is_none() && trained(&swarm) > 0);
+
+        machine.run(guest.roll_back(&swarm.organiser, best.id, false)).await.unwrap().unwrap();
+        bed.sleep(seconds(30)).await;
+        let progress = swarm.progress();
+        assert!(
+            progress.divergence.is_none()
+                && progress.latest().unwrap().bits_per_token < latest.bits_per_token
+        );
+    });
+}
