@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::join_all;
 use hivemesh_client::Client;
 use hivemesh_corpus::Digest;
 use hivemesh_custody::{Archive, ArchiveError, PartState, SeenSaves};
@@ -13,12 +14,15 @@ use hivemesh_run::{Invite, OrderSet, RunFile, Schedule};
 use hivemesh_world::{Socket, Task, World};
 
 use crate::order_gossip::OrderGossip;
-use crate::progress::{Progress, ScoreGossip, count};
-use crate::{JoinError, bootstrap};
+use crate::progress::{Progress, ScoreGossip, count, median};
+use crate::{JoinError, Profile, bootstrap};
 
 /// A pure client gives up after two attempts at each address. A node never does.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(16);
 const _: () = assert!(CONNECT_TIMEOUT.as_secs() >= 2 * bootstrap::DIAL_TIMEOUT.as_secs());
+
+/// As many members as score a point of the curve.
+const COUNTS_ASKED: usize = 7;
 
 #[derive(Clone)]
 pub struct Guest {
@@ -109,6 +113,16 @@ impl Guest {
         let curve = self.curve.as_ref()?;
         self.orders.exchange(1).await;
         curve.pull(true).await.then(|| curve.progress(&self.run, &self.orders, None))
+    }
+
+    /// The median of a few members' counts of the swarm's tokens. The curve's is minutes old, and stands in if they have none.
+    pub async fn swarm_tokens(&self) -> Option<u64> {
+        let peers = self.dht.peers().into_iter().take(COUNTS_ASKED);
+        let profiles = join_all(peers.map(|peer| Profile::ask(&self.net, peer, false))).await;
+        match median(profiles.into_iter().filter_map(|profile| profile?.swarm_tokens)) {
+            None => self.progress().await?.tokens,
+            counted => counted,
+        }
     }
 
     /// When the model was last at its best, by one member's scores.

@@ -428,6 +428,7 @@ impl Node {
         let loads = host.status().parts.iter().map(|held| (held.part, host.load(held.part))).collect();
         Profile {
             loads,
+            swarm_tokens: self.counted_tokens(),
             has_duplicate: self.0.net.duplicate().is_some(),
             protocol: compatibility.version,
             too_old: compatibility.too_old().collect(),

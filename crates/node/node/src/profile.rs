@@ -29,6 +29,8 @@ pub struct Profile {
     pub answers: u64,
     pub online_s: u64,
     pub tokens_per_s: f32,
+    /// Its count of the whole swarm's tokens.
+    pub swarm_tokens: Option<u64>,
     /// The parts that it runs, each with the share of its capacity that the part uses.
     pub loads: Vec<(PartId, f32)>,
     /// Its training loss, oldest first.

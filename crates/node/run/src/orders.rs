@@ -12,6 +12,7 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::{AccessPolicy, Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
 
+use crate::schedule::Finish;
 use crate::{MixHistory, MixNote, RATE_SCALE_MAX, RunFile, Schedule};
 
 /// Each ban is an order, and so is each batch of invites once the key has been replaced. This is room for 4,000 who
@@ -63,6 +64,8 @@ pub enum Order {
     },
     /// Keeps the mix that a snapshot was taken under, for a rollback.
     NoteMix(MixNote),
+    /// Ends the run sooner than planned.
+    Finish(Finish),
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -104,7 +107,7 @@ impl Order {
             Self::Rollback { .. } | Self::RollbackTo { .. } => Subject::Rollback,
             Self::AddData(_) => Subject::Data,
             Self::KeepData(_) => Subject::EarlierData,
-            Self::Extend(_) => Subject::Length,
+            Self::Extend(_) | Self::Finish(_) => Subject::Length,
             Self::Start => Subject::Start,
             Self::Mix(_) => Subject::Mix,
             Self::NoteMix(note) => Subject::MixNote(note.slot),
@@ -413,6 +416,7 @@ impl OrderSet {
     pub fn schedule(&self, planned: Schedule) -> Schedule {
         match self.newest.get(&Subject::Length).map(SignedOrder::order) {
             Some(Order::Extend(tokens)) => Schedule { tokens: Some(tokens), ..planned },
+            Some(Order::Finish(finish)) => planned.with_finish(finish),
             _ => planned,
         }
     }

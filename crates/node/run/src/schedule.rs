@@ -21,11 +21,23 @@ pub struct Schedule {
     pub warm_up_tokens: u64,
     /// The last share of the run, over which the rate decays.
     pub decay_share: f64,
+    /// Where the decay begins. It is below 1 only after an order to finish a run that had begun to decay.
+    #[serde(skip)]
+    pub decay_from: f64,
+}
+
+/// A decay that takes the place of the planned one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finish {
+    /// The run's new length.
+    pub tokens: u64,
+    decay_share: f64,
+    decay_from: f64,
 }
 
 impl Default for Schedule {
     fn default() -> Self {
-        Self { tokens: None, rate: 1.0, warm_up_tokens: 0, decay_share: 1.0 }
+        Self { tokens: None, rate: 1.0, warm_up_tokens: 0, decay_share: 1.0, decay_from: 1.0 }
     }
 }
 
@@ -33,10 +45,23 @@ impl Schedule {
     /// The factor on the learning rates once the swarm has trained on `done` tokens.
     pub fn factor(&self, done: u64) -> f32 {
         let warm_up = if done < self.warm_up_tokens { done as f64 / self.warm_up_tokens as f64 } else { 1.0 };
+        (self.rate * warm_up.max(WARM_UP_FROM) * self.decay(done)) as f32
+    }
+
+    fn decay(&self, done: u64) -> f64 {
         let left =
             |tokens: u64| tokens.saturating_sub(done) as f64 / (tokens as f64 * self.decay_share).max(1.0);
-        let decay = self.tokens.map_or(1.0, left).clamp(DECAY_TO, 1.0);
-        (self.rate * warm_up.max(WARM_UP_FROM) * decay) as f32
+        (self.decay_from * self.tokens.map_or(1.0, left).min(1.0)).max(DECAY_TO)
+    }
+
+    /// Ends the run after `more` tokens, over which the rate falls from where it is.
+    pub fn finish(&self, done: u64, more: u64) -> Finish {
+        let tokens = done.saturating_add(more);
+        Finish { tokens, decay_share: more as f64 / tokens as f64, decay_from: self.decay(done) }
+    }
+
+    pub(crate) fn with_finish(self, Finish { tokens, decay_share, decay_from }: Finish) -> Self {
+        Self { tokens: Some(tokens), decay_share, decay_from: decay_from.min(1.0), ..self }
     }
 
     /// For a node that doesn't know the count yet. A step that is too small does no harm.
@@ -97,9 +122,27 @@ impl Validation {
 
 #[test]
 fn the_rate_warms_up_holds_and_decays() {
-    let schedule = Schedule { tokens: Some(1000), rate: 2.0, warm_up_tokens: 100, decay_share: 0.2 };
+    let schedule = Schedule {
+        tokens: Some(1000),
+        rate: 2.0,
+        warm_up_tokens: 100,
+        decay_share: 0.2,
+        ..Schedule::default()
+    };
     let factors = [0, 50, 100, 800, 900, 1000, 5000].map(|done| schedule.factor(done));
     assert_eq!(factors, [0.02, 1.0, 2.0, 2.0, 1.0, 0.1, 0.1]);
     assert_eq!(Schedule { decay_share: 0.0, ..schedule }.factor(999), 2.0);
     assert_eq!([schedule, Schedule::default()].map(|schedule| schedule.least_factor()), [0.02, 1.0]);
+}
+
+#[test]
+fn a_finish_decays_from_the_present_rate_and_never_raises_it() {
+    let planned = Schedule { tokens: Some(1000), ..Schedule::default() };
+    let once = planned.with_finish(planned.finish(500, 100));
+    assert_eq!([400, 500, 550, 600].map(|done| once.factor(done)), [0.5, 0.5, 0.25, 0.05]);
+    assert!(once.has_ended(600) && !once.has_ended(599));
+    let twice = planned.with_finish(once.finish(550, 10));
+    assert_eq!([550, 555].map(|done| twice.factor(done)), [0.25, 0.125]);
+    let endless = Schedule::default();
+    assert_eq!([500, 550].map(|done| endless.with_finish(endless.finish(500, 100)).factor(done)), [1.0, 0.5]);
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use evaluator::Evaluator;
 pub(crate) use gossip::ScoreGossip;
 pub use gossip::stored_curve;
-use scores::median;
+pub(crate) use scores::median;
 
 /// The speed is the median over this many of the latest intervals, so that a pause doesn't count.
 const SPEED_INTERVALS: usize = 15;

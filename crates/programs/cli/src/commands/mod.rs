@@ -11,6 +11,7 @@ pub mod init;
 pub mod invite;
 pub mod join;
 pub mod key;
+mod length;
 pub mod local;
 mod manifests;
 mod mix;

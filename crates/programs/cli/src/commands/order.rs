@@ -11,7 +11,7 @@ use hivemesh_node::{Guest, JoinError, OrderError};
 use hivemesh_run::RATE_SCALE_MAX;
 use hivemesh_run::{Invite, Order, Organiser};
 
-use super::{add_data, give_up, key, mix, recover, snapshots};
+use super::{add_data, give_up, key, length, mix, recover, snapshots};
 use crate::control::Control;
 use crate::guest::{self, Target};
 use crate::organiser_folder::OrganiserFolder;
@@ -44,6 +44,12 @@ enum OrderCommand {
     /// Lengthen the run, even one that has ended. Its decay is stretched to the new end
     Extend {
         /// How many more, such as 10B
+        #[arg(long, value_parser = words::parse_count)]
+        tokens: u64,
+    },
+    /// End the run sooner than planned. The learning rate decays from now until then
+    Finish {
+        /// How many more to train on, such as 1B
         #[arg(long, value_parser = words::parse_count)]
         tokens: u64,
     },
@@ -129,7 +135,10 @@ pub fn main(args: Args) -> Result<()> {
             Order::ScaleRate(scale)
         }
         OrderCommand::Extend { tokens } => {
-            return visit(&folder, &args.target, async |guest| extend(guest, &folder, tokens).await);
+            return visit(&folder, &args.target, async |guest| length::extend(guest, &folder, tokens).await);
+        }
+        OrderCommand::Finish { tokens } => {
+            return visit(&folder, &args.target, async |guest| length::finish(guest, &folder, tokens).await);
         }
         OrderCommand::Ban { ref peer, .. } => Order::Ban(parse_peer(peer)?),
         OrderCommand::Unban { ref peer } => Order::Admit(parse_peer(peer)?),
@@ -188,19 +197,6 @@ pub fn main(args: Args) -> Result<()> {
         }
         send_order(guest, &folder, order).await
     })
-}
-
-async fn extend(guest: &Guest, folder: &OrganiserFolder, tokens: u64) -> Result<()> {
-    // The member who let this guest in may have missed an earlier extension.
-    guest.catch_up().await?;
-    let length = guest.schedule().tokens.context("this run has no planned end, so it needs no extending")?;
-    let extended = length.saturating_add(tokens);
-    let [was, is] = [length, extended].map(|tokens| words::count(tokens as f64));
-    send_order(guest, folder, Order::Extend(extended)).await.with_context(|| {
-        format!("extensions add up, so repeat this one only if `hivemesh status` still ends the run at {was} tokens")
-    })?;
-    println!("The run now ends at {is} tokens, where it was {was}.");
-    Ok(())
 }
 
 pub(super) fn parse_peer(id: &str) -> Result<PeerId> {

@@ -78,7 +78,7 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
         writeln!(text, "{key} = {value}")?;
     }
 
-    let Schedule { tokens, rate, warm_up_tokens, decay_share } = run.schedule;
+    let Schedule { tokens, rate, warm_up_tokens, decay_share, .. } = run.schedule;
     writeln!(
         text,
         "\n[schedule]\n# The run's length in the whole swarm's tokens. Without it, it never ends."
@@ -141,7 +141,13 @@ mod tests {
         let plain = RunFile::new("a \"quoted\" name", ModelSpec::tiny());
         let data = Data { manifest: Digest::of(b""), vocab: 256, urls: vec!["http://127.0.0.1/a".into()] };
         let model = ModelSpec { dense_params: Some(5), ..ModelSpec::loom() };
-        let schedule = Schedule { tokens: Some(1 << 40), rate: 0.5, warm_up_tokens: 7, decay_share: 0.2 };
+        let schedule = Schedule {
+            tokens: Some(1 << 40),
+            rate: 0.5,
+            warm_up_tokens: 7,
+            decay_share: 0.2,
+            ..Schedule::default()
+        };
         let full = RunFile {
             schedule,
             licence: Some("mit".into()),

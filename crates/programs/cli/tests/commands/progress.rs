@@ -21,3 +21,22 @@ fn a_run_rests_at_its_length_until_it_is_extended_and_a_monitor_writes_its_curve
     });
     assert_eq!(fs::read_dir(workspace.path("logs")).unwrap().count(), 2);
 }
+
+#[test]
+fn a_run_that_is_told_to_finish_decays_from_where_it_is_and_ends() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(2);
+    let progress = || nodes[1].json("status")["node"]["progress"].clone();
+    for node in &nodes {
+        node.until("it has trained", |status| status["node"]["progress"]["tokens"].as_u64() > Some(5000));
+    }
+    workspace.run("order --key run finish --tokens 1B");
+    until("it has an end", || progress()["planned_tokens"].as_u64() > Some(1_000_004_000));
+    assert!(progress()["rate"].as_f64().unwrap() > 0.99);
+    workspace.refuses("order --key run finish --tokens 2B", "tokens are left as it is");
+
+    workspace.run("order --key run finish --tokens 5k");
+    nodes.iter().for_each(|node| node.until("the run has ended", |status| status["state"] == "finished"));
+    assert_eq!(progress()["rate"], 0.05);
+    workspace.refuses("order --key run finish --tokens 1k", "already ended");
+}
