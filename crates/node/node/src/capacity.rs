@@ -32,8 +32,7 @@ pub struct Capacity {
 impl Capacity {
     pub fn of(run: &RunFile, allowance: &Allowance, wants_to_train: bool) -> Self {
         let footprint = Footprint::of(&run.model);
-        let overhead = BASE_BYTES + WORKING_EXPERTS * footprint.expert.max(footprint.shard);
-        let budget = |limit| ((limit as f64 * PLANNED_SHARE) as u64).saturating_sub(overhead);
+        let budget = |limit| ((limit as f64 * PLANNED_SHARE) as u64).saturating_sub(overhead(&footprint));
         let (budget_bytes, training) =
             (allowance.memory_bytes.map(budget), footprint.trainer + footprint.sequence);
         let leaves_enough = |budget| training as f64 <= budget as f64 * (1.0 - HOSTING_SHARE_MIN);
@@ -45,6 +44,11 @@ impl Capacity {
         Self { budget_bytes, parts_bytes: by_memory.min(by_disk as u64), can_train }
     }
 
+    /// The limit on memory that leaves this much for parts and steps.
+    pub fn limit_for(spec: &ModelSpec, budget_bytes: u64) -> u64 {
+        ((budget_bytes + overhead(&Footprint::of(spec))) as f64 / PLANNED_SHARE) as u64
+    }
+
     /// About how many such nodes the run gathers before it starts. `None` if they have no room for an expert.
     pub fn members_needed(&self, run: &RunFile) -> Option<u32> {
         let footprint = Footprint::of(&run.model);
@@ -52,6 +56,10 @@ impl Capacity {
         let evenness = if run.councils() > 1 && members > 64.0 { POOREST_COUNCIL_SHARE } else { 1.0 };
         (self.parts_bytes >= footprint.expert).then(|| (members / evenness).ceil() as u32)
     }
+}
+
+fn overhead(footprint: &Footprint) -> u64 {
+    BASE_BYTES + WORKING_EXPERTS * footprint.expert.max(footprint.shard)
 }
 
 /// Each holder keeps a part's last save and the next, and snapshots may take as much again.

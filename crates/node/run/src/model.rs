@@ -29,9 +29,11 @@ pub fn choose_architecture(table: &mut Table) {
 /// The spec is not validated yet. `architecture` may be a name, or a table of what differs from the preset's.
 /// Without it the architecture is `hivemesh`, as in every file from before there was a choice.
 pub fn model_from_table(mut table: Table) -> Result<ModelSpec, String> {
-    let name = table.remove("preset").ok_or("preset is missing; make it `tiny` or `loom`")?;
+    let choices = ModelSpec::PRESETS.join(", ");
+    let name =
+        table.remove("preset").ok_or_else(|| format!("preset is missing; make it one of {choices}"))?;
     let forms = (name.as_str().and_then(ModelSpec::forms_of_preset))
-        .ok_or_else(|| format!("preset is {name}; make it `tiny` or `loom`"))?;
+        .ok_or_else(|| format!("preset is {name}; make it one of {choices}"))?;
     let kind = match table.get("architecture") {
         Some(Value::Table(description)) => description.get("kind").cloned().unwrap_or("nemotron_h".into()),
         _ => table.remove("architecture").unwrap_or("hivemesh".into()),

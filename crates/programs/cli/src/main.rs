@@ -86,6 +86,8 @@ enum Command {
     Delegate(invite::DelegateArgs),
     /// List the run's members and what each has contributed
     Members(local::Args),
+    /// Recommend a model for your volunteers, and forecast its run
+    Plan(commands::plan::Args),
     /// Prepare a new run: its run file, its key, its corpus and an invite
     Init(init::Args),
     /// With the organiser's key: pause or extend the run, scale its learning rate, ban a peer, roll back, recover a council
@@ -154,6 +156,7 @@ fn main() -> ExitCode {
         Command::Delegate(args) => invite::delegate(args),
         Command::Passphrase(args) => key::set_passphrase(args),
         Command::Members(args) => local::members(args),
+        Command::Plan(args) => commands::plan::main(args),
         Command::Init(args) => init::main(args),
         Command::Order(args) => order::main(args),
         Command::Monitor(args) => monitor::main(args),

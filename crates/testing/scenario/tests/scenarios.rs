@@ -56,7 +56,7 @@ fn each_mistake_gets_one_line_that_names_it() {
         ("churn.disk.own=0.1", "churn.disk add up to 0.700"),
         ("model.round=2", "model: unknown key `round`"),
         ("model.rounds=9", "rounds is 9"),
-        ("model.preset=huge", "`tiny` or `loom`"),
+        ("model.preset=huge", "one of tiny, small, medium, loom"),
         ("train_s", "KEY=VALUE"),
     ] {
         let problem = home_with(&[set]).unwrap_err();

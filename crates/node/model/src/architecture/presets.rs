@@ -1,9 +1,12 @@
-//! The two sizes of model, each in both architectures.
+//! The sizes of model, each in both architectures.
 
 use crate::{Architecture, Mamba, ModelSpec, NemotronH};
 
 impl ModelSpec {
-    /// The small preset, over bytes.
+    /// The presets' names, from the smallest to the largest.
+    pub const PRESETS: [&str; 4] = ["tiny", "small", "medium", "loom"];
+
+    /// The smallest preset, over bytes.
     pub fn tiny() -> Self {
         Self {
             vocab: 256,
@@ -57,10 +60,24 @@ impl ModelSpec {
         Self { expert_width: 256, expert_hidden: 5632, top_k: 8, architecture, ..Self::loom() }
     }
 
-    /// The preset of this name, `tiny` or `loom`, as `hivemesh` and as `nemotron_h`.
+    /// `loom` in both forms at a smaller width and depth, with experts of `expert_params` on this grid.
+    fn smaller_loom(width: usize, grid: [u16; 3], expert_params: usize) -> [Self; 2] {
+        [Self::loom(), Self::loom_nemotron_h()].map(|mut loom| {
+            if let Architecture::NemotronH(NemotronH { mamba, .. }) = &mut loom.architecture {
+                mamba.heads = mamba.heads * width / loom.width;
+            }
+            let heads = loom.heads * width / loom.width;
+            let narrower = Self { width, heads, grid: grid.into(), expert_width: 256, ..loom };
+            narrower.with_layers(grid[0].into()).with_expert_params(expert_params)
+        })
+    }
+
+    /// The preset of this name, as `hivemesh` and as `nemotron_h`.
     pub fn forms_of_preset(name: &str) -> Option<[Self; 2]> {
         match name {
             "tiny" => Some([Self::tiny(), Self::tiny_nemotron_h()]),
+            "small" => Some(Self::smaller_loom(256, [8, 8, 4], 1 << 18)),
+            "medium" => Some(Self::smaller_loom(512, [12, 8, 8], 1 << 20)),
             "loom" => Some([Self::loom(), Self::loom_nemotron_h()]),
             _ => None,
         }

@@ -11,6 +11,8 @@ use serde_json::{Value, json};
 use crate::words::{self, count, plural};
 
 const PREVIEW_CHARS: usize = 200;
+/// Up to here, text that is read again teaches about as much as new text (Muennighoff et al. 2023).
+const PASSES_MAX: f64 = 4.0;
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -54,6 +56,19 @@ pub fn summary(built: &Built) -> Value {
         "manifest": built.digest, "tokens": built.manifest.tokens(), "sources": Mix::default().describe(&built.manifest),
         "resumed_tokens": built.resumed_tokens, "read": built.reports,
     })
+}
+
+pub fn warn_of_repeats(built: &Built, run_tokens: u64) {
+    for source in Mix::default().describe(&built.manifest) {
+        let passes = run_tokens as f64 * source.share / source.tokens as f64;
+        if passes > PASSES_MAX {
+            eprintln!(
+                "Warning: the run would read {} {} times. Past about {PASSES_MAX}, a model learns its text by heart; add text, or lower --tokens.",
+                source.name,
+                count(passes.ceil())
+            );
+        }
+    }
 }
 
 pub fn explain(built: &Built, mix: Mix, corpus: &Path, urls: &[String]) {

@@ -6,14 +6,16 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
+use clap::builder::PossibleValuesParser;
 use hivemesh_corpus::{Digest, Mix};
 use hivemesh_dataset::{BuildJob, Built, Input, Tokenizer, build_attachments};
+use hivemesh_model::ModelSpec;
 use hivemesh_model::files::Export;
 use hivemesh_node::{Allowance, Capacity};
 use hivemesh_run::{Data, Invite, Organiser, RunFile, Schedule, Validation};
 
 use super::export::{contributors, tokenizer_file};
-use super::{data, import, run_template};
+use super::{data, import, plan, run_template};
 use crate::limits::MEMORY_DEFAULT_BYTES;
 use crate::organiser_folder::{
     CORPUS, INVITE, KEY, OrganiserKeyFile, RECOVERY_KEY, RUN_FILE, RecoveryFile, STAGING, WEIGHTS,
@@ -40,7 +42,7 @@ pub struct Args {
     /// A Hugging Face tokenizer.json, or its folder [default for `tiny`: one token a byte]
     #[arg(long, requires = "data")]
     tokenizer: Option<PathBuf>,
-    /// Train `loom` on one token a byte
+    /// Train a larger preset than `tiny` on one token a byte
     #[arg(long, conflicts_with = "tokenizer")]
     bytes: bool,
     /// Where volunteers reach your first node, as HOST or HOST:PORT [default: this machine's address]
@@ -55,8 +57,12 @@ pub struct Args {
     /// The model's licence, such as apache-2.0, which its exports will state
     #[arg(long, alias = "license")]
     licence: Option<String>,
-    #[arg(long, default_value = "tiny", value_parser = ["tiny", "loom"])]
-    preset: String,
+    /// The model's size [default: what `hivemesh plan` recommends for --volunteers, or else tiny]
+    #[arg(long, value_parser = PossibleValuesParser::new(ModelSpec::PRESETS))]
+    preset: Option<String>,
+    /// How many volunteers you expect
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(plan::VOLUNTEERS))]
+    volunteers: Option<u32>,
     /// Changes one of the model's settings, such as grid=[4,4,4], architecture=nemotron_h or dense_params=100000
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
@@ -81,7 +87,16 @@ pub struct Args {
     json: bool,
 }
 
+impl Args {
+    fn preset(&self) -> &str {
+        self.preset.as_deref().unwrap_or("tiny")
+    }
+}
+
 pub fn main(mut args: Args) -> Result<()> {
+    if let (Some(volunteers), None, None) = (args.volunteers, &args.preset, &args.from) {
+        args.preset = Some(plan::recommended_preset(volunteers, args.tokens)?);
+    }
     let dir = std::path::absolute(&args.dir)?;
     ensure!(
         !dir.exists() || is_free(&dir),
@@ -115,9 +130,12 @@ pub fn main(mut args: Args) -> Result<()> {
     let import = export.map(|export| import::write(&export, &dir.join(WEIGHTS)));
     run.import = import.transpose().inspect_err(|_| undo(&dir))?;
 
-    let run_text = run_template::write(&run, &args.preset)?;
+    let run_text = run_template::write(&run, args.preset())?;
     write(&dir, &run_text, &keys, &invite, run.corpus().is_some()).inspect_err(|_| undo(&dir))?;
 
+    if let Some((corpus, tokens)) = corpus.as_ref().zip(args.tokens) {
+        data::warn_of_repeats(corpus, tokens);
+    }
     if args.json {
         println!(
             "{}",
@@ -162,7 +180,7 @@ fn is_free(dir: &Path) -> bool {
 }
 
 fn draft_run_file(args: &Args, dir: &Path) -> Result<RunFile> {
-    let mut model = toml::Table::from_iter([("preset".into(), args.preset.as_str().into())]);
+    let mut model = toml::Table::from_iter([("preset".into(), args.preset().into())]);
     for setting in &args.set {
         let malformed = || anyhow!("--set {setting} is not KEY=VALUE, such as grid=[4,4,4]");
         let (key, value) = setting.trim_start_matches("model.").split_once('=').ok_or_else(malformed)?;
@@ -204,8 +222,9 @@ fn build_corpus(
         return Ok(None);
     }
     ensure!(
-        args.preset != "loom" || args.tokenizer.is_some() || args.bytes,
-        "`loom` is made for a tokenizer, and on bytes would read a quarter as much text; give --tokenizer, or --bytes"
+        args.preset() == "tiny" || args.tokenizer.is_some() || args.bytes,
+        "`{}` is made for a tokenizer, and on bytes would read a quarter as much text; give --tokenizer, or --bytes",
+        args.preset()
     );
     let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?
         .ending_with(export.and_then(Export::end_of_text))

@@ -18,6 +18,7 @@ mod mix;
 pub mod monitor;
 pub mod open;
 pub mod order;
+pub mod plan;
 mod recover;
 mod run_template;
 pub mod sample;

@@ -61,10 +61,7 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
         writeln!(text, "import = \"{import}\"")?;
     }
 
-    writeln!(
-        text,
-        "\n[model]\n# Supplies any key that is left out: \"tiny\" or \"loom\".\npreset = {preset:?}"
-    )?;
+    writeln!(text, "\n[model]\n# The preset supplies any key that is left out.\npreset = {preset:?}")?;
     let mut model = toml::Table::try_from(&run.model)?;
     let architecture = model.remove("architecture").unwrap_or(run.model.architecture.kind().into());
     writeln!(text, "{ARCHITECTURES}architecture = {architecture}")?;

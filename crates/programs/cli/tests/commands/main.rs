@@ -20,6 +20,7 @@ mod organiser;
 mod page;
 mod page_leaving;
 mod page_limits;
+mod plan;
 mod progress;
 mod restore;
 mod snapshots;
