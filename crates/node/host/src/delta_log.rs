@@ -51,11 +51,16 @@ impl DeltaLog {
 
     /// What leads from `held` to the newest weights, if the log goes back that far.
     pub fn since(&self, held: Fingerprint) -> Option<impl Iterator<Item = &ShardDelta>> {
-        let first = match held == self.newest {
-            true => self.deltas.len(),
-            false => self.deltas.iter().rposition(|(base, _)| *base == held)?,
+        self.between(held, self.newest)
+    }
+
+    pub fn between(&self, from: Fingerprint, to: Fingerprint) -> Option<impl Iterator<Item = &ShardDelta>> {
+        let place = |weights| match weights == self.newest {
+            true => Some(self.deltas.len()),
+            false => self.deltas.iter().rposition(|(base, _)| *base == weights),
         };
-        Some(self.deltas.range(first..).map(|(_, delta)| delta))
+        let (first, end) = (place(from)?, place(to)?);
+        (first <= end).then(|| self.deltas.range(first..end).map(|(_, delta)| delta))
     }
 
     /// Whether a caller that has `held` may be sent the whole shard. One that has merely fallen behind
@@ -94,6 +99,8 @@ mod tests {
         let log = log(Instant::now());
         let deltas = [10, 9, 7, 6, 99].map(|step| log.since(hash(step)).map(Iterator::count));
         assert_eq!(deltas, [Some(0), Some(1), Some(3), None, None]);
+        let between = |(from, to)| log.between(hash(from), hash(to)).map(Iterator::count);
+        assert_eq!([(7, 9), (9, 7), (6, 9)].map(between), [Some(2), None, None]);
     }
 
     #[test]

@@ -46,6 +46,8 @@ pub struct Part {
     pub forwards: Batcher<QueuedForward, ForwardResult>,
     pub backwards: Batcher<QueuedBackward, Accepted>,
     pub waypoints: Mutex<Waypoints>,
+    /// For a shard that is too large to send whole at every pull. Saves read it without waiting for `state`.
+    pub log: Option<Arc<Mutex<DeltaLog>>>,
     _memory: Reservation,
 }
 
@@ -108,8 +110,7 @@ pub struct TrainingState {
     trainable: TrainablePart,
     pub version: Version,
     pub weights: Fingerprint,
-    /// For a shard that is too large to send whole at every pull.
-    log: Option<DeltaLog>,
+    log: Option<Arc<Mutex<DeltaLog>>>,
     pending: Vec<(CallId, Version)>,
     pending_visits: u64,
     turnaround: Turnaround,
@@ -150,12 +151,13 @@ impl Part {
             counting_since: now,
             recent_bytes: 0.0,
         };
+        let log = log.map(|log| Arc::new(Mutex::new(log)));
         let state = TrainingState {
             size_mark: SizeMark::of(&trainable),
             trainable,
             version,
             weights,
-            log,
+            log: log.clone(),
             pending: Vec::new(),
             pending_visits: 0,
             turnaround: Turnaround::default(),
@@ -171,6 +173,7 @@ impl Part {
             forwards: Batcher::default(),
             backwards: Batcher::default(),
             waypoints: Mutex::default(),
+            log,
             _memory: memory,
         }
     }
@@ -181,7 +184,7 @@ impl Part {
 
     /// The size of the deltas since `held`, if that is sure to be the answer. It doesn't wait to find out.
     pub fn delta_bytes(&self, held: Fingerprint) -> Option<usize> {
-        Some(self.state.try_lock().ok()?.log.as_ref()?.since(held)?.map(ShardDelta::wire_bytes).sum())
+        Some(self.state.try_lock().ok()?.log.as_ref()?.lock().since(held)?.map(ShardDelta::wire_bytes).sum())
     }
 
     pub fn is_serving(&self, now: Instant) -> bool {
@@ -229,10 +232,10 @@ impl Part {
         state.weights = state.trainable.fingerprint();
         state.stepped_at = world.now();
         state.turnaround.note_step(state.stepped_at);
-        if let Some(log) = &mut state.log {
+        if let Some(log) = &self.log {
             let delta = state.trainable.take_delta();
             world.meter().count("delta_bytes", "steps_of_shards", delta.wire_bytes() as u64);
-            log.push(delta, state.weights);
+            log.lock().push(delta, state.weights);
             world.meter().observe("trunk_lag_percent", 100.0 * f64::from(state.trainable.lag()));
         }
 
@@ -296,7 +299,8 @@ impl TrainingState {
     }
 
     fn pull(&mut self, held: Option<Fingerprint>, now: Instant) -> Result<OutputBody, Refusal> {
-        if let (Some(held), Some(log)) = (held, &mut self.log) {
+        if let (Some(held), Some(log)) = (held, &self.log) {
+            let mut log = log.lock();
             if let Some(deltas) = log.since(held) {
                 return Ok(OutputBody::Deltas(deltas.cloned().collect()));
             }

@@ -100,7 +100,9 @@ impl PartHost for Host {
     }
 
     fn diff(&self, id: PartId, base: Option<&[u8]>, state: &[u8]) -> Option<Vec<u8>> {
-        let delta = self.spec.diff(id, base, state).ok()?;
+        let steps =
+            |from, to| Some(self.held(id)?.log.as_ref()?.lock().between(from, to)?.cloned().collect());
+        let delta = self.spec.diff_with_steps(id, base, state, steps).ok()?;
         let kind = if self.spec.is_expert(id) { "saves_of_experts" } else { "saves_of_shards" };
         self.world.meter().count("deltas", kind, 1);
         self.world.meter().count("delta_bytes", kind, delta.len() as u64);

@@ -5,13 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::architecture::balance::BIAS_MAX;
 use crate::optimizer::Age;
-use crate::{Bits, Delta, DequantizeError, Kernel, ModelSpec, Quantized};
+use crate::{Bits, Delta, DequantizeError, Kernel, ModelSpec, Quantized, ShardDelta};
 
 /// Raise it with [`crate::FORMAT`], and whenever the trunk is cut into shards differently.
 const FORMAT: u8 = 4;
 
 /// The most that a checkpoint takes beside its weights.
 const HEADER_BYTES_MAX: usize = 48;
+/// Bounds the work that one save can ask of a holder.
+const STEPS_MAX: usize = 128;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
@@ -27,7 +29,15 @@ pub(crate) struct Checkpoint {
 struct CheckpointDelta {
     age: Age,
     bias: f32,
-    weights: Delta,
+    weights: Change,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Change {
+    Difference(Delta),
+    /// The deltas that trainers pulled. A low-rank one changes every weight, so the difference is far larger
+    /// (`journal/saving-shards-by-their-deltas.md`).
+    Steps(Vec<ShardDelta>),
 }
 
 /// Why bytes are not a checkpoint of the part that was asked for. Fetch another copy.
@@ -93,11 +103,28 @@ impl ModelSpec {
         base: Option<&[u8]>,
         checkpoint: &[u8],
     ) -> Result<Vec<u8>, CheckpointError> {
+        self.diff_with_steps(part, base, checkpoint, |_, _| None)
+    }
+
+    /// The same, for an owner that may know the `steps` that took a shard from one hash of its weights to another.
+    pub fn diff_with_steps(
+        &self,
+        part: PartId,
+        base: Option<&[u8]>,
+        checkpoint: &[u8],
+        steps: impl FnOnce(Fingerprint, Fingerprint) -> Option<Vec<ShardDelta>>,
+    ) -> Result<Vec<u8>, CheckpointError> {
         let Checkpoint { age, bias, weights, .. } = Checkpoint::decode(self, part, checkpoint)?;
-        let weights = Delta::between(&self.base(part, base)?.weights, &weights);
-        let delta = postcard::to_stdvec(&CheckpointDelta { age, bias, weights });
+        let base = self.base(part, base)?.weights;
+        let encode = |weights| {
+            postcard::to_stdvec(&CheckpointDelta { age, bias, weights })
+                .expect("plain data always serializes")
+        };
         self.charge_save(Kernel::SaveDiff, part);
-        Ok(self.pad(part, delta.expect("plain data always serializes")))
+        let difference = self.pad(part, encode(Change::Difference(Delta::between(&base, &weights))));
+        let steps = (!self.is_expert(part)).then(|| steps(base.fingerprint(), weights.fingerprint()));
+        let steps = steps.flatten().filter(|steps| steps.len() <= STEPS_MAX).map(Change::Steps).map(encode);
+        Ok(steps.filter(|steps| steps.len() < difference.len()).unwrap_or(difference))
     }
 
     /// The checkpoint that [`Self::diff`] was given, if the base is the same. Check its hash afterwards.
@@ -105,7 +132,14 @@ impl ModelSpec {
         let CheckpointDelta { age, bias, weights } =
             postcard::from_bytes(delta).map_err(|_| CheckpointError::Damaged)?;
         let mut checkpoint = Checkpoint { age, bias, ..self.base(part, base)? };
-        weights.apply(&mut checkpoint.weights)?;
+        match weights {
+            Change::Difference(delta) => delta.apply(&mut checkpoint.weights)?,
+            Change::Steps(steps) if steps.len() <= STEPS_MAX && !self.is_expert(part) => {
+                steps.iter().try_for_each(|step| step.apply(&mut checkpoint.weights))?;
+                crate::stand_in::charge_shard(Kernel::ShardPull, steps.len() as f64, self.shard_len(part));
+            }
+            Change::Steps(_) => return Err(CheckpointError::Damaged),
+        }
         self.charge_save(Kernel::SavePatch, part);
         Ok(self.pad(part, checkpoint.encode()))
     }
@@ -135,6 +169,29 @@ fn a_delta_rebuilds_a_checkpoint_byte_for_byte_however_many_weights_moved() {
             assert!(spec.patch(part, base, &delta[..delta.len() - 1]).is_err());
         }
     }
+}
+
+#[test]
+fn a_shard_that_moved_by_products_is_saved_as_those() {
+    let spec = ModelSpec::loom();
+    let part = PartId(spec.experts());
+    let mut saved = Checkpoint::initial(&spec, part);
+    let master = Vec::from_iter(saved.weights.values().iter().map(|weight| 2.0 * weight));
+    let mut follower = crate::codecs::shard_delta::Follower::new(spec.width);
+    follower.bytes_per_s = 1000.0;
+    let steps = Vec::from_iter((0..4).map(|_| {
+        let values = saved.weights.values();
+        follower.follow(&mut saved.weights, &values, &master, std::time::Duration::from_secs(1));
+        follower.last.clone()
+    }));
+    let saved = saved.encode();
+    let delta = spec.diff_with_steps(part, None, &saved, |_, _| Some(steps)).unwrap();
+    assert!(delta.len() < 4100 && spec.diff(part, None, &saved).unwrap().len() > 40_000);
+    assert_eq!(spec.patch(part, None, &delta), Ok(saved));
+
+    let weights = Change::Steps(vec![ShardDelta::default(); STEPS_MAX + 1]);
+    let endless = postcard::to_stdvec(&CheckpointDelta { age: Age::default(), bias: 0.0, weights }).unwrap();
+    assert_eq!(spec.patch(part, None, &endless), Err(CheckpointError::Damaged));
 }
 
 #[test]
