@@ -17,11 +17,11 @@ const SIZES_OF_ONE_ARCHITECTURE: [&str; 9] = [
     "dense_params",
 ];
 
-/// Gives a new run of `tiny` the architecture that stock programs load, unless its `[model]` has sizes that were
-/// written for the other. `loom` learns more slowly in that form, and must ask for it (journal/stock-architecture.md).
-pub fn choose_architecture(table: &mut Table) {
+/// Gives a new run the architecture that stock programs load, unless its `[model]` has sizes that were written for the
+/// other. On bytes, the larger presets learn more slowly in that form, and must ask for it (journal/stock-architecture.md).
+pub fn choose_architecture(table: &mut Table, has_tokenizer: bool) {
     let is_resized = SIZES_OF_ONE_ARCHITECTURE.iter().any(|&size| table.contains_key(size));
-    if table.get("preset").and_then(Value::as_str) == Some("tiny") && !is_resized {
+    if (has_tokenizer || table.get("preset").and_then(Value::as_str) == Some("tiny")) && !is_resized {
         table.entry("architecture").or_insert("nemotron_h".into());
     }
 }
@@ -77,7 +77,7 @@ mod tests {
     fn a_new_run_is_nemotron_h_unless_its_sizes_were_written_for_the_other() {
         let kind_with = |keys: &str| {
             let mut table = format!("preset = 'tiny'\n{keys}").parse().unwrap();
-            choose_architecture(&mut table);
+            choose_architecture(&mut table, false);
             model_from_table(table).unwrap().architecture.kind()
         };
         assert_eq!(
@@ -88,6 +88,16 @@ mod tests {
             ["top_k = 2", "lagged_embedding = true", "architecture = 'hivemesh'"].map(kind_with),
             ["hivemesh"; 3]
         );
+    }
+
+    #[test]
+    fn a_new_loom_is_nemotron_h_unless_it_reads_bytes() {
+        let kinds = [true, false].map(|has_tokenizer| {
+            let mut table = "preset = 'loom'".parse().unwrap();
+            choose_architecture(&mut table, has_tokenizer);
+            model_from_table(table).unwrap().architecture.kind()
+        });
+        assert_eq!(kinds, ["nemotron_h", "hivemesh"]);
     }
 
     #[test]

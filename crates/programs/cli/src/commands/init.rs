@@ -191,7 +191,7 @@ fn draft_run_file(args: &Args, dir: &Path) -> Result<RunFile> {
     }
     // Trainers that bring their own text may bring their own layers too, and each of those needs experts.
     if !args.data.is_empty() {
-        hivemesh_run::choose_architecture(&mut model);
+        hivemesh_run::choose_architecture(&mut model, args.tokenizer.is_some());
     }
     let name = args.name.clone().unwrap_or_else(|| dir.file_name().unwrap_or_default().display().to_string());
     let file = toml::Table::from_iter([("name".into(), name.into()), ("model".into(), model.into())]);

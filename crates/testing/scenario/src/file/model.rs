@@ -33,8 +33,8 @@ impl Scenario {
     pub(super) fn resolve_model(&self) -> Result<ModelSpec, String> {
         let mut overrides = self.model.clone();
         overrides.entry("preset").or_insert("tiny".into());
-        choose_architecture(&mut overrides);
-        let is_stand_in = overrides.remove("ballast").is_some();
+        let has_tokenizer = overrides.remove("ballast").is_some() || overrides.contains_key("vocab");
+        choose_architecture(&mut overrides, has_tokenizer);
         let expert_params = take_count(&mut overrides, "expert_params")?;
 
         let mut spec = model_from_table(overrides).map_err(|error| format!("model: {}", one_line(&error)))?;
@@ -45,7 +45,7 @@ impl Scenario {
             spec.seed = self.seed;
         }
         spec.skew = self.traffic.skew.or(spec.skew);
-        if !self.model.contains_key("vocab") && !is_stand_in {
+        if !has_tokenizer {
             spec.vocab = VOCAB;
         }
         spec.validate().map_err(|error| error.to_string())?;

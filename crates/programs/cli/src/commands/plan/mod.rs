@@ -100,7 +100,7 @@ impl Args {
 
     fn plan(&self, preset: &str) -> Result<Plan> {
         let mut table = toml::Table::from_iter([("preset".into(), preset.into())]);
-        hivemesh_run::choose_architecture(&mut table);
+        hivemesh_run::choose_architecture(&mut table, true);
         let run = RunFile::new(preset, hivemesh_run::model_from_table(table).map_err(anyhow::Error::msg)?);
         let up_mbps = self.up_mbps.clone().unwrap_or(MBPS_DEFAULT);
         let volunteers = Volunteers {
