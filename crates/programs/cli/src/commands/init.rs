@@ -60,7 +60,7 @@ pub struct Args {
     /// The model's size [default: what `hivemesh plan` recommends for --volunteers, or else tiny]
     #[arg(long, value_parser = PossibleValuesParser::new(ModelSpec::PRESETS))]
     preset: Option<String>,
-    /// How many volunteers you expect
+    /// The most volunteers that you expect at once. It sets the number of councils, which can't be changed later
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(plan::VOLUNTEERS))]
     volunteers: Option<u32>,
     /// Changes one of the model's settings, such as grid=[4,4,4], architecture=nemotron_h or dense_params=100000
@@ -129,6 +129,8 @@ pub fn main(mut args: Args) -> Result<()> {
         build_corpus(&args, &dir, export.as_ref(), &mut run).inspect_err(|_| _ = fs::remove_dir(&dir))?;
     let import = export.map(|export| import::write(&export, &dir.join(WEIGHTS)));
     run.import = import.transpose().inspect_err(|_| undo(&dir))?;
+    run.councils =
+        args.volunteers.map(|volunteers| hivemesh_run::councils_for(run.model.parts(), volunteers));
 
     let run_text = run_template::write(&run, args.preset())?;
     write(&dir, &run_text, &keys, &invite, run.corpus().is_some()).inspect_err(|_| undo(&dir))?;

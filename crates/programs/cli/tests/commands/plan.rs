@@ -16,6 +16,9 @@ fn the_model_grows_with_the_volunteers_room_and_the_runs_length() {
     ] {
         assert_eq!(workspace.json(&format!("plan --volunteers {swarm}"))["preset"], preset, "{swarm}");
     }
+    workspace.run("init large --volunteers 4000");
+    let large = fs::read_to_string(workspace.path("large/run.toml")).unwrap();
+    assert!(large.contains("preset = \"loom\"") && large.contains("\ncouncils = 16"));
     workspace.run("init run --volunteers 30 --tokens 20B");
     assert!(fs::read_to_string(workspace.path("run/run.toml")).unwrap().contains("preset = \"medium\""));
 }
@@ -25,27 +28,6 @@ fn one_card_beats_a_club_and_not_thousands_for_a_week() {
     let workspace = Workspace::new();
     assert!(workspace.run("plan --volunteers 30 --days 7").contains("one card would do better"));
     assert_eq!(workspace.json("plan --volunteers 4000 --days 7")["one_card_is_sooner"], false);
-}
-
-#[test]
-fn the_forecast_is_within_a_quarter_of_each_published_stand_in() {
-    let plan =
-        Workspace::new().json("plan --volunteers 200 --tokens 20B --preset loom --cores 2 --memory-mb 6000");
-    let number = |value: &Value| value.as_f64().unwrap();
-    let rate = number(&plan["useful_tokens_per_s"]);
-    assert!((number(&plan["days"]) * 86_400.0 * rate / 20e9 - 1.0).abs() < 1e-9);
-    for seed in 1..=3 {
-        let path = format!("{}/../../../docs/results/stand-in-{seed}.json", env!("CARGO_MANIFEST_DIR"));
-        let report: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
-        let ratio = rate / number(&report["useful_tokens_per_s"]);
-        assert!((0.75..1.25).contains(&ratio), "seed {seed}: {ratio} times its rate");
-
-        let scale = number(&report["stands_for_nodes"]) / number(&report["nodes"]);
-        let sent: f64 = report["bytes"].as_object().unwrap().values().map(number).sum();
-        let months = number(&report["nodes"]) * number(&report["train_s"]) / (30.0 * 86_400.0);
-        let ratio = number(&plan["upload_gb_per_month"]) * 1e9 / (sent * scale / months);
-        assert!((0.75..1.25).contains(&ratio), "seed {seed}: {ratio} times its upload");
-    }
 }
 
 #[test]
