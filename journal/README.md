@@ -194,141 +194,182 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 One entry for each: how it showed, its cause, the fix, what that cost, and the test. [The ledger](ledger.md) says in one line how each stood at 1.0.0-rc.2, and [another entry](changes-of-rc2.md) what the fixes cost.
 
-- [The last ways to lose an owner's work](bug-last-ways-to-lose-work.md)
-- [An order that one member had taken](bug-order-taken-by-one.md): it was reported as given.
-- [Hosts near the limit](bug-hosts-near-the-limit.md) and [behind relays](bug-relayed-hosts-rows.md): their experts learned from too few rows.
-- [A slow trainer was accused](bug-slow-trainer-accused.md): stale gradients looked reversed.
-- [One absent holder](bug-one-absent-holder.md) and [seed 23](seed-23.md): a wrong test, and probably a wrong judge.
-- [A holder that died with the leader](bug-holder-that-died-with-the-leader.md): it cost its owner 90 s of work.
-- [The exported model ignored its arguments](bug-ignored-arguments.md): wrong losses and gradients in `transformers`.
-- [An export without links](bug-swap-without-links.md): a kill during the swap left no model, on Windows and FAT.
-- [Copies of the text](bug-text-copies.md): a holder that lies, a piece that stayed at three, and lost text that was added again.
-- [False claims kept a piece of the text from being copied](bug-false-claims-of-text.md)
-- [One false claim hid that a piece of the text was lost](bug-hidden-loss-of-text.md)
-- [A clock that jumped ahead](bug-clock-ahead.md): it cleared the month's count of traffic.
-- [A crash in the background](bug-background-crash.md): the node stayed down.
-- [A half-written file](bug-half-written.md): it warned for good.
-- [Repair waited for a failover](bug-repair-without-an-owner.md): holders now make spare copies.
-- [`leave` and elections cut short the wait for held-back work](bug-held-back-waits.md)
-- [Disks filled up with copies that had been dropped](bug-full-of-dropped-copies.md)
-- [Clocks that were wrong together expired snapshots](bug-wrong-dates-together.md): and nobody challenged their copies.
-- [Weekly snapshots piled up](bug-snapshots-pile-up.md): what the catalog had forgotten was taken for an outage.
-- [Crude noise was saved after a minute of unsaved training](bug-crude-noise.md)
-- [A shard's owner could stall training or frame trainers](bug-shard-owners.md): and newcomers believed any lender.
-- [The export got worse in a calm run](bug-large-experts.md): experts outgrew the trainers' filter, and froze.
+### The export differed from the trained model, or learned wrongly
+
 - [The export routed differently from the trainers](bug-export-routing.md): and the biases drifted.
 - [Trainers drop slow hosts' answers, and the export uses those experts](bug-slow-hosts-experts.md): open.
+- [Hosts near the limit](bug-hosts-near-the-limit.md) and [behind relays](bug-relayed-hosts-rows.md): their experts learned from too few rows.
+- [The export got worse in a calm run](bug-large-experts.md): experts outgrew the trainers' filter, and froze.
 - [Gradients were applied over 32 versions late](bug-late-gradients.md): and what clearing the residual costs.
-- [Eleven tests that were loosened after a failure](bug-loosened-tests.md): which are right as they are, and how the others were restored.
 - [The head's bias sank for ever](bug-sinking-bias.md): it had no weight decay.
-- [One trainer's flood made the others count for nothing](bug-floods.md): three estimates went by gradients, and not by members.
-- [The count of tokens was wrong, and dipped](bug-count-of-tokens.md): with experts that wait for room, move or restart.
-- [`replace-key` from a backup destroyed the key and left the thief in charge](bug-replace-key.md)
-- [The issuer of a member that stayed only a moment was forgotten](bug-brief-members-issuer.md)
-- [An order was refused just after `replace-key` was killed](bug-half-spread-replacement.md)
-- [A node near its monthly cap stopped without handing over](bug-handover-at-a-cap.md)
-- [`passphrase` wrote the old key over the new one](bug-old-key-written-back.md)
-- [A handover gave up at once on holders that were silent for a moment](bug-silent-holders.md)
-- [One member's pleas stopped the copying of the text](bug-pleas.md)
-- [Two tests of the commands could choose the same port](bug-ports-of-tests.md)
-- [Orders that were reported as given were lost](bug-lost-orders.md)
-- [An export could be zeros, half replaced, or a mixture across a rollback](bug-exports.md)
-- [After a power cut, an export replaced a good one with a file that had no header](bug-export-without-a-header.md)
-- [`RemoteMoE` returned a wrong gradient, and other faults of the Python client](bug-python-gradients.md)
-- [Held-out text was trained on](bug-held-out-trained-on.md)
-- [A node forgot its limits, or stopped for a full disk or a missing key](bug-starting-and-resting.md)
-- [Other users of a computer could read a key and delete a node](bug-other-users.md)
-- [Members that left and came back were locked out](bug-skipped-certificates.md)
-- [A council destroyed its own majority](bug-council-removes-its-majority.md)
-- [An import stalled when a snapshot fell due](bug-import-and-snapshot.md)
-- [After `order recover`, a part stayed dead with no warning](bug-dead-part-after-recovery.md)
-- [Four ways for a council never to elect or commit again](bug-councils-that-never-elect.md)
-- [A recovered council did not believe the founder's import](bug-import-after-recovery.md)
-- [One member put a part beyond a rollback](bug-beyond-a-rollback.md)
-- [A leader had every copy of a shard deleted](bug-dropped-for-no-save.md)
-- [A leader forged snapshots, and used up their room](bug-forged-snapshots.md)
-- [A leader's last acts](bug-a-leaders-last-acts.md): more ways in which it could outlast its ban.
-- [Liars that need recomputing](bug-needs-recomputing.md): the patient owner, and one of only two trainers. Both are open.
-- [Snapshots expired, changed or lacked parts, with honest members](bug-snapshots-and-dates.md)
+- [Biases at their limit](bug-biases-at-their-limit.md): where each expert had few rows, all of them rose.
 - [A score moved the model](bug-score-moved-biases.md): why two tests of the commands failed now and then.
-- [A killed `init`](bug-cut-off-init.md): one that was cut off at its very end couldn't be repeated.
-- [Leaving](bug-leaving.md): `leave` said that a folder might go when it held the only copy.
-- [A holder never asked](bug-holder-never-asked.md): after the swarm had grown, or with a full list of members.
-- [A rollback without room](bug-rollback-without-room.md): parts that waited for room could never be exported.
+- [Rows of odd widths were not rotated](bug-odd-widths.md)
+- [The count of tokens was wrong, and dipped](bug-count-of-tokens.md): with experts that wait for room, move or restart.
+- [Held-out text was trained on](bug-held-out-trained-on.md)
+
+### An owner's work was lost or went unsaved
+
+- [The last ways to lose an owner's work](bug-last-ways-to-lose-work.md)
+- [A holder that died with the leader](bug-holder-that-died-with-the-leader.md): it cost its owner 90 s of work.
+- [`leave` and elections cut short the wait for held-back work](bug-held-back-waits.md)
+- [An honest checkpoint was held back for ever, and nothing repaired the last save](bug-held-back-saves.md)
+- [An owner of over 134 MB stopped saving](bug-large-owners.md)
+- [Work that waited for a suspended council was dropped](bug-council-stood-still.md): its owner claimed time that the leader's clock had not seen.
+- [A node near its monthly cap stopped without handing over](bug-handover-at-a-cap.md)
+- [A handover that no holder took dropped its steps](bug-handover-without-holders.md): after 45 s, though its owner was alive and had them.
+- [A part that stayed damaged](bug-damaged-for-good.md): its owner kept it unsaved, and an attack had been narrowed so that no seed showed it.
+- [A handover gave up at once on holders that were silent for a moment](bug-silent-holders.md)
+- [One absent holder](bug-one-absent-holder.md) and [seed 23](seed-23.md): a wrong test, and probably a wrong judge.
+- [Repair waited for a failover](bug-repair-without-an-owner.md): holders now make spare copies.
+- [Repair waited behind ordinary saves on a slow link](bug-slow-repair.md)
+- [Disks filled up with copies that had been dropped](bug-full-of-dropped-copies.md)
 - [Read errors](bug-read-errors.md): taken for corruption; also stopped nodes in a census, and a user's files.
-- [Text](bug-text.md): lost after `add-data`, called safe on one disk, or never called safe.
-- [A client saw a version fall](bug-versions-fall.md): downloads and `saved` didn't count as seen.
-- [Gigabytes for a client, and stalled uploads](bug-memory-budget.md): what the net's budget missed.
-- [Callers that lose their replies, and requests that never come](bug-lossy-callers.md): two cheap ways to take a node's link.
-- [Waits before the deadline](bug-waits-before-the-deadline.md): the pacer and `RemoteMoE` held calls before their 3 s began.
-- [A suddenly starved node](bug-sudden-starvation.md): late calls, and where the limit lies.
-- [Late joins through a flooded downlink](bug-late-joins-and-floods.md): also in a rollback, and links of 2 Mbps.
-- [A reader on a slow link blamed the council](bug-slow-reader-blames-the-council.md): its own fetches kept the answer out.
-- [A refused certificate](bug-refused-certificate.md): its owner never noticed.
-- [The example's loss jumped about](bug-example-loss.md): it lacked a norm.
-- [Stale voters](bug-stale-voters.md): three or more undid saves, deleted their copies and reused versions.
-- [A forgotten snapshot](bug-forgotten-snapshot.md): stale voters left it out of the list, and could take its id again.
-- [An outdated order](bug-outdated-order.md): `order snapshot` didn't notice a recovery, and a forgotten order was taken again.
-- [Unrepaired snapshots](bug-unrepaired-snapshots.md): a lying leader let their copies dwindle.
+- [Leaving](bug-leaving.md): `leave` said that a folder might go when it held the only copy.
 - [Vouching unread](bug-vouching-unread.md): a holder told a leaver of copies that it had lost.
-- [Two replicas](bug-two-replicas.md): together they can erase a council's parts.
-- [A stray copy](bug-stray-copies.md): a council that had forgotten a snapshot inherited a copy that was never entered.
-- [A swarm that is off at night](bug-nights.md): the snapshots that stand in for its daily ones were not taken, or not kept.
-- [A run that is founded twice](bug-founded-twice.md): why its first invite leads to either swarm.
+- [A holder never asked](bug-holder-never-asked.md): after the swarm had grown, or with a full list of members.
+
+### Two histories, or versions that fell
+
+- [Stale voters](bug-stale-voters.md): three or more undid saves, deleted their copies and reused versions.
 - [A second council](bug-second-council.md): a founder's first disk split the run for good, and a lone founder never resumed.
 - [A review or a census took a second council's copies for later saves](bug-second-councils-copies.md)
 - [A council's only voter could start a second one, where no note stopped it](bug-sole-voters.md)
-- [A council kept its one voter after a crowd had come while it waited for the organiser's folder](bug-learners-pile-up.md)
 - [An organiser that was cut off lost saves by `order recover`](bug-recovered-alone.md)
-- [After a change of leader, `status` said that more members must join](bug-new-leaders-false-shortage.md)
+- [A run that is founded twice](bug-founded-twice.md): why its first invite leads to either swarm.
 - [Clients after a merge](bug-clients-after-a-merge.md): they took the true owners for impostors.
-- [Short-lived leaders](bug-short-lived-leaders.md): none lasted for long enough to find its predecessors dead.
 - [What a census forgot](bug-census-forgets.md): older copies, earlier losses, a run that had saved nothing, and why five restarted voters must wait.
-- [An honest checkpoint was held back for ever, and nothing repaired the last save](bug-held-back-saves.md)
-- [An owner of over 134 MB stopped saving](bug-large-owners.md)
-- [An owner's false age or step outlived it](bug-what-an-heir-inherits.md)
-- [Repair waited behind ordinary saves on a slow link](bug-slow-repair.md)
-- [A new leader believed any claim of time, and a young part any age](bug-claims-of-time.md)
-- [A leader that recorded no saves was never accused](bug-ignored-saves.md)
+- [A save that one member remembers](bug-one-members-memory.md): a review didn't wait for it, and a census came to believe a false one.
+- [A give-up in a review](bug-give-up-in-a-review.md): it let a version fall, and stayed in force.
+- [A give-up that found a later checkpoint](bug-give-up-finds-more.md): nobody warned, and the save's copies were dropped.
+- [A forgotten give-up](bug-forgotten-give-up.md): its saves looked like a second council's.
+- [A client saw a version fall](bug-versions-fall.md): downloads and `saved` didn't count as seen.
+- [A download that was never confirmed](bug-unconfirmed-downloads.md): it didn't wait for what a review had adopted to be saved.
+
+### Councils that stopped
+
+- [A council destroyed its own majority](bug-council-removes-its-majority.md)
+- [Four ways for a council never to elect or commit again](bug-councils-that-never-elect.md)
+- [Councils that need an order](bug-councils-that-need-an-order.md): a founder's empty disk is mended, and a smaller quorum is not safe.
+- [Short-lived leaders](bug-short-lived-leaders.md): none lasted for long enough to find its predecessors dead.
+- [A council kept its one voter after a crowd had come while it waited for the organiser's folder](bug-learners-pile-up.md)
+- [Members that left and came back were locked out](bug-skipped-certificates.md)
+- [A refused certificate](bug-refused-certificate.md): its owner never noticed.
+- [After `order recover`, a part stayed dead with no warning](bug-dead-part-after-recovery.md)
+- [A recovered council did not believe the founder's import](bug-import-after-recovery.md)
+- [A full disk counted as a restart](bug-full-disk-restart.md): a voter that had forgotten nothing came back unsure.
+- [Owners stopped during a review](bug-owners-stop-in-a-review.md): an expert that waited longer than the others is served by nobody, and why that stays.
+- [After a change of leader, `status` said that more members must join](bug-new-leaders-false-shortage.md)
+- [No list of snapshots after a recovery](bug-reader-after-a-recovery.md): a reader that knew the leader never learned of its new generation.
+
+### Snapshots and rollbacks
+
+- [Snapshots expired, changed or lacked parts, with honest members](bug-snapshots-and-dates.md)
+- [Clocks that were wrong together expired snapshots](bug-wrong-dates-together.md): and nobody challenged their copies.
+- [Weekly snapshots piled up](bug-snapshots-pile-up.md): what the catalog had forgotten was taken for an outage.
+- [A swarm that is off at night](bug-nights.md): the snapshots that stand in for its daily ones were not taken, or not kept.
+- [A forgotten snapshot](bug-forgotten-snapshot.md): stale voters left it out of the list, and could take its id again.
+- [A stray copy](bug-stray-copies.md): a council that had forgotten a snapshot inherited a copy that was never entered.
+- [An outdated order](bug-outdated-order.md): `order snapshot` didn't notice a recovery, and a forgotten order was taken again.
+- [A rollback without room](bug-rollback-without-room.md): parts that waited for room could never be exported.
+- [An ordered snapshot without room](bug-ordered-snapshot-without-room.md): automatic ones took what was freed for it.
+- [An import stalled when a snapshot fell due](bug-import-and-snapshot.md)
+
+### Leaders and voters that lie
+
+- [Two replicas](bug-two-replicas.md): together they can erase a council's parts.
+- [A leader had every copy of a shard deleted](bug-dropped-for-no-save.md)
+- [One member put a part beyond a rollback](bug-beyond-a-rollback.md)
+- [A leader forged snapshots, and used up their room](bug-forged-snapshots.md)
+- [A leader's last acts](bug-a-leaders-last-acts.md): more ways in which it could outlast its ban.
+- [Unrepaired snapshots](bug-unrepaired-snapshots.md): a lying leader let their copies dwindle.
 - [A leader that neglected parts led until it was banned](bug-neglected-parts.md): its followers now elect another, and accuse nobody.
+- [Neglected snapshots](bug-neglected-snapshots.md): a lying leader had another council drop the last complete one.
+- [A leader that recorded no saves was never accused](bug-ignored-saves.md)
+- [A reader stayed with a deposed liar](bug-reader-stays-with-a-liar.md)
+
+### Owners and trainers that lie
+
+- [Liars that need recomputing](bug-needs-recomputing.md): the patient owner, and one of only two trainers. Both are open.
+- [Crude noise was saved after a minute of unsaved training](bug-crude-noise.md)
+- [A new leader believed any claim of time, and a young part any age](bug-claims-of-time.md)
+- [An owner's false age or step outlived it](bug-what-an-heir-inherits.md)
+- [An owner that saved nothing more](bug-unsaving-owner.md): it kept its parts until it was banned.
+- [A shard's owner could stall training or frame trainers](bug-shard-owners.md): and newcomers believed any lender.
+- [One trainer's flood made the others count for nothing](bug-floods.md): three estimates went by gradients, and not by members.
 - [One member had honest members named for a week](bug-framed-members.md)
-- [A partial lookup](bug-partial-lookup.md): a node that held some of a key's records called them all.
-- [Lookups that passed over a key's servers said that live experts had no host](bug-lookups-past-silent-servers.md)
-- [An unconfirmed heir](bug-unconfirmed-heir.md): the checker of joins took it for a running owner.
+- [A slow trainer was accused](bug-slow-trainer-accused.md): stale gradients looked reversed.
+
+### Abuse of the network
+
+- [Gigabytes for a client, and stalled uploads](bug-memory-budget.md): what the net's budget missed.
+- [Waiting handlers](bug-waiting-handlers.md): they took the memory budget, and QUIC's buffers were outside it.
+- [Callers that lose their replies, and requests that never come](bug-lossy-callers.md): two cheap ways to take a node's link.
+- [Reflection](bug-reflection.md): replies, relayed packets and a mirror's redirects went to any address.
 - [False sleep](bug-false-sleep.md): one member's timestamps stopped every host.
 - [A busy impostor](bug-busy-impostor.md): it hid an expert from new clients.
 - [One member's records](bug-one-members-records.md): a hidden host, a full store, and a dead host that stays listed.
 - [Late bans](bug-late-bans.md): a connected client never heard of them.
-- [Reflection](bug-reflection.md): replies, relayed packets and a mirror's redirects went to any address.
-- [The upload limit](bug-upload-limit.md): a node sent a little more than it was allowed.
-- [Memory under churn](bug-memory-under-churn.md): the heap counted for 72 minutes; the rise was the allocator's.
-- [Waiting handlers](bug-waiting-handlers.md): they took the memory budget, and QUIC's buffers were outside it.
-- [Dead hosts in lookups](bug-dead-hosts-listed.md): on one member's word, or after a sleep.
-- [Lookups left out live hosts](bug-lookups-left-out-live-hosts.md): a paused owner counted as dead, and a read after a sleep took 6 s.
 - [Pure clients](bug-pure-clients.md): seven things that were shared by key and not by member.
 - [Banned keys and relays](bug-banned-keys-and-relays.md): they could take a relay's share and its places.
+
+### Late calls, joins and lookups
+
+- [Waits before the deadline](bug-waits-before-the-deadline.md): the pacer and `RemoteMoE` held calls before their 3 s began.
+- [A suddenly starved node](bug-sudden-starvation.md): late calls, and where the limit lies.
+- [Late joins through a flooded downlink](bug-late-joins-and-floods.md): also in a rollback, and links of 2 Mbps.
+- [A reader on a slow link blamed the council](bug-slow-reader-blames-the-council.md): its own fetches kept the answer out.
+- [A partial lookup](bug-partial-lookup.md): a node that held some of a key's records called them all.
+- [Lookups that passed over a key's servers said that live experts had no host](bug-lookups-past-silent-servers.md)
+- [Lookups left out live hosts](bug-lookups-left-out-live-hosts.md): a paused owner counted as dead, and a read after a sleep took 6 s.
+- [Dead hosts in lookups](bug-dead-hosts-listed.md): on one member's word, or after a sleep.
 - [Routers that filter by address](bug-address-filters.md): their nodes passed for open.
 - [Unreachable hosts](bug-unreachable-hosts.md): false openness, deaf relays and new addresses.
 - [A partition that never merged](bug-partition-never-merges.md): both sides had given up on each other.
-- [Rows of odd widths were not rotated](bug-odd-widths.md)
-- [A reader stayed with a deposed liar](bug-reader-stays-with-a-liar.md)
-- [Nine stories that failed on other seeds](bug-stories-on-other-seeds.md)
-- [A download that was never confirmed](bug-unconfirmed-downloads.md): it didn't wait for what a review had adopted to be saved.
-- [A save that one member remembers](bug-one-members-memory.md): a review didn't wait for it, and a census came to believe a false one.
-- [A give-up in a review](bug-give-up-in-a-review.md): it let a version fall, and stayed in force.
-- [A give-up that found a later checkpoint](bug-give-up-finds-more.md): nobody warned, and the save's copies were dropped.
-- [Neglected snapshots](bug-neglected-snapshots.md): a lying leader had another council drop the last complete one.
-- [An ordered snapshot without room](bug-ordered-snapshot-without-room.md): automatic ones took what was freed for it.
-- [A forgotten give-up](bug-forgotten-give-up.md): its saves looked like a second council's.
-- [Councils that need an order](bug-councils-that-need-an-order.md): a founder's empty disk is mended, and a smaller quorum is not safe.
-- [Biases at their limit](bug-biases-at-their-limit.md): where each expert had few rows, all of them rose.
-- [A full disk counted as a restart](bug-full-disk-restart.md): a voter that had forgotten nothing came back unsure.
-- [An owner that saved nothing more](bug-unsaving-owner.md): it kept its parts until it was banned.
-- [Work that waited for a suspended council was dropped](bug-council-stood-still.md): its owner claimed time that the leader's clock had not seen.
-- [A handover that no holder took dropped its steps](bug-handover-without-holders.md): after 45 s, though its owner was alive and had them.
+
+### The text
+
+- [Copies of the text](bug-text-copies.md): a holder that lies, a piece that stayed at three, and lost text that was added again.
+- [Text](bug-text.md): lost after `add-data`, called safe on one disk, or never called safe.
+- [False claims kept a piece of the text from being copied](bug-false-claims-of-text.md)
+- [One false claim hid that a piece of the text was lost](bug-hidden-loss-of-text.md)
+- [One member's pleas stopped the copying of the text](bug-pleas.md)
+
+### Orders and keys
+
+- [Orders that were reported as given were lost](bug-lost-orders.md)
+- [An order that one member had taken](bug-order-taken-by-one.md): it was reported as given.
+- [`replace-key` from a backup destroyed the key and left the thief in charge](bug-replace-key.md)
+- [The issuer of a member that stayed only a moment was forgotten](bug-brief-members-issuer.md)
+- [An order was refused just after `replace-key` was killed](bug-half-spread-replacement.md)
+- [`passphrase` wrote the old key over the new one](bug-old-key-written-back.md)
+- [A killed `init`](bug-cut-off-init.md): one that was cut off at its very end couldn't be repeated.
+
+### Exports and Python
+
+- [An export could be zeros, half replaced, or a mixture across a rollback](bug-exports.md)
+- [After a power cut, an export replaced a good one with a file that had no header](bug-export-without-a-header.md)
+- [An export without links](bug-swap-without-links.md): a kill during the swap left no model, on Windows and FAT.
+- [The exported model ignored its arguments](bug-ignored-arguments.md): wrong losses and gradients in `transformers`.
+- [`RemoteMoE` returned a wrong gradient, and other faults of the Python client](bug-python-gradients.md)
+- [The example's loss jumped about](bug-example-loss.md): it lacked a norm.
+
+### A volunteer's computer
+
+- [A node forgot its limits, or stopped for a full disk or a missing key](bug-starting-and-resting.md)
+- [Other users of a computer could read a key and delete a node](bug-other-users.md)
+- [A clock that jumped ahead](bug-clock-ahead.md): it cleared the month's count of traffic.
+- [The upload limit](bug-upload-limit.md): a node sent a little more than it was allowed.
+- [A crash in the background](bug-background-crash.md): the node stayed down.
+- [A half-written file](bug-half-written.md): it warned for good.
+- [Memory under churn](bug-memory-under-churn.md): the heap counted for 72 minutes; the rise was the allocator's.
+
+### Tests and judges
+
 - [Blind judges](bug-blind-judges.md): what the simulator passed or never drew, and tests that trained on the project's own text.
+- [Eleven tests that were loosened after a failure](bug-loosened-tests.md): which are right as they are, and how the others were restored.
+- [Nine stories that failed on other seeds](bug-stories-on-other-seeds.md)
 - [Two stranded councils got no order](bug-stranded-seeds.md): the simulator's judges missed a change of voters, and took a liar for a spare.
-- [A part that stayed damaged](bug-damaged-for-good.md): its owner kept it unsaved, and an attack had been narrowed so that no seed showed it.
-- [Owners stopped during a review](bug-owners-stop-in-a-review.md): an expert that waited longer than the others is served by nobody, and why that stays.
+- [An unconfirmed heir](bug-unconfirmed-heir.md): the checker of joins took it for a running owner.
 - [The judge of joins and experts that wait for room](bug-joins-to-waiting-experts.md): it called such a join late, though the expert had no owner.
-- [No list of snapshots after a recovery](bug-reader-after-a-recovery.md): a reader that knew the leader never learned of its new generation.
+- [Two tests of the commands could choose the same port](bug-ports-of-tests.md)
