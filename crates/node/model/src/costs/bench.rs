@@ -71,13 +71,16 @@ impl Bench {
         let (model, mut watch) = (Arc::new(spec.clone()), Stopwatch { cpu_time, laps: BTreeMap::new() });
         time_experts(&model, &mut watch);
         let shard_len = time_shard(&model, &mut watch);
-        time_trunk(spec, &mut watch);
+        let gradients_s = time_trunk(spec, &mut watch).as_secs_f64();
 
         let mut kernels = BTreeMap::<_, Vec<_>>::new();
         for ((kernel, count), (total, laps)) in watch.laps {
             kernels.entry(kernel).or_default().push((count, total.as_secs_f64() / f64::from(laps)));
         }
-        Self::of(Costs { model: spec.clone(), shard_len, kernels, serial_share: None })
+        for (_, seconds) in kernels.entry(Kernel::ShardCompress).or_default() {
+            *seconds += gradients_s * shard_len as f64 / spec.trunk_params() as f64;
+        }
+        Self::of(Costs { model: spec.clone(), shard_len, kernels, serial_share: None }, gradients_s)
     }
 
     /// Times the trunk again on a few cores, if the machine has several, and solves Amdahl's law for its serial
@@ -90,21 +93,20 @@ impl Bench {
                 (&self.costs.model, Stopwatch { cpu_time: elapsed, laps: BTreeMap::new() });
             pool.install(|| time_trunk(spec, &mut watch));
             let spread_s: f64 = watch.laps.values().map(|(total, _)| total.as_secs_f64()).sum();
-            let (alone_s, cores) = (self.ms_per_token.trunk * spec.context as f64 / 1e3, cores as f64);
+            let (alone_s, cores) = (stages_s(&self.costs), cores as f64);
             ((cores * spread_s / alone_s - 1.0) / (cores - 1.0)).clamp(0.0, 1.0)
         });
         self
     }
 
-    fn of(costs: Costs) -> Self {
+    fn of(costs: Costs, gradients_s: f64) -> Self {
         let (spec, ms) =
             (&costs.model, |kernel, count| 1e3 * costs.seconds(kernel, count).unwrap_or(f64::NAN));
-        let rounds = spec.rounds as f64 * (ms(Kernel::TrunkForward, 1.0) + ms(Kernel::TrunkBackward, 1.0));
         let call = ms(Kernel::ExpertForward, USUAL_ROWS) + ms(Kernel::ExpertBackward, USUAL_ROWS);
         let steps = f64::from(spec.experts()) * ms(Kernel::ExpertStep, 1.0)
             + spec.trunk_params() as f64 / costs.shard_len as f64 * ms(Kernel::ShardStep, 1.0);
         let each = TokenCost {
-            trunk: (rounds + ms(Kernel::TrunkLoss, 1.0)) / spec.context as f64,
+            trunk: 1e3 * (stages_s(&costs) + gradients_s) / spec.context as f64,
             experts: spec.visits_per_token() as f64 * call / USUAL_ROWS,
             optimizers: steps / TOKENS_PER_OPTIMIZER_STEP,
         };
@@ -113,6 +115,13 @@ impl Bench {
         let cpu_ms_per_token = each.trunk + each.experts + each.optimizers;
         Self { cpu_ms_per_token, ms_per_token: each, devices: vec![cpu], costs }
     }
+}
+
+/// All that a step of one sequence waits for.
+fn stages_s(costs: &Costs) -> f64 {
+    let seconds = |kernel| costs.seconds(kernel, 1.0).unwrap_or(f64::NAN);
+    let round = seconds(Kernel::TrunkForward) + seconds(Kernel::TrunkBackward);
+    costs.model.rounds as f64 * round + seconds(Kernel::TrunkLoss)
 }
 
 struct Stopwatch<Clock> {
@@ -205,12 +214,18 @@ fn time_shard(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration
 }
 
 /// One sequence, with experts that send back what they get. The first pass touches memory, and is not counted.
-fn time_trunk(spec: &ModelSpec, watch: &mut Stopwatch<impl Fn() -> Duration>) {
+/// Returns the time of forming the weights' gradients, which is no stage's.
+fn time_trunk(spec: &ModelSpec, watch: &mut Stopwatch<impl Fn() -> Duration>) -> Duration {
     let (trunk, routes, mut rng) = (Trunk::initial(spec), Routes::full(spec), spec.rng("bench", 2));
     let (width, bits) = (spec.expert_width, spec.precision());
     let across_the_wire = |rows: &[f32], bits| Some(Quantized::new(rows, width, bits).values());
     let mut warming = Stopwatch { cpu_time: &watch.cpu_time, laps: BTreeMap::new() };
-    let mut laps = BTreeMap::new();
+    let (mut laps, mut gradients) = (BTreeMap::new(), Duration::ZERO);
+    let form_gradients = |pass: &mut Pass| {
+        let began = (watch.cpu_time)();
+        pass.take_gradients().for_each(|gradient| drop(black_box(gradient)));
+        (watch.cpu_time)().saturating_sub(began)
+    };
     for _ in 0..2 {
         let text = (0..=spec.context).map(|_| rng.random_range(0..spec.vocab as u32));
         let mut pass = Pass::begin(&trunk, Batch::new(text.collect(), spec.context));
@@ -220,17 +235,19 @@ fn time_trunk(spec: &ModelSpec, watch: &mut Stopwatch<impl Fn() -> Duration>) {
                 pass.combine(visits.iter().map(|visit| across_the_wire(&visit.rows, bits.input)).collect());
             });
         }
-        warming.time(Kernel::TrunkLoss, 1, || (pass.loss(), pass.take_gradients().map(black_box).count()));
+        warming.time(Kernel::TrunkLoss, 1, || pass.loss());
+        gradients = form_gradients(&mut pass);
         for _ in 0..spec.rounds {
             warming.time(Kernel::TrunkBackward, 1, || {
                 let sent = pass.output_gradients().into_iter();
                 pass.backward(sent.map(|rows| across_the_wire(&rows?, bits.output_gradient)).collect());
-                pass.take_gradients().map(black_box).count()
             });
+            gradients += form_gradients(&mut pass);
         }
         laps = std::mem::take(&mut warming.laps);
     }
     watch.laps.extend(laps);
+    gradients
 }
 
 #[test]
@@ -240,6 +257,6 @@ fn every_kernel_is_timed_and_a_token_costs_its_share_of_each() {
     let bench = Bench::run(&ModelSpec::tiny(), || now.replace(now.get() + Duration::from_millis(1)));
     assert_eq!(bench.costs.check(), Ok(()));
     let TokenCost { trunk, experts, .. } = bench.ms_per_token;
-    // Three stages for 64 tokens, and 8 visits of two calls for 8 rows.
-    assert!((trunk - 3.0 / 64.0).abs() < 1e-9 && (experts - 2.0).abs() < 1e-9, "{trunk} {experts}");
+    // Three stages and two stages' gradients for 64 tokens, and 8 visits of two calls for 8 rows.
+    assert!((trunk - 5.0 / 64.0).abs() < 1e-9 && (experts - 2.0).abs() < 1e-9, "{trunk} {experts}");
 }

@@ -29,7 +29,7 @@ pub enum Kernel {
     TrunkBackward,
     /// A trainer takes in a shard, by the number of deltas.
     ShardPull,
-    /// A trainer compresses a shard's gradient, and the owner accumulates it.
+    /// A trainer forms one sequence's gradient for a shard and compresses it, and the owner accumulates it.
     ShardCompress,
     ShardAccumulate,
 }

@@ -144,6 +144,7 @@ impl StoredMatrix<'_> {
 }
 
 /// For each of `N` positions, the token whose embedding fills these channels. Without one they are zero.
+#[derive(Clone)]
 pub struct Lookup {
     pub channels: Range<usize>,
     pub tokens: Vec<Option<u32>>,

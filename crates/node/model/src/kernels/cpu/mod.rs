@@ -2,6 +2,7 @@
 //! how many cores.
 
 mod attention;
+mod gradient;
 mod mamba;
 
 use std::ops::Range;
@@ -9,8 +10,9 @@ use std::sync::Arc;
 
 use faer::MatRef;
 
+use self::gradient::Gradient;
 use self::mamba::{MambaBlock, MambaState};
-use super::device::{Attention, Device, Lookup, Mixer, NORM_EPSILON, Normed, StoredMatrix, WeightGradient};
+use super::device::{Attention, Device, Lookup, Mixer, NORM_EPSILON, Normed, StoredMatrix};
 use super::matrix::{add_scaled, dot, scale, view};
 use super::product::{Operand, Precision};
 use super::simd::{softmax, with_simd};
@@ -93,18 +95,12 @@ impl Rows {
     }
 }
 
-impl WeightGradient for Rows {
-    fn rows(&self, rows: Range<usize>) -> Vec<f32> {
-        self.values[rows.start * self.columns..rows.end * self.columns].to_vec()
-    }
-}
-
 impl Device for Cpu {
     type Tensor = Rows;
     /// The backward passes recompute all that they need.
     type Kept = ();
     type MambaState = MambaState;
-    type Gradient = Rows;
+    type Gradient = Gradient;
 
     fn upload(&self, values: &[f32], columns: usize) -> Rows {
         Rows::new(values.to_vec(), columns)
@@ -140,12 +136,8 @@ impl Device for Cpu {
         Rows::new(h, width)
     }
 
-    fn embed_backward(&self, vocab: usize, lookups: &[Lookup], d_h: &Rows) -> Rows {
-        let mut d_table = vec![0.0; vocab * d_h.columns];
-        for_each_embedding(lookups, d_h.columns, |in_h, in_table| {
-            add_scaled(&mut d_table[in_table], 1.0, &d_h.values[in_h])
-        });
-        Rows::new(d_table, d_h.columns)
+    fn embed_backward(&self, _vocab: usize, lookups: &[Lookup], d_h: &Rows) -> Gradient {
+        Gradient::of_embedding(lookups.to_vec(), d_h.clone())
     }
 
     fn linear(&self, weights: StoredMatrix, x: &Rows) -> Rows {
@@ -162,8 +154,8 @@ impl Device for Cpu {
         self.with_operand(weights, |weights| self.product(d_y.view(), weights))
     }
 
-    fn weight_gradient(&self, x: &Rows, d_y: &Rows) -> Rows {
-        self.product(d_y.view().transpose(), x.view())
+    fn weight_gradient(&self, x: &Rows, d_y: &Rows) -> Gradient {
+        Gradient::of_linear(self.precision, x.clone(), d_y.clone())
     }
 
     fn add_bias(&self, rows: &mut Rows, bias: StoredMatrix) {
@@ -174,10 +166,10 @@ impl Device for Cpu {
         );
     }
 
-    fn bias_gradient(&self, d_rows: &Rows) -> Rows {
+    fn bias_gradient(&self, d_rows: &Rows) -> Gradient {
         let mut d_bias = vec![0.0; d_rows.columns];
         d_rows.values.chunks(d_rows.columns).for_each(|row| add_scaled(&mut d_bias, 1.0, row));
-        Rows::new(d_bias, 1)
+        Gradient::of_vector(d_bias)
     }
 
     fn norm(&self, x: &Rows) -> Normed<Rows> {
@@ -234,7 +226,7 @@ impl Device for Cpu {
         (Rows::new(output, mixer.sizes.inner_width()), ())
     }
 
-    fn mamba_backward(&self, mixer: Mixer, projected: &Rows, (): (), d_output: &Rows) -> (Rows, Rows) {
+    fn mamba_backward(&self, mixer: Mixer, projected: &Rows, (): (), d_output: &Rows) -> (Rows, Gradient) {
         let block = MambaBlock::new(mixer.sizes, &mixer.vectors.values());
         let (mut d_projected, mut d_vectors) = (Vec::new(), vec![0.0; mixer.sizes.vectors_len()]);
         let [sequences, d_outputs] =
@@ -242,7 +234,7 @@ impl Device for Cpu {
         for (sequence, d_output) in sequences.zip(d_outputs) {
             block.backward_in_spans(sequence, d_output, &mut d_projected, &mut d_vectors);
         }
-        (Rows::new(d_projected, projected.columns), Rows::new(d_vectors, 1))
+        (Rows::new(d_projected, projected.columns), Gradient::of_vector(d_vectors))
     }
 
     fn cross_entropy(&self, mut logits: Rows, targets: &[u32]) -> (f32, Rows) {
