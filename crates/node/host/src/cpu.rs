@@ -79,6 +79,12 @@ pub struct AdmittedWork<'a> {
     flops: f64,
 }
 
+impl AdmittedWork<'_> {
+    pub fn jobs_at_once(&self) -> usize {
+        self.lane.width(self.cpu.world.cores())
+    }
+}
+
 impl Drop for AdmittedWork<'_> {
     fn drop(&mut self) {
         let mut account = self.cpu.account.lock();

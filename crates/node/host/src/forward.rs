@@ -8,7 +8,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::Host;
 use crate::part::{ForwardResult, Part, QueuedForward, TrainingState};
-use crate::serve::CallCost;
+use crate::serve::{CallCost, answer_all};
 use crate::tickets::TicketRecord;
 
 impl Host {
@@ -23,15 +23,11 @@ impl Host {
             message.items.iter().map(|item| self.forward_cost(item, message.reply_bits)).collect();
         let admitted = self.admit(caller, Op::Forward, message.items.iter().map(|item| item.part), &costs);
 
-        let mut results = Vec::with_capacity(costs.len());
-        for (offset, (item, &cost)) in (0..).zip(message.items.into_iter().zip(&costs)) {
+        let calls = (0..).zip(message.items.into_iter().zip(costs.clone())).map(|(offset, (item, cost))| {
             let call = CallId { client: message.client, number: message.first_number.wrapping_add(offset) };
-            let result = match admitted {
-                Some(_) => self.forward_one(caller, call, item, message.reply_bits, cost).await,
-                None => Err(Refusal::Busy),
-            };
-            results.push(result);
-        }
+            self.forward_one(caller, call, item, message.reply_bits, cost)
+        });
+        let results = answer_all(admitted, calls).await;
         self.count_answers(&results, &costs);
         ForwardReply { results, notice: self.notice(&message.certificates_wanted, message.bookmarks.clone()) }
     }

@@ -28,11 +28,11 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::Host;
 use crate::part::{Accumulated, CheckedGradient, Part, QueuedBackward, TrainingState};
-use crate::serve::CallCost;
+use crate::serve::{CallCost, answer_all};
 
 /// Steps, hashes and checkpoints are bound by memory, and take about as long as this much arithmetic.
 const FLOPS_PER_WEIGHT: f64 = 200.0;
-/// The share of a core, or of a lower cap, that a node's experts' steps may take.
+/// The share that a node's experts' steps may take: of half of its cores, of one core if that is more, or of a lower cap.
 const STEPS_SHARE: f32 = 0.2;
 /// Without a cap, a step this short needs no rest: a host would need hundreds of such experts to fill a core.
 const CHEAP_STEP_MAX: Duration = Duration::from_millis(20);
@@ -54,14 +54,9 @@ impl Host {
             self.dropped_rows.lock().note_refused_gradients(self.net.member_behind(caller), rows);
         }
 
-        let mut results = Vec::with_capacity(costs.len());
-        for (item, &cost) in message.items.into_iter().zip(&costs) {
-            let result = match admitted {
-                Some(_) => self.backward_one(caller, item, message.reply_bits, cost).await,
-                None => Err(Refusal::Busy),
-            };
-            results.push(result);
-        }
+        let calls = message.items.into_iter().zip(costs.clone());
+        let calls = calls.map(|(item, cost)| self.backward_one(caller, item, message.reply_bits, cost));
+        let results = answer_all(admitted, calls).await;
         self.count_answers(&results, &costs);
         BackwardReply { results }
     }
@@ -245,7 +240,7 @@ impl Host {
             (false, true) => 1,
             _ => 0,
         };
-        spent.mul_f32(sharing as f32 / (STEPS_SHARE * cores)).min(REST_MAX)
+        spent.mul_f32(sharing as f32 / (STEPS_SHARE * cores.max(self.world.cores() / 2.0))).min(REST_MAX)
     }
 
     /// 5. Custody sees that the part's version has moved, and asks for this checkpoint to save.

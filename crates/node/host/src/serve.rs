@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::{Bits, Quantized};
@@ -35,6 +36,17 @@ pub(crate) struct CallCost {
     reply_bytes: usize,
     /// Zero for a shard.
     rows: usize,
+}
+
+/// Runs a message's calls, several at once where the node has the cores, or refuses them all if it was not admitted.
+pub(crate) async fn answer_all<T>(
+    admitted: Option<AdmittedWork<'_>>,
+    calls: impl Iterator<Item = impl Future<Output = Result<T, Refusal>>>,
+) -> Vec<Result<T, Refusal>> {
+    match admitted {
+        Some(work) => futures::stream::iter(calls).buffered(work.jobs_at_once()).collect().await,
+        None => calls.map(|_| Err(Refusal::Busy)).collect(),
+    }
 }
 
 impl Host {
