@@ -27,7 +27,7 @@ pub fn main(args: Args) -> Result<()> {
         "Timing `loom` on the processor, and on the graphics card. This takes about a minute, and 2 GB of memory."
     );
     let began = Instant::now();
-    let mut bench = Bench::run(&ModelSpec::loom(), || ProcessTime::now().as_duration())
+    let mut bench = Bench::run(&ModelSpec::loom_nemotron_h(), || ProcessTime::now().as_duration())
         .with_serial_share(|| began.elapsed());
     let card = time_card(&bench.costs.model);
     bench.devices.extend(card.iter().map(|(_, speed)| speed.clone()));
