@@ -31,13 +31,20 @@ pub(crate) struct Incarnations {
     pub outranked: Option<Incarnation>,
 }
 
-/// The ways to reach a node, which ICE calls candidates: its reflexive address, and its relayed ones.
+/// The ways to reach a node, which ICE calls candidates: its reflexive addresses, and its relayed ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Candidates {
-    pub address: Option<SocketAddr>,
-    /// Strangers can reach `address`.
-    pub open: bool,
+    /// IPv4's, and then IPv6's.
+    pub direct: [Option<PublicAddress>; 2],
     pub relays: [Option<RelayPath>; RELAYS],
+}
+
+/// Where peers see a node's packets of one address family come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicAddress {
+    pub address: SocketAddr,
+    /// Strangers can reach it.
+    pub open: bool,
 }
 
 /// A path to a node through a relay.
@@ -68,14 +75,31 @@ impl Contact {
         self.sequence
     }
 
-    /// The node's public address, as far as it knows it.
-    pub fn address(&self) -> Option<SocketAddr> {
-        self.candidates.address
+    /// The node's address in each family, as far as it knows them. IPv4's comes first.
+    pub fn public_addresses(&self) -> impl Iterator<Item = PublicAddress> + use<> {
+        self.candidates.direct.into_iter().flatten()
     }
 
-    /// Whether the node has shown that strangers can reach it at [`Contact::address`].
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        self.public_addresses().map(|public| public.address)
+    }
+
+    /// The first of its addresses.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.addresses().next()
+    }
+
+    /// Those at which strangers can reach it.
+    pub fn open_addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        self.public_addresses().filter(|public| public.open).map(|public| public.address)
+    }
+
     pub fn is_open(&self) -> bool {
-        self.candidates.open
+        self.open_addresses().next().is_some()
+    }
+
+    pub(crate) fn is_at(&self, address: SocketAddr) -> bool {
+        self.addresses().any(|own| own == address)
     }
 
     /// Checks the signature, which takes about 50 µs. [`crate::Net::learn`] does so only for a newer contact.

@@ -1,5 +1,6 @@
 //! The constants that several modules share, and the relations between them. Any other is beside its use.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 const fn ms(milliseconds: u64) -> Duration {
@@ -17,12 +18,14 @@ pub const QUIC_PACKET_BYTES: usize = 1200;
 pub const PACKET_DATA_BYTES: usize = QUIC_PACKET_BYTES - 32;
 /// The most that a handshake's envelope or a parity header adds to that.
 pub const ENVELOPE_BYTES_MAX: usize = 28;
-/// What each relay on the way adds. There are at most two.
+/// What each relay on the way adds, over IPv4. There are at most two. IPv6's longer addresses may leave no room for
+/// them, and the packet then goes in halves.
 pub const RELAY_ENVELOPE_BYTES: usize = 12;
 /// QUIC pads the first packet of a handshake to this.
 pub const INITIAL_PACKET_BYTES: usize = 1200;
 /// The IPv4 and UDP headers, which count against a link.
 pub const HEADER_BYTES: usize = 28;
+const IPV6_HEADER_BYTES: usize = 48;
 /// The packets that one parity packet covers. It costs a long message 6%.
 pub const PARITY_GROUP: usize = 16;
 /// A message of this many packets or more always gets parity (journal/tail-loss.md).
@@ -36,6 +39,10 @@ pub const PACKETS_PER_TURN: usize = 64;
 const _: () =
     assert!(QUIC_PACKET_BYTES + ENVELOPE_BYTES_MAX + 2 * RELAY_ENVELOPE_BYTES + HEADER_BYTES <= PATH_MTU);
 const _: () = assert!(INITIAL_PACKET_BYTES <= QUIC_PACKET_BYTES);
+
+pub fn header_bytes(peer: SocketAddr) -> usize {
+    if peer.is_ipv6() { IPV6_HEADER_BYTES } else { HEADER_BYTES }
+}
 
 // Connections.
 

@@ -186,6 +186,16 @@ impl Net {
         self.read(|transport| transport.connection_to(peer).is_some_and(|connection| connection.is_relayed()))
     }
 
+    /// The share of this node's live connections that pass through a relay. It is 0 for an open node, and nearly 1
+    /// behind a symmetric NAT when few members are open. Each relayed byte takes a second member's uplink.
+    pub fn relayed_share(&self) -> f32 {
+        self.read(|transport| {
+            let live =
+                || transport.connections.values().filter(|connection| connection.is_live(transport.now));
+            live().filter(|connection| connection.is_relayed()).count() as f32 / live().count().max(1) as f32
+        })
+    }
+
     pub fn round_trip(&self, peer: PeerId) -> Option<Duration> {
         self.read(|transport| transport.round_trip(peer))
     }

@@ -13,7 +13,7 @@ use crate::ASK_TIMEOUT;
 use crate::bootstrap::JoinRequest;
 use crate::state_file::StateFile;
 
-/// If each is up a third of the time, all are down once in 400,000 starts.
+/// If each is up a third of the time, all are down once in 400,000 starts. A peer with both families takes two places.
 const REMEMBERED_PEERS_MAX: usize = 32;
 /// Places that are kept for peers which have gone missing. They may be all that this node knows of the other side of
 /// a partition.
@@ -31,8 +31,7 @@ const FILE: StateFile<(Vec<SocketAddr>, [u8; 32])> = StateFile::new("peers", 1);
 /// Where strangers can reach the other members that this node believes alive, in a random order.
 pub(crate) fn open_addresses(net: &Net, dht: &Dht) -> Vec<SocketAddr> {
     let contacts = dht.peers().into_iter().filter_map(|peer| net.contact_of(peer));
-    let mut addresses: Vec<_> =
-        contacts.filter(|contact| contact.is_open()).filter_map(|open| open.address()).collect();
+    let mut addresses: Vec<_> = contacts.flat_map(|contact| contact.open_addresses()).collect();
     addresses.shuffle(&mut net.world().rng());
     addresses
 }

@@ -87,7 +87,11 @@ pub(crate) async fn join(
         let round_ends = deadline.map_or(round_ends, |deadline| deadline.min(round_ends));
         let try_address = |address| try_address(net, dht, organiser, address, round_ends);
         // Members who remember this node call on it, even if it has forgotten them and its invite is out of date.
-        let callers = net.peers().into_iter().filter_map(|peer| net.contact_of(peer)?.address());
+        let callers = net
+            .peers()
+            .into_iter()
+            .filter_map(|peer| net.contact_of(peer))
+            .flat_map(|caller| caller.addresses());
         let callers = callers.filter(|address| !addresses.contains(address)).take(CALLERS_DIALLED_MAX);
         let mut attempts: FuturesUnordered<_> =
             addresses.iter().copied().chain(callers).map(try_address).collect();

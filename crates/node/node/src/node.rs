@@ -72,7 +72,9 @@ pub struct NodeStatus {
     pub founding: String,
     pub compatibility: Compatibility,
     pub reachability: Reachability,
+    /// The first of `addresses`.
     pub address: Option<SocketAddr>,
+    pub addresses: Vec<hivemesh_net::PublicAddress>,
     pub uplink_bytes_per_s: u64,
     pub downlink_bytes_per_s: u64,
     pub flows: Flows,
@@ -384,6 +386,7 @@ impl Node {
             compatibility: net.compatibility(),
             reachability: net.reachability(),
             address: net.contact().address(),
+            addresses: net.contact().public_addresses().collect(),
             uplink_bytes_per_s: net.uplink_bytes_per_s(),
             downlink_bytes_per_s: net.downlink_bytes_per_s(),
             flows: net.flows(),
@@ -413,8 +416,8 @@ impl Node {
     /// An invite through members that can be reached now, this one first if it can. It is nobody's personal one.
     pub fn fresh_invite(&self) -> Invite {
         let Inner { net, dht, invite, .. } = &*self.0;
-        let own = Some(net.contact()).filter(|contact| contact.is_open()).and_then(|open| open.address());
-        let fresh = invite.with_addresses(own.into_iter().chain(address_book::open_addresses(net, dht)));
+        let own = net.contact().open_addresses();
+        let fresh = invite.with_addresses(own.chain(address_book::open_addresses(net, dht)));
         if fresh.addresses().is_empty() { invite.clone() } else { fresh }
     }
 

@@ -1,15 +1,15 @@
 //! The one string that a volunteer needs.
 
 use std::fmt;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 
 use data_encoding::BASE32_DNSSEC;
 use hivemesh_ids::{FoundingId, PeerId};
-use hivemesh_net::{Certificate, Identity};
+use hivemesh_net::{Certificate, Identity, is_public};
 use serde::{Deserialize, Serialize};
 
-/// Each costs an invite 11 characters, and it should fit on a line or two of a chat.
+/// Each costs an invite 11 characters, or 30 in IPv6, and it should fit on a line or two of a chat.
 const INVITE_ADDRESSES_MAX: usize = 6;
 
 /// Letters and digits only, like the rest, so that a double click selects the whole invite.
@@ -56,7 +56,15 @@ impl HostName {
     /// The addresses at which it could be dialled. This blocks and asks the real network, so a node never calls it.
     pub fn resolve(&self) -> Vec<SocketAddr> {
         let found = (self.name.as_str(), self.port).to_socket_addrs().into_iter().flatten();
-        found.filter(|found| found.is_ipv4() && found.port() != 0 && !found.ip().is_unspecified()).collect()
+        // A link-local address means nothing without its interface, which an invite can't name.
+        let is_link_local = |ip| matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local());
+        let found = found
+            .map(|found| found.ip().to_canonical())
+            .filter(|&ip| self.port != 0 && !ip.is_unspecified() && !is_link_local(ip));
+        let (ipv4, mut ipv6): (Vec<_>, Vec<_>) = found.partition(IpAddr::is_ipv4);
+        // Within a machine or a LAN, IPv4 is enough.
+        ipv6.retain(|&ip| ipv4.is_empty() || is_public(ip));
+        ipv4.into_iter().chain(ipv6).map(|ip| SocketAddr::new(ip, self.port)).collect()
     }
 }
 

@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 /// The largest UDP payload in a 1,500-byte IPv4 packet.
 pub const PACKET_BYTES_MAX: usize = 1472;
 
-/// A node's one UDP socket.
+/// A node's one UDP port, in one address family or in both.
 pub trait Socket: Send + Sync + 'static {
     /// Never blocks or fails: a packet that can't be sent is lost, as it might be at any later hop.
     fn send(&self, to: SocketAddr, packet: &[u8]);
@@ -32,4 +32,10 @@ pub trait Socket: Send + Sync + 'static {
     ) -> Poll<io::Result<(usize, SocketAddr)>>;
 
     fn local_addr(&self) -> SocketAddr;
+
+    /// The addresses from which packets to the internet would leave now: by IPv4, and by IPv6. A family that has no
+    /// route there has none.
+    fn routed_addrs(&self) -> [Option<SocketAddr>; 2] {
+        [None; 2]
+    }
 }

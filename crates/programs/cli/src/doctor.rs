@@ -1,8 +1,9 @@
 //! `hivemesh doctor`: a few checks, each with its remedy.
 
+use std::net::SocketAddr;
 use std::process::ExitCode;
 
-use hivemesh_net::{DialError, Flows, Reachability};
+use hivemesh_net::{DialError, Flows, Reachability, is_public};
 use hivemesh_node::{JoinError, NodeStatus};
 use serde::Serialize;
 
@@ -10,7 +11,7 @@ use crate::commands::local::Args;
 use crate::control::Control;
 use crate::home::Home;
 use crate::status::{State, Status, reach_in_words};
-use crate::{guest, words};
+use crate::{address, guest, words};
 
 /// Below these, `doctor` complains.
 const DISK_FREE_BYTES_MIN: u64 = 200_000_000;
@@ -101,9 +102,20 @@ fn version(refusal: Option<DialError>) -> Check {
 
 fn reach(status: &Status, node: &NodeStatus) -> Check {
     let port = status.port.unwrap_or_default();
-    let seen = node.address.map_or(String::new(), |address| format!("; peers see it at {address}"));
-    let forward = format!("turn on UPnP in your router, or forward UDP port {port} to this computer");
-    let check = Check::of("reach", reach_in_words(node.reachability) + &seen);
+    let addresses =
+        Vec::from_iter(node.addresses.iter().map(|public| public.address.to_string())).join(" and ");
+    let seen = if addresses.is_empty() { addresses } else { format!("; peers see it at {addresses}") };
+    let forward =
+        match [false, true].map(|is_ipv6| node.addresses.iter().any(|at| at.address.is_ipv6() == is_ipv6)) {
+            [_, false] => {
+                format!("turn on UPnP or IPv6 in your router, or forward UDP port {port} to this computer")
+            }
+            [true, true] => {
+                format!("turn on UPnP in your router, or forward or open UDP port {port} to this computer")
+            }
+            [false, true] => format!("open UDP port {port} to this computer in your router's IPv6 firewall"),
+        };
+    let check = Check::of("reach", reach_in_words(node) + &seen);
     match node.reachability {
         Reachability::Open | Reachability::BehindNat { symmetric: false, relays: 1.. } => check,
         Reachability::Unknown => check.failing_if(true, "Run `doctor` again in a few seconds."),
@@ -157,13 +169,36 @@ fn from_outside(home: &Home) -> Vec<Check> {
         Err(error) => {
             let finding = error.map_or_else(|other| other.to_string(), |error| error.to_string());
             let remedy = "Check that your firewall lets UDP out, then `hivemesh join` with a fresh invite.";
-            vec![Check::of("swarm", finding.split(';').next().unwrap_or_default()).failing_if(true, remedy)]
+            let check = Check::of("swarm", finding.split(';').next().unwrap_or_default());
+            vec![
+                other_family(invite.resolved().addresses(), &address::own())
+                    .unwrap_or(check.failing_if(true, remedy)),
+            ]
         }
     }
 }
 
+/// Fails if all the `invited` addresses are on the internet, and in the family that this machine's `own` lack.
+fn other_family(invited: &[SocketAddr], own: &[SocketAddr]) -> Option<Check> {
+    let is_out_of_reach = |to: &SocketAddr| {
+        is_public(to.ip()) && own.iter().all(|own| own.is_ipv6() != to.is_ipv6() && !own.ip().is_loopback())
+    };
+    let (theirs, ours) = if invited.first()?.is_ipv6() { ("IPv6", "IPv4") } else { ("IPv4", "IPv6") };
+    let check = Check::of(
+        "swarm",
+        format!("the invite has only {theirs} addresses, and this computer has only {ours}"),
+    );
+    let remedy = format!("Ask for an invite from a member that {ours} can reach, or turn on {theirs}.");
+    invited.iter().all(is_out_of_reach).then(|| check.failing_if(true, remedy))
+}
+
 fn never_let_in(invite: Option<hivemesh_run::Invite>) -> Check {
-    let leading_nowhere = invite.filter(|invite| invite.resolved().addresses().is_empty());
+    let invite = invite.map(|invite| invite.resolved());
+    if let Some(check) = invite.as_ref().and_then(|invite| other_family(invite.addresses(), &address::own()))
+    {
+        return check;
+    }
+    let leading_nowhere = invite.filter(|invite| invite.addresses().is_empty());
     match leading_nowhere.as_ref().and_then(|invite| invite.host_names().first()) {
         Some(host) => Check::of("swarm", format!("the invite's host name {:?} has no address", host.name))
             .failing_if(true, "Check that you are online, and ask the organiser whether that name is right."),
@@ -172,6 +207,20 @@ fn never_let_in(invite: Option<hivemesh_run::Invite>) -> Check {
             "Ask a member for a fresh invite. If that fails too, check that your firewall lets UDP out.",
         ),
     }
+}
+
+#[test]
+fn an_invite_in_the_other_family_is_named_as_the_cause() {
+    let finding = |invited: &str, own: &str| {
+        let parse =
+            |list: &str| Vec::from_iter(list.split(' ').map(|ip| SocketAddr::new(ip.parse().unwrap(), 9)));
+        other_family(&parse(invited), &parse(own)).map(|check| check.finding)
+    };
+    let said = finding("2001:db8::1", "192.168.1.2");
+    assert_eq!(said.unwrap(), "the invite has only IPv6 addresses, and this computer has only IPv4");
+    assert_eq!(finding("2001:db8::1 192.0.2.1", "192.168.1.2"), None);
+    assert_eq!(finding("2001:db8::1", "192.168.1.2 2001:db8::2"), None);
+    assert_eq!(finding("2001:db8::1", "127.0.0.1"), None);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A short-lived connection to a swarm, for commands that only read from it or send it an order.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,8 +65,7 @@ pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// Joins the swarm as a guest, under a throwaway key.
 pub async fn connect(invite: &Invite) -> Result<Guest> {
-    let socket =
-        Udp::bind(SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0))).context("can't open a UDP socket")?;
+    let socket = Udp::bind(SocketAddr::from((Udp::EVERYWHERE, 0))).context("can't open a UDP socket")?;
     let world = real::world(Arc::new(NoDisk));
     let invite = address::resolved(invite).await?;
     Ok(hivemesh_node::connect(world, Arc::new(socket), Identity::from_seed(rand::random()), &invite).await?)

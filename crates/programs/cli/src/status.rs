@@ -336,9 +336,13 @@ fn corpus_in_words(corpus: &CorpusStatus, has_imports: bool) -> String {
     }
 }
 
-pub fn reach_in_words(reachability: Reachability) -> String {
-    match reachability {
+pub fn reach_in_words(node: &NodeStatus) -> String {
+    let mut open = node.addresses.iter().filter(|public| public.open);
+    match node.reachability {
         Reachability::Unknown => "not tested yet".into(),
+        Reachability::Open if open.next().is_some_and(|first| first.address.is_ipv6()) => {
+            "open to everyone who has IPv6".into()
+        }
         Reachability::Open => "open to everyone".into(),
         Reachability::BehindNat { symmetric, relays } => {
             format!(
@@ -385,7 +389,7 @@ impl fmt::Display for Status {
         self.arithmetic.iter().try_for_each(|what| writeln!(f, "runs on   {what}"))?;
         if let Some(node) = &self.node {
             writeln!(f, "founding  {}", node.founding)?;
-            writeln!(f, "network   {}", reach_in_words(node.reachability))?;
+            writeln!(f, "network   {}", reach_in_words(node))?;
             writeln!(
                 f,
                 "saves     {} kept here, in {}",

@@ -67,8 +67,9 @@ impl Connection {
         let guest = worker.run(py, async move {
             let invite = world.compute(move || invite.resolved()).await;
             // A swarm on this machine alone is no reason for a firewall to ask questions.
-            let local = invite.addresses().iter().all(|address| address.ip().is_loopback());
-            let ip = IpAddr::from(if local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED });
+            let local =
+                invite.addresses().iter().all(|address| address.is_ipv4() && address.ip().is_loopback());
+            let ip = if local { IpAddr::from(Ipv4Addr::LOCALHOST) } else { Udp::EVERYWHERE };
             let socket = Udp::bind(SocketAddr::new(ip, 0)).map_err(|error| error.to_string())?;
             let identity = Identity::generate(&mut world.rng());
             let guest = hivemesh_node::connect(world, Arc::new(socket), identity, &invite).await;

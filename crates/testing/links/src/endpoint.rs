@@ -1,16 +1,16 @@
 use std::collections::{BTreeMap, VecDeque};
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{HEADER_BYTES, IN_FLIGHT_MAX, PACKET_BYTES_MAX, REORDER_HOLD};
+use crate::limits::{HEADER_BYTES, IN_FLIGHT_MAX, PACKET_BYTES_MAX, REORDER_HOLD, wire_bytes};
 use crate::nat::Router;
 use crate::path::milliseconds;
 use crate::queue::Queue;
-use crate::{Host, Internet, Nat, address};
+use crate::{Families, Host, Internet, Nat, address};
 
 /// A machine's own line.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Access {
     /// Larger packets, headers included, are silently dropped in both directions, as in a tunnel.
     pub mtu: usize,
     pub nat: Nat,
+    pub families: Families,
+    /// The router, if there is one, lets strangers' IPv6 packets in.
+    pub ipv6_pinhole: bool,
     /// How many flows the router can keep, if there is one.
     pub table_size: Option<u32>,
     /// How often the machine's public address has changed.
@@ -36,9 +39,22 @@ impl Access {
             queue_ms: 200.0,
             mtu: PACKET_BYTES_MAX,
             nat: Nat::Open,
+            families: Families::Ipv4,
+            ipv6_pinhole: false,
             table_size: None,
             moves: 0,
         }
+    }
+
+    /// The host's public address in each of its families.
+    pub fn addresses(self, host: Host) -> impl Iterator<Item = SocketAddr> {
+        let both = [host.address(self.moves).into(), host.ipv6_address(self.moves)];
+        both.into_iter().filter(move |&address| self.families.include(address))
+    }
+
+    /// Whether a router filters the packets of this address's family.
+    pub fn filters(self, address: SocketAddr) -> bool {
+        self.nat != Nat::Open && !(address.is_ipv6() && self.ipv6_pinhole)
     }
 }
 
@@ -52,8 +68,8 @@ pub enum Direction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Envelope {
     pub host: Host,
-    pub from: SocketAddrV4,
-    pub to: SocketAddrV4,
+    pub from: SocketAddr,
+    pub to: SocketAddr,
     /// When the packet reaches the receiver's router.
     pub arrives: Duration,
 }
@@ -129,9 +145,18 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
     /// The address that the machine itself sees, which behind a router is of no use to anyone else.
     pub fn local_address(&self) -> SocketAddr {
         match self.access.nat {
+            _ if self.access.families == Families::Ipv6 => self.host.ipv6_address(self.access.moves),
             Nat::Open => self.host.address(self.access.moves).into(),
             Nat::PortRestricted | Nat::Symmetric => address::PRIVATE.into(),
         }
+    }
+
+    /// What the machine sees in IPv4 and in IPv6.
+    pub fn local_addresses(&self) -> [Option<SocketAddr>; 2] {
+        [
+            Some(self.local_address()).filter(SocketAddr::is_ipv4),
+            self.access.addresses(self.host).find(SocketAddr::is_ipv6),
+        ]
     }
 
     /// An envelope for each copy of the packet that gets across: none, one or two.
@@ -164,21 +189,21 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
         payload_bytes: usize,
         aside: bool,
     ) -> Option<(Envelope, usize)> {
-        let (host, SocketAddr::V4(to)) = (Host::at(to), to) else { return None };
-        if payload_bytes + HEADER_BYTES > self.access.mtu {
+        let (host, bytes) = (Host::at(to), wire_bytes(to, payload_bytes));
+        if bytes > self.access.mtu {
             return None;
         }
-        let Access { up_mbps, queue_ms, nat, table_size, moves, .. } = self.access;
-        let mut from = self.host.address(moves);
+        let Access { up_mbps, queue_ms, nat, table_size, .. } = self.access;
+        let mut from = self.access.addresses(self.host).find(|own| own.is_ipv6() == to.is_ipv6())?;
         if aside {
             from.set_port(address::ASIDE_PORT);
-        } else if nat != Nat::Open {
+        } else if self.access.filters(to) {
             let port = self.router.map(nat, table_size, now, to, &mut self.rng);
             self.overflows += u64::from(port.is_none());
             from.set_port(port?);
         }
-        let Some(departs) = self.uplink.offer(now, payload_bytes, up_mbps, milliseconds(queue_ms)) else {
-            self.dropped_bytes[0] += (payload_bytes + HEADER_BYTES) as u64;
+        let Some(departs) = self.uplink.offer(now, bytes, up_mbps, milliseconds(queue_ms)) else {
+            self.dropped_bytes[0] += bytes as u64;
             return None;
         };
         let host = host.filter(|&host| !internet.blocks(self.host, host))?;
@@ -211,7 +236,11 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
     pub fn next_due(&self) -> Option<Duration> {
         self.in_downlink.front().map(|delivery| delivery.due).or_else(|| {
             let (envelope, packet) = self.in_flight.values().next()?;
-            Some(self.downlink.finish(envelope.arrives, packet.as_ref().len(), self.access.down_mbps))
+            Some(self.downlink.finish(
+                envelope.arrives,
+                wire_bytes(envelope.from, packet.as_ref().len()),
+                self.access.down_mbps,
+            ))
         })
     }
 
@@ -234,33 +263,32 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
             Direction::Up => (&mut self.uplink, self.access.up_mbps),
             Direction::Down => (&mut self.downlink, self.access.down_mbps),
         };
-        queue.offer(now, payload_bytes, mbps, milliseconds(self.access.queue_ms))
+        queue.offer(now, payload_bytes + HEADER_BYTES, mbps, milliseconds(self.access.queue_ms))
     }
 
     fn queue_arrivals(&mut self, now: Duration) {
         let Access { down_mbps, queue_ms, .. } = self.access;
         while let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now) {
             let (envelope, packet) = first.remove();
-            let bytes = packet.as_ref().len();
-            if !self.admits(&envelope) || bytes + HEADER_BYTES > self.access.mtu {
+            let bytes = wire_bytes(envelope.from, packet.as_ref().len());
+            if !self.admits(&envelope) || bytes > self.access.mtu {
                 continue;
             }
             let due = self.downlink.offer(envelope.arrives, bytes, down_mbps, milliseconds(queue_ms));
             if due.is_none() {
-                self.dropped_bytes[1] += (bytes + HEADER_BYTES) as u64;
+                self.dropped_bytes[1] += bytes as u64;
             }
-            self.in_downlink.extend(due.map(|due| Delivery { from: envelope.from.into(), due, packet }));
+            self.in_downlink.extend(due.map(|due| Delivery { from: envelope.from, due, packet }));
         }
     }
 
     fn admits(&self, envelope: &Envelope) -> bool {
-        let own = self.host.address(self.access.moves);
-        match self.access.nat {
-            Nat::Open => envelope.to == own,
-            Nat::PortRestricted | Nat::Symmetric => {
-                envelope.to.ip() == own.ip()
-                    && self.router.admits(envelope.arrives, envelope.from, envelope.to.port())
-            }
+        let mut own = self.access.addresses(self.host);
+        if self.access.filters(envelope.to) {
+            own.any(|own| own.ip() == envelope.to.ip())
+                && self.router.admits(envelope.arrives, envelope.from, envelope.to.port())
+        } else {
+            own.any(|own| own == envelope.to)
         }
     }
 }

@@ -16,9 +16,9 @@ mod nat;
 mod path;
 mod queue;
 
-pub use address::Host;
+pub use address::{Families, Host};
 pub use endpoint::{Access, Delivery, Direction, Endpoint, Envelope};
 pub use internet::{Cut, Internet, PathOverride};
-pub use limits::{HEADER_BYTES, MAPPING_LIFE, PACKET_BYTES_MAX};
+pub use limits::{HEADER_BYTES, MAPPING_LIFE, PACKET_BYTES_MAX, wire_bytes};
 pub use nat::Nat;
 pub use path::{Distances, Path};

@@ -1,7 +1,13 @@
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// The IPv4 and UDP headers, which count against a link's rate.
 pub const HEADER_BYTES: usize = 28;
+
+/// A packet's size on the wire. IPv6's header is 20 bytes longer.
+pub fn wire_bytes(peer: SocketAddr, payload_bytes: usize) -> usize {
+    payload_bytes + HEADER_BYTES + if peer.is_ipv6() { 20 } else { 0 }
+}
 
 /// Ethernet's limit, headers included. Larger packets are dropped.
 pub const PACKET_BYTES_MAX: usize = 1500;

@@ -1,12 +1,13 @@
-//! A home router: it rewrites ports, and lets in only replies.
+//! A home router: it rewrites IPv4's ports, and lets in only replies.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddrV4;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::address::PORT;
 use crate::limits::MAPPING_LIFE;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +32,7 @@ struct Mapping {
 
 #[derive(Debug, Default)]
 pub(crate) struct Router {
-    by_peer: BTreeMap<SocketAddrV4, Mapping>,
+    by_peer: BTreeMap<SocketAddr, Mapping>,
     latest: Option<Mapping>,
     swept: Duration,
 }
@@ -43,7 +44,7 @@ impl Router {
         nat: Nat,
         table_size: Option<u32>,
         now: Duration,
-        peer: SocketAddrV4,
+        peer: SocketAddr,
         rng: &mut impl Rng,
     ) -> Option<u16> {
         let is_full = |by_peer: &BTreeMap<_, _>| {
@@ -59,17 +60,20 @@ impl Router {
         let alive = |mapping: &Mapping| mapping.expires > now;
         let own = self.by_peer.get(&peer).copied().filter(alive);
         let shared = self.latest.filter(alive).filter(|_| nat == Nat::PortRestricted);
+        let kept_port = if peer.is_ipv6() { Some(PORT) } else { own.or(shared).map(|mapping| mapping.port) };
         let mapping = Mapping {
-            port: own.or(shared).map_or_else(|| rng.random_range(10_000..60_000), |mapping| mapping.port),
+            port: kept_port.unwrap_or_else(|| rng.random_range(10_000..60_000)),
             opened: own.map_or(now, |mapping| mapping.opened),
             expires: now + MAPPING_LIFE,
         };
         self.by_peer.insert(peer, mapping);
-        self.latest = Some(mapping);
+        if peer.is_ipv4() {
+            self.latest = Some(mapping);
+        }
         Some(mapping.port)
     }
 
-    pub fn admits(&self, at: Duration, peer: SocketAddrV4, port: u16) -> bool {
+    pub fn admits(&self, at: Duration, peer: SocketAddr, port: u16) -> bool {
         let fits =
             |mapping: &Mapping| mapping.port == port && (mapping.opened..mapping.expires).contains(&at);
         self.by_peer.get(&peer).is_some_and(fits)

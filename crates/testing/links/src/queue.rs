@@ -1,7 +1,5 @@
 use std::time::Duration;
 
-use crate::limits::HEADER_BYTES;
-
 /// A drop-tail queue in front of a wire. It needs to remember only when the wire falls free.
 #[derive(Debug, Default)]
 pub(crate) struct Queue {
@@ -10,8 +8,8 @@ pub(crate) struct Queue {
 
 impl Queue {
     /// When a packet that is offered at `now` would be all the way through.
-    pub fn finish(&self, now: Duration, payload_bytes: usize, mbps: f64) -> Duration {
-        let bits = 8 * (payload_bytes + HEADER_BYTES);
+    pub fn finish(&self, now: Duration, wire_bytes: usize, mbps: f64) -> Duration {
+        let bits = 8 * wire_bytes;
         self.free_at.max(now) + Duration::from_nanos((bits as f64 * 1e3 / mbps) as u64)
     }
 
@@ -19,14 +17,14 @@ impl Queue {
     pub fn offer(
         &mut self,
         now: Duration,
-        payload_bytes: usize,
+        wire_bytes: usize,
         mbps: f64,
         depth: Duration,
     ) -> Option<Duration> {
         if self.free_at > now + depth {
             return None;
         }
-        self.free_at = self.finish(now, payload_bytes, mbps);
+        self.free_at = self.finish(now, wire_bytes, mbps);
         Some(self.free_at)
     }
 }

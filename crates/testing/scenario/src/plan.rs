@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hivemesh_history::{RecordedMember, RecordedRole};
-use hivemesh_links::{Access, Distances, Host, Internet, Nat, Path};
+use hivemesh_links::{Access, Distances, Families, Host, Internet, Nat, Path};
 use hivemesh_world::Rng;
 use rand::seq::SliceRandom;
 use rand::{Rng as _, SeedableRng};
@@ -135,6 +135,14 @@ fn add_members(
         nats[open] = nats[0];
         nats[0] = 0;
     }
+    let ipv6 = links.ipv6;
+    let ipv4_alone = (1.0 - ipv6.beside_ipv4 - ipv6.alone).max(0.0);
+    let mut families = deal("families", &[ipv4_alone, ipv6.beside_ipv4, ipv6.alone]);
+    if first == 0 && ipv6.alone > 0.0 && ipv6.alone < 1.0 {
+        // Everyone must be able to join through the founder.
+        families[0] = 1;
+    }
+    let firewalls = deal("firewalls", &[ipv6.open, 1.0 - ipv6.open]);
     let small_share = links.small_routers.map_or(0.0, |routers| routers.share);
     let small = deal("small routers", &[small_share, 1.0 - small_share]);
     members.extend((0..count).map(|index| {
@@ -148,6 +156,8 @@ fn add_members(
             mtu: links.mtu,
             nat: [Nat::Open, Nat::PortRestricted, Nat::Symmetric][nats[index].max(is_small.into())],
             table_size: links.small_routers.filter(|_| is_small).map(|routers| routers.flows),
+            families: [Families::Ipv4, Families::Both, Families::Ipv6][families[index]],
+            ipv6_pinhole: firewalls[index] == 0 && !is_small,
             moves: 0,
         };
         PlannedMember {

@@ -153,9 +153,9 @@ impl Machine {
         self.0.running.lock().clone()
     }
 
-    /// Its public address, which is of no use to others if it is behind a router.
+    /// Its first public address, which is of no use to others if it is behind a router.
     pub fn address(&self) -> SocketAddr {
-        self.0.host.address(self.access().moves).into()
+        self.access().addresses(self.0.host).next().expect("it has one family at least")
     }
 
     /// Packets to the old address vanish from now on.

@@ -53,8 +53,8 @@ impl State {
     pub fn set_links(&mut self, links: Links) {
         self.internet.path = links.path();
         for Port { endpoint, .. } in &mut self.ports {
-            let Access { mtu, nat, table_size, moves, .. } = endpoint.access();
-            endpoint.set_access(Access { mtu, nat, table_size, moves, ..links.draw_access(&mut self.rng) });
+            let Access { up_mbps, down_mbps, queue_ms, .. } = links.draw_access(&mut self.rng);
+            endpoint.set_access(Access { up_mbps, down_mbps, queue_ms, ..endpoint.access() });
         }
         self.links = links;
     }
@@ -109,7 +109,7 @@ impl SimSocket {
         self.process.processor.lock().spend(PACKET);
         let State { internet, ports, .. } = &mut *self.network.state.lock();
         let own = &mut ports[self.host.index()];
-        own.sent_bytes += (packet.len() + hivemesh_links::HEADER_BYTES) as u64;
+        own.sent_bytes += hivemesh_links::wire_bytes(to, packet.len()) as u64;
         for mut envelope in own.endpoint.send(internet, self.network.executor.now(), to, packet.len()) {
             let Some(port) = ports.get_mut(envelope.host.index()) else { continue };
             envelope.from.set_port(other_port.unwrap_or(envelope.from.port()));
@@ -150,5 +150,9 @@ impl Socket for SimSocket {
 
     fn local_addr(&self) -> SocketAddr {
         self.network.state.lock().ports[self.host.index()].endpoint.local_address()
+    }
+
+    fn routed_addrs(&self) -> [Option<SocketAddr>; 2] {
+        self.network.state.lock().ports[self.host.index()].endpoint.local_addresses()
     }
 }

@@ -69,7 +69,7 @@ impl Engine {
             driver: None,
             unread_since: None,
             calls: CallLayer::new(transport.now),
-            nat: NatTraversal::new(transport.peers.own().address(), transport.now, probe_key),
+            nat: NatTraversal::new(transport.peers.own(), transport.now, probe_key),
             tick_due: transport.now + TICK,
             closed: false,
             ban_listener: None,
@@ -98,7 +98,8 @@ impl Engine {
             self.close_connection(number, CloseCode::Idle.into());
         }
         self.calls.tick(&mut self.transport);
-        self.transport.tick_connections(!self.nat.may_be_filtered(self.transport.now));
+        let now = self.transport.now;
+        self.transport.tick_connections(|peer| self.nat.may_filter(now, peer));
         self.nat.tick(&mut self.transport);
         self.transport.detect_isolation();
     }

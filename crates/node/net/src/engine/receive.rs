@@ -17,6 +17,25 @@ use crate::wire::message::{CloseCode, ControlMessage};
 impl Engine {
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8]) {
         let purpose = match self.transport.link.envelope().read(bytes) {
+            Ok(Packet::Half(half)) => match self.transport.link.halves.join(from, half) {
+                Some(whole) => {
+                    self.receive_whole(from, self.transport.link.envelope().read(&whole), whole.len())
+                }
+                None => Some(Purpose::Relay),
+            },
+            packet => self.receive_whole(from, packet, bytes.len()),
+        };
+        let purpose = purpose.unwrap_or(Purpose::Calls);
+        self.transport.link.count_received(self.transport.now, from, bytes.len(), purpose);
+    }
+
+    fn receive_whole(
+        &mut self,
+        from: SocketAddr,
+        packet: Result<Packet, UnreadablePacket>,
+        bytes: usize,
+    ) -> Option<Purpose> {
+        match packet {
             Ok(Packet::Forward { to, inner }) => {
                 self.nat.server.forward(&mut self.transport, from, to, inner);
                 Some(Purpose::Relay)
@@ -28,13 +47,8 @@ impl Engine {
             Ok(Packet::Forwarded { from: remote, inner }) => {
                 self.receive_relayed(RelayPath { relay: from, remote }, inner)
             }
-            packet => self.receive_on(Route::Direct(from), packet, bytes.len()),
-        };
-        self.transport.link.count_received(
-            self.transport.now,
-            bytes.len(),
-            purpose.unwrap_or(Purpose::Calls),
-        );
+            packet => self.receive_on(Route::Direct(from), packet, bytes),
+        }
     }
 
     /// A packet may cross two relays, if its sender has no flow to spare for the receiver's relay and so goes through
@@ -107,6 +121,7 @@ impl Engine {
             }
             Ok(
                 Packet::KeepAlive
+                | Packet::Half(_)
                 | Packet::Introduce { .. }
                 | Packet::Forward { .. }
                 | Packet::Forwarded { .. },
@@ -196,6 +211,7 @@ impl Engine {
                 if transport.on_hello(number, *contact).is_err() {
                     self.close_connection(number, CloseCode::Misbehaved.into());
                 } else if is_first {
+                    nat.on_greeted(transport);
                     calls.accept_requests(transport, number);
                 }
             }

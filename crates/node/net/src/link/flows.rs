@@ -51,13 +51,8 @@ impl FlowTable {
         fits
     }
 
-    /// The relay for packets to `to`. Each has about half of the addresses.
-    pub(super) fn relay_for(&self, to: SocketAddr) -> Option<SocketAddr> {
-        let last_byte = match to {
-            SocketAddr::V4(to) => to.ip().octets()[3],
-            SocketAddr::V6(to) => to.ip().octets()[15],
-        };
-        self.relays.iter().flatten().cycle().nth(usize::from(last_byte % 2)).copied()
+    pub(super) fn relays(&self) -> impl Iterator<Item = &SocketAddr> + Clone {
+        self.relays.iter().flatten()
     }
 
     pub(super) fn expire(&mut self, now: Instant) {

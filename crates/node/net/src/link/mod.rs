@@ -1,6 +1,7 @@
 //! The node's socket and its pacer. Every byte in or out passes here, and is counted.
 
 mod batch;
+mod bridges;
 mod flows;
 mod tally;
 mod written;
@@ -16,18 +17,31 @@ pub use flows::Flows;
 
 use crate::Purpose;
 use crate::handles::ConnectionNumber;
-use crate::limits::HEADER_BYTES;
+use crate::limits::{PATH_MTU, header_bytes};
 use crate::pace::{BackOff, Downlink, Rtt, StandingQueue, Uplink, Utilisation, Witnesses, with_parity};
 use crate::quic::AckReport;
 use crate::wire::envelope::{Packet, PacketCodec, Route, id_prefix};
+use crate::wire::halves::Halves;
 use crate::wire::parity::RecentPackets;
 use batch::Batch;
+use bridges::Bridges;
 use flows::FlowTable;
 use tally::Tally;
 use written::WrittenTo;
 
 /// The share of each direction that a node keeps to while it backs off (journal/backing-off.md).
 const BACKED_OFF_SHARE: f64 = 0.25;
+/// Pings and acknowledgements are no longer than this.
+const SHORT_PACKET_BYTES: usize = 128;
+
+/// The one of our two relays that takes packets for `to`. Each has about half of the addresses.
+fn relay_for<'a>(to: SocketAddr, relays: impl Iterator<Item = &'a SocketAddr> + Clone) -> Option<SocketAddr> {
+    let last_byte = match to {
+        SocketAddr::V4(to) => to.ip().octets()[3],
+        SocketAddr::V6(to) => to.ip().octets()[15],
+    };
+    relays.cycle().nth(usize::from(last_byte % 2)).copied()
+}
 
 pub struct Link {
     pub up: Uplink,
@@ -35,6 +49,8 @@ pub struct Link {
     pub up_used: Utilisation,
     pub down_used: Utilisation,
     pub flows: FlowTable,
+    pub bridges: Bridges,
+    pub halves: Halves,
     pub written_to: WrittenTo,
     pub recent_packets: RecentPackets,
     pub tally: Tally,
@@ -60,6 +76,8 @@ impl Link {
             up_used: Utilisation::default(),
             down_used: Utilisation::default(),
             flows: FlowTable::default(),
+            bridges: Bridges::default(),
+            halves: Halves::default(),
             written_to: WrittenTo::new(now),
             recent_packets: RecentPackets::default(),
             tally: Tally::default(),
@@ -73,6 +91,11 @@ impl Link {
             packet: Vec::new(),
             scratch: Vec::new(),
         }
+    }
+
+    /// See [`Socket::routed_addrs`].
+    pub fn routed_addresses(&self) -> [Option<SocketAddr>; 2] {
+        self.socket.routed_addrs()
     }
 
     pub fn envelope(&self) -> &PacketCodec {
@@ -89,15 +112,40 @@ impl Link {
                 path.relay
             }
         };
+        if self.bridges.is_needed_for(to)
+            && let Some(bridge) = relay_for(to, self.bridges.addresses.iter())
+        {
+            // An answer to this copy would show that we have IPv4 after all.
+            if self.packet.len() <= SHORT_PACKET_BYTES && self.flows.admit(now, to) {
+                self.transmit(now, to, purpose);
+            }
+            self.wrap_for_relay(std::mem::replace(&mut to, bridge));
+        }
         if !self.flows.admit(now, to) {
-            let Some(relay) = self.flows.relay_for(to).filter(|relay| self.flows.admit(now, *relay)) else {
+            let Some(relay) =
+                relay_for(to, self.flows.relays()).filter(|relay| self.flows.admit(now, *relay))
+            else {
                 return;
             };
             self.wrap_for_relay(std::mem::replace(&mut to, relay));
         }
-        self.batch.push(&*self.socket, to, &self.packet);
+        self.transmit(now, to, purpose);
+    }
+
+    /// Gives the socket the packet that is being sent.
+    fn transmit(&mut self, now: Instant, to: SocketAddr, purpose: Purpose) {
         self.written_to.note(to.ip());
-        self.count_sent(now, self.packet.len(), purpose);
+        if self.packet.len() + header_bytes(to) <= PATH_MTU {
+            self.batch.push(&*self.socket, to, &self.packet);
+            return self.count_sent(now, to, purpose);
+        }
+        let whole = std::mem::take(&mut self.packet);
+        for half in self.halves.split(&whole) {
+            self.packet.clear();
+            self.envelope.write(Packet::Half(half), &mut self.packet);
+            self.batch.push(&*self.socket, to, &self.packet);
+            self.count_sent(now, to, purpose);
+        }
     }
 
     /// What is sent from now on may wait for [`Self::end_batch`].
@@ -136,18 +184,21 @@ impl Link {
         self.packet.clear();
         self.envelope.write(Packet::DialBack(nonce), &mut self.packet);
         self.socket.send_aside(to, &self.packet);
-        self.count_sent(now, self.packet.len(), Purpose::Relay);
+        self.count_sent(now, to, Purpose::Relay);
     }
 
-    fn count_sent(&mut self, now: Instant, bytes: usize, purpose: Purpose) {
-        self.up.sent(now, bytes + HEADER_BYTES);
-        self.sent[purpose as usize] += (bytes + HEADER_BYTES) as u64;
+    fn count_sent(&mut self, now: Instant, to: SocketAddr, purpose: Purpose) {
+        let bytes = self.packet.len() + header_bytes(to);
+        self.up.sent(now, bytes);
+        self.sent[purpose as usize] += bytes as u64;
     }
 
-    pub fn count_received(&mut self, now: Instant, bytes: usize, purpose: Purpose) {
-        self.down.arrived(now, bytes + HEADER_BYTES);
-        self.down_used.count(bytes + HEADER_BYTES);
-        self.received[purpose as usize] += (bytes + HEADER_BYTES) as u64;
+    pub fn count_received(&mut self, now: Instant, from: SocketAddr, payload_bytes: usize, purpose: Purpose) {
+        let bytes = payload_bytes + header_bytes(from);
+        self.bridges.note_packet(now, from);
+        self.down.arrived(now, bytes);
+        self.down_used.count(bytes);
+        self.received[purpose as usize] += bytes as u64;
     }
 }
 

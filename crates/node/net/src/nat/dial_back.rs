@@ -61,15 +61,14 @@ impl DialBackTest {
         self.is_in_doubt = true;
     }
 
-    pub fn start_if_due(&mut self, transport: &mut Transport, port: Option<u16>) {
-        if self.pending.is_none()
-            && self.due.is_some_and(|due| due <= transport.now)
-            && let Some(&helper) = transport.sample_connections(1, |other| !other.is_relayed()).first()
-        {
-            let nonce = *self.nonce.insert(transport.rng.random());
-            self.pending = Some((helper, transport.now));
-            transport.connections.send_control(helper, &ControlMessage::DialBack { nonce, port });
-        }
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.pending.is_none() && self.due.is_some_and(|due| due <= now)
+    }
+
+    pub fn start(&mut self, transport: &mut Transport, helper: ConnectionNumber, port: Option<u16>) {
+        let nonce = *self.nonce.insert(transport.rng.random());
+        self.pending = Some((helper, transport.now));
+        transport.connections.send_control(helper, &ControlMessage::DialBack { nonce, port });
     }
 
     /// Returns whether the pending test has just failed.

@@ -1,9 +1,11 @@
 //! NAT traversal: finding the candidates that go into this node's contact.
 //!
 //! Peers report our reflexive address, as a STUN server would. A dial-back, as in libp2p's AutoNAT, tests whether
-//! strangers can reach it. If they can't, we hold allocations on two relays, as in TURN. If they can, we are a relay.
+//! strangers can reach it. Both are done for IPv4 and for IPv6. If strangers can't reach us, we hold allocations on two
+//! relays, as in TURN. If they can, we are a relay.
 
 mod dial_back;
+mod family;
 mod far_relays;
 mod reflexive;
 mod relay_client;
@@ -16,17 +18,18 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
 
-use crate::Reachability;
-use crate::contact::Candidates;
+use crate::contact::{Candidates, RelayPath};
 use crate::handles::ConnectionNumber;
 use crate::transport::{Connection, Transport};
 use crate::wire::envelope::Route;
-use dial_back::{DialBackTest, Exposure};
+use crate::{Contact, PublicAddress, Reachability};
+use dial_back::Exposure;
+use family::Family;
 pub use far_relays::FarRelays;
-use reflexive::{OBSERVATIONS_KEPT, ReflexiveAddress};
-use relay_client::RelayClient;
+use reflexive::OBSERVATIONS_KEPT;
+use relay_client::{RelayClient, Wanted};
 use relay_server::RelayServer;
-pub use scope::is_public;
+pub use scope::{is_public, network_of};
 use strangers::Strangers;
 
 /// How long a relay keeps an allocation that is neither refreshed nor used. A client avoids a relay that has refused
@@ -36,62 +39,76 @@ const ALLOCATION_LIFETIME: Duration = Duration::from_secs(40);
 /// How long an open node keeps relays after a stranger has needed one to reach it.
 const RELAYS_KEPT_FOR: Duration = Duration::from_secs(6 * 3600);
 
+const IPV4: usize = 0;
+const IPV6: usize = 1;
+
+fn family_of(address: SocketAddr) -> usize {
+    if address.is_ipv6() { IPV6 } else { IPV4 }
+}
+
 pub struct NatTraversal {
     /// It shares no state with the rest, so its packets go straight to it.
     pub server: RelayServer,
     pub far_relays: FarRelays,
     client: RelayClient,
-    address: ReflexiveAddress,
-    test: DialBackTest,
-    strangers: Strangers,
-    /// The port that the router says it forwards to us.
-    forwarded_port: Option<u16>,
+    families: [Family; 2],
+    /// The address from which the system last said that IPv6 packets leave.
+    routed_ipv6: Option<SocketAddr>,
     /// When a dial last reached this node through a relay first, although the node had passed its test.
     was_missed: Option<Instant>,
 }
 
 impl NatTraversal {
-    pub fn new(local: Option<SocketAddr>, now: Instant, probe_key: [u8; 32]) -> Self {
+    pub fn new(own: &Contact, now: Instant, probe_key: [u8; 32]) -> Self {
+        let local = |family| own.addresses().find(|&address| family_of(address) == family);
         Self {
             far_relays: FarRelays::new(probe_key),
             was_missed: None,
             server: RelayServer::new(now),
             client: RelayClient::default(),
-            address: ReflexiveAddress::new(local),
-            test: DialBackTest::new(now),
-            strangers: Strangers::default(),
-            forwarded_port: None,
+            families: [IPV4, IPV6].map(|family| Family::new(family == IPV6, local(family), now)),
+            routed_ipv6: None,
         }
     }
 
-    pub fn is_open(&self) -> bool {
-        self.exposure() == Exposure::Open
+    /// A family in which only this machine's own programs have called doesn't count beside one in which others have.
+    fn counts(&self, family: usize) -> bool {
+        !(self.families[family].is_loopback() && self.families.iter().any(Family::is_seen_from_outside))
     }
 
+    fn exposure_in(&self, family: usize) -> Exposure {
+        if self.counts(family) { self.families[family].exposure() } else { Exposure::Unknown }
+    }
+
+    /// That of the family in which the node is easier to reach.
     fn exposure(&self) -> Exposure {
-        match self.test.exposure() {
-            Exposure::Open if self.strangers.are_filtered() => Exposure::Filtered,
-            tested => tested,
+        match [IPV4, IPV6].map(|family| self.exposure_in(family)) {
+            [Exposure::Unknown, ipv6] | [_, ipv6 @ Exposure::Open] => ipv6,
+            [ipv4, _] => ipv4,
         }
     }
 
-    /// Whether strangers may be unable to reach this node without a relay.
-    pub fn may_be_filtered(&self, now: Instant) -> bool {
-        !self.is_open() || self.was_missed.is_some_and(|missed| now - missed < RELAYS_KEPT_FOR)
+    fn was_missed_lately(&self, now: Instant) -> bool {
+        self.was_missed.is_some_and(|missed| now - missed < RELAYS_KEPT_FOR)
     }
 
-    /// A dial has arrived, and nothing has been sent in answer. Returns its relay, if it is a stranger's that should
+    /// Whether our router may drop this peer's packets unless we keep writing to it.
+    pub fn may_filter(&self, now: Instant, peer: SocketAddr) -> bool {
+        self.exposure_in(family_of(peer)) != Exposure::Open || self.was_missed_lately(now)
+    }
+
+    /// A dial has arrived, and nothing has been sent in answer. Returns its path, if it is a stranger's that should
     /// have come directly. One such sign makes the node keep relays, but any member could fake it.
-    pub fn on_dial(&mut self, transport: &mut Transport, route: Route) -> Option<SocketAddr> {
-        let ip = route.remote().ip();
+    pub fn on_dial(&mut self, transport: &mut Transport, route: Route) -> Option<RelayPath> {
+        let (ip, family) = (route.remote().ip(), family_of(route.remote()));
         let is_stranger = is_public(ip) && transport.link.written_to.is_stranger(ip);
         match route {
-            Route::Relayed(path) if self.is_open() => {
+            Route::Relayed(path) if self.exposure_in(family) == Exposure::Open => {
                 self.was_missed = Some(transport.now);
-                return is_stranger.then_some(path.relay);
+                return is_stranger.then_some(path);
             }
             Route::Direct(_) if is_stranger => {
-                self.strangers = Strangers::GetThrough;
+                self.families[family].strangers = Strangers::GetThrough;
                 self.advertise(transport);
             }
             _ => {}
@@ -103,11 +120,11 @@ impl NatTraversal {
     /// is the peer's own, it may be short of flows, and never have tried that way before.
     pub fn on_route_proven(&mut self, transport: &Transport, peer: PeerId, number: ConnectionNumber) {
         let connection = transport.connections.get(number).filter(|connection| !connection.is_relayed());
-        if let Some(relay) = connection.and_then(Connection::missed_via)
+        if let Some(path) = connection.and_then(Connection::missed_via)
             && let Some((contact, origin)) = transport.peers.contact_of(peer).zip(transport.origin_of(peer))
-            && contact.candidates().relays.iter().flatten().all(|own| own.relay != relay)
+            && contact.candidates().relays.iter().flatten().all(|own| own.relay != path.relay)
         {
-            self.strangers.note_miss(origin);
+            self.families[family_of(path.remote)].strangers.note_miss(origin);
         }
     }
 
@@ -116,42 +133,85 @@ impl NatTraversal {
             Exposure::Unknown => Reachability::Unknown,
             Exposure::Open => Reachability::Open,
             Exposure::Filtered => Reachability::BehindNat {
-                symmetric: self.address.is_symmetric(),
+                symmetric: self.families.iter().any(|family| family.address.is_symmetric()),
                 relays: self.client.paths().iter().flatten().count(),
             },
         }
     }
 
     pub fn tick(&mut self, transport: &mut Transport) {
+        self.follow_the_system(transport);
         self.test_reachability(transport);
         self.maintain_relays(transport);
     }
 
-    /// Concludes a test that has had its time, and starts one that is due.
-    pub fn test_reachability(&mut self, transport: &mut Transport) {
-        if self.test.check_timeout(transport) {
-            self.advertise(transport);
+    /// Peers can report an address only in a family that is in use. The system says which others there are. A run that
+    /// stays on one machine has no need of them.
+    fn follow_the_system(&mut self, transport: &mut Transport) {
+        if !self.families.iter().any(Family::is_seen_from_outside) {
+            return;
         }
-        self.test.start_if_due(transport, self.forwarded_port);
+        let ([routed_ipv4, routed_ipv6], [ipv4, ipv6]) =
+            (transport.link.routed_addresses(), &mut self.families);
+        match ipv4.address.current() {
+            None => routed_ipv4
+                .filter(|own| is_public(own.ip()))
+                .into_iter()
+                .for_each(|own| ipv4.address.adopt(own)),
+            // No test can fail in a family that has stopped working.
+            Some(own) if transport.link.bridges.is_needed_for(own) && ipv4.exposure() == Exposure::Open => {
+                ipv4.test.forget_success();
+                ipv4.retest(transport.now);
+            }
+            Some(_) => {}
+        }
+        let before = std::mem::replace(&mut self.routed_ipv6, routed_ipv6);
+        if before != routed_ipv6
+            && ipv6.address.current() != routed_ipv6
+            && (before.is_some() || !ipv6.is_seen_from_outside())
+        {
+            *ipv6 = Family::new(true, routed_ipv6, transport.now);
+            if before.is_some() {
+                self.advertise(transport);
+                self.on_moved(transport, IPV6);
+            }
+        }
+        self.advertise(transport);
+    }
+
+    /// Concludes the tests that have had their time, and starts those that are due.
+    pub fn test_reachability(&mut self, transport: &mut Transport) {
+        for family in [IPV4, IPV6] {
+            if self.families[family].test.check_timeout(transport) {
+                self.advertise(transport);
+            }
+            self.families[family].test_if_due(transport);
+        }
     }
 
     pub fn on_dial_back(&mut self, transport: &mut Transport, nonce: [u8; 8]) {
         // A node with a limit on flows never counts as open, since each stranger would take an entry of its NAT's
         // table.
-        if !transport.link.flows.is_limited() && self.test.on_dial_back(nonce, transport.now) {
+        if !transport.link.flows.is_limited()
+            && self.families.iter_mut().any(|family| family.test.on_dial_back(nonce, transport.now))
+        {
             self.maintain_relays(transport);
             self.advertise(transport);
         }
     }
 
     pub fn on_observed_address(&mut self, transport: &mut Transport, observer: PeerId, address: SocketAddr) {
-        let Some(change) = self.address.observe(observer, address) else { return };
-        let others = transport.sample_connections(OBSERVATIONS_KEPT, |other| other.peer() != Some(observer));
+        let family = family_of(address);
+        let Some(change) = self.families[family].address.observe(observer, address) else { return };
+        let others = transport.sample_connections(OBSERVATIONS_KEPT, |other| {
+            other.peer() != Some(observer) && family_of(other.route().next_hop()) == family
+        });
         if change.is_credible || others.is_empty() {
-            self.address.adopt(address);
+            self.families[family].address.adopt(address);
+            self.follow_the_system(transport);
             self.advertise(transport);
             if !change.is_first {
-                self.on_moved(transport);
+                self.on_moved(transport, family);
             }
         } else if change.is_new_ip {
             // If it is true, the peers that we ping will report the same.
@@ -159,12 +219,20 @@ impl NatTraversal {
         }
     }
 
-    fn on_moved(&mut self, transport: &mut Transport) {
+    /// A newcomer without IPv4 asks the first member that it meets to be its bridge, and doesn't wait for a tick.
+    pub fn on_greeted(&mut self, transport: &mut Transport) {
+        if transport.link.bridges.lacks_ipv4() && transport.link.bridges.addresses.is_empty() {
+            self.client.request_more(transport, Wanted::OpenToIpv4);
+        }
+    }
+
+    fn on_moved(&mut self, transport: &mut Transport, family: usize) {
         for number in transport.connections.select(|connection| connection.peer().is_some()) {
             transport.probe_all_routes(number);
         }
         self.client.refresh(transport);
-        self.retest(transport);
+        self.families[family].retest(transport.now);
+        self.test_reachability(transport);
     }
 
     pub fn on_allocated(
@@ -177,54 +245,63 @@ impl NatTraversal {
         self.advertise(transport);
     }
 
+    /// Routers map ports only for IPv4.
     pub fn set_forwarded(&mut self, transport: &mut Transport, public: Option<SocketAddr>) {
-        let port = public.map(|public| public.port());
-        if std::mem::replace(&mut self.forwarded_port, port) != port {
+        let (ipv4, port) = (&mut self.families[IPV4], public.map(|public| public.port()));
+        if std::mem::replace(&mut ipv4.forwarded_port, port) != port {
             // A founder has no peer to ask, and needs an address for its invites.
-            if let Some(public) = public.filter(|_| !self.address.is_observed()) {
-                self.address.adopt(public);
+            if let Some(public) = public.filter(|_| !ipv4.address.is_observed()) {
+                ipv4.address.adopt(public);
             }
             self.advertise(transport);
-            self.retest(transport);
+            self.families[IPV4].retest(transport.now);
+            self.test_reachability(transport);
         }
     }
 
     /// Stops advertising this node as open until a new test shows that it is.
     pub fn doubt_reachability(&mut self, transport: &mut Transport) {
-        self.test.forget_success();
+        for family in &mut self.families {
+            family.test.forget_success();
+            family.retest(transport.now);
+        }
         self.advertise(transport);
-        self.retest(transport);
+        self.test_reachability(transport);
     }
 
-    fn retest(&mut self, transport: &mut Transport) {
-        self.strangers = Strangers::default();
-        self.test.restart(transport.now);
-        self.test_reachability(transport);
+    fn wanted_relays(&self, transport: &Transport) -> Option<Wanted> {
+        let is_dialled = transport.peers.listens() && self.exposure() != Exposure::Unknown;
+        if is_dialled && (self.exposure() == Exposure::Filtered || self.was_missed_lately(transport.now)) {
+            Some(Wanted::Any)
+        } else {
+            let is_closed_to_ipv4 = is_dialled && self.exposure_in(IPV4) != Exposure::Open;
+            (is_closed_to_ipv4 || transport.link.bridges.lacks_ipv4()).then_some(Wanted::OpenToIpv4)
+        }
     }
 
     fn maintain_relays(&mut self, transport: &mut Transport) {
         self.server.expire(transport.now);
         self.client.expire_refusals(transport.now);
-        if transport.peers.listens()
-            && self.test.exposure() != Exposure::Unknown
-            && self.may_be_filtered(transport.now)
-        {
-            self.client.maintain(transport);
+        if let Some(wanted) = self.wanted_relays(transport) {
+            self.client.maintain(transport, wanted);
             self.advertise(transport);
-        } else {
-            if self.client.release_all() {
-                self.advertise(transport);
-            }
+        } else if self.client.release_all() {
+            self.advertise(transport);
         }
     }
 
     fn advertise(&self, transport: &mut Transport) {
-        let open = transport.peers.listens() && self.is_open();
-        let port = self.forwarded_port.filter(|_| self.test.exposure() != Exposure::Filtered);
-        let address =
-            self.address.current().map(|seen| SocketAddr::new(seen.ip(), port.unwrap_or(seen.port())));
-        let relays = self.client.paths();
-        transport.link.flows.set_relays(relays.map(|path| Some(path?.relay)));
-        transport.advertise(Candidates { address, open, relays });
+        let direct = [IPV4, IPV6].map(|family| {
+            // Peers that have both families reach a node that is open to IPv4 by that, so its IPv6 may never be tested
+            // until those who need it are told of it.
+            let exposure = match self.exposure_in(family) {
+                Exposure::Unknown => self.exposure_in(IPV4),
+                tested => tested,
+            };
+            let address = self.families[family].public_address().filter(|_| self.counts(family))?;
+            Some(PublicAddress { address, open: transport.peers.listens() && exposure == Exposure::Open })
+        });
+        self.client.tell_link(transport);
+        transport.advertise(Candidates { direct, relays: self.client.paths() });
     }
 }

@@ -6,18 +6,36 @@ use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
 
-use super::ALLOCATION_LIFETIME;
+use super::{ALLOCATION_LIFETIME, is_public};
+use crate::Contact;
 use crate::contact::{RELAYS, RelayPath};
 use crate::handles::ConnectionNumber;
-use crate::transport::Transport;
+use crate::transport::{Connection, Transport};
+use crate::wire::envelope::Route;
 use crate::wire::message::ControlMessage;
 
 /// How often allocations are refreshed, which is also how a client learns that a relay has died.
 const REFRESH_PERIOD: Duration = Duration::from_secs(3);
 /// A nearer relay is worth a new contact if it saves this much of a round trip.
 const WORTH_MOVING: Duration = Duration::from_millis(150);
+/// A relay that only IPv6 reaches counts as this much farther, so any that all members can reach is preferred.
+const IPV6_ONLY_HANDICAP: Duration = Duration::from_secs(60);
 
 const _: () = assert!(REFRESH_PERIOD.as_secs() * 4 < ALLOCATION_LIFETIME.as_secs(), "refreshes may be lost");
+
+/// Which relays are of use to this node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wanted {
+    Any,
+    /// It needs relays only for peers that lack IPv6.
+    OpenToIpv4,
+}
+
+impl Wanted {
+    fn is_met_by(self, relay: &Contact) -> bool {
+        relay.open_addresses().any(|address| self == Self::Any || address.is_ipv4())
+    }
+}
 
 #[derive(Default)]
 pub struct RelayClient {
@@ -42,6 +60,26 @@ impl RelayClient {
         std::array::from_fn(|_| paths.next())
     }
 
+    /// Says where the link may send the packets for which it has no flow, or no IPv4.
+    pub fn tell_link(&self, transport: &mut Transport) {
+        let granted = || {
+            self.allocations.iter().filter_map(|allocation| {
+                let (name, route) = (
+                    allocation.path?.relay,
+                    transport.connections.get(allocation.relay).map(Connection::route),
+                );
+                Some(match route {
+                    Some(Route::Direct(address)) if address.is_ipv6() != name.is_ipv6() => (name, address),
+                    _ => (name, name),
+                })
+            })
+        };
+        let mut addresses = granted().map(|(_, address)| address);
+        transport.link.flows.set_relays(std::array::from_fn(|_| addresses.next()));
+        let bridges = granted().filter(|(name, address)| name.is_ipv4() && address.is_ipv6());
+        transport.link.bridges.addresses = bridges.map(|(_, address)| address).collect();
+    }
+
     /// Returns whether there were any.
     pub fn release_all(&mut self) -> bool {
         !std::mem::take(&mut self.allocations).is_empty()
@@ -52,32 +90,40 @@ impl RelayClient {
     }
 
     /// Drops silent relays, asks new ones, and refreshes the rest when that is due.
-    pub fn maintain(&mut self, transport: &mut Transport) {
+    pub fn maintain(&mut self, transport: &mut Transport, wanted: Wanted) {
         let now = transport.now;
         let answers = |number| transport.connections.get(number).is_some_and(|relay| !relay.is_silent(now));
         self.allocations.retain(|allocation| answers(allocation.relay));
-        while self.request_another(transport) {}
+        self.request_more(transport, wanted);
+        if self.allocations.len() < RELAYS {
+            dial_an_open_peer(transport, wanted);
+        } else if self.paths().iter().flatten().any(|path| path.relay.is_ipv6()) {
+            dial_an_open_peer(transport, Wanted::OpenToIpv4);
+        }
         if self.allocations.iter().any(|allocation| now - allocation.requested >= REFRESH_PERIOD) {
             self.refresh(transport);
         }
     }
 
+    pub fn request_more(&mut self, transport: &mut Transport, wanted: Wanted) {
+        while self.request_another(transport, wanted) {}
+    }
+
     /// Asks the nearest open peer, if we lack a relay or it is much nearer than one of ours. Returns whether it did.
-    fn request_another(&mut self, transport: &mut Transport) -> bool {
+    fn request_another(&mut self, transport: &mut Transport, wanted: Wanted) -> bool {
         let is_new = |number: &ConnectionNumber| {
             !self.refusals.contains_key(number) && self.allocations.iter().all(|ours| ours.relay != *number)
         };
-        let nearest = (transport.peers.open_peers().filter_map(|peer| peer.connection()))
+        let nearest = transport
+            .peers
+            .open_peers()
+            .filter(|peer| peer.contact().is_some_and(|contact| wanted.is_met_by(contact)))
+            .filter_map(|peer| peer.connection())
             .filter(is_new)
             .filter_map(|number| Some((distance(transport, number)?, number)))
             .min();
         let count = self.allocations.len();
-        let Some((rtt, relay)) = nearest else {
-            if count < RELAYS {
-                dial_an_open_peer(transport);
-            }
-            return false;
-        };
+        let Some((rtt, relay)) = nearest else { return false };
         let farthest = self.allocations.iter().filter_map(|ours| distance(transport, ours.relay)).max();
         let is_wanted = count < RELAYS || count == RELAYS && farthest > Some(rtt + WORTH_MOVING);
         if is_wanted {
@@ -112,7 +158,8 @@ impl RelayClient {
             && let Some(connection) = transport.connections.get_mut(number)
         {
             connection.last_used = transport.now;
-            let relay = connection.peer().and_then(|id| transport.peers.contact_of(id)?.address());
+            let contact = connection.peer().and_then(|id| transport.peers.contact_of(id));
+            let relay = contact.and_then(|contact| address_for_others(contact, connection.route()));
             if let (Some(relay), Some(remote)) = (relay, address) {
                 allocations[index].path = Some(RelayPath { relay, remote });
             } else {
@@ -128,16 +175,30 @@ impl RelayClient {
     }
 }
 
-/// The minimum round-trip time of a connection that is direct and answering.
-fn distance(transport: &Transport, number: ConnectionNumber) -> Option<Duration> {
-    let connection = transport.connections.get(number)?;
-    (!connection.is_relayed() && !connection.is_silent(transport.now)).then(|| connection.rtt().min())
+/// The relay's address that our contact names. Any member can write to IPv4, if need be through a bridge.
+fn address_for_others(relay: &Contact, ours: Route) -> Option<SocketAddr> {
+    let is_usable = |open: &SocketAddr| is_public(open.ip()) || open.is_ipv6() == ours.next_hop().is_ipv6();
+    relay.open_addresses().find(is_usable).or(relay.address())
 }
 
-fn dial_an_open_peer(transport: &mut Transport) {
+/// The minimum round-trip time of a connection that is direct and answering, and any handicap.
+fn distance(transport: &Transport, number: ConnectionNumber) -> Option<Duration> {
+    let connection = transport.connections.get(number)?;
+    let relay = transport.peers.contact_of(connection.peer()?)?;
+    let is_ipv6_only = relay.is_open() && !Wanted::OpenToIpv4.is_met_by(relay);
+    (!connection.is_relayed() && !connection.is_silent(transport.now))
+        .then(|| connection.rtt().min() + IPV6_ONLY_HANDICAP * u32::from(is_ipv6_only))
+}
+
+fn dial_an_open_peer(transport: &mut Transport, wanted: Wanted) {
     let unconnected =
         transport.peers.open_peers().filter(|peer| peer.connection().is_none() && !peer.has_failed());
-    if let Some(id) = unconnected.filter_map(|peer| Some(peer.contact()?.id())).choose(&mut transport.rng) {
+    let is_of_use = |relay: &&Contact| {
+        wanted.is_met_by(relay) && relay.addresses().any(|address| transport.has_family_of(address))
+    };
+    let ids: Vec<_> =
+        unconnected.filter_map(|peer| peer.contact()).filter(is_of_use).map(Contact::id).collect();
+    if let Some(id) = ids.into_iter().choose(&mut transport.rng) {
         transport.warm(id);
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
 
-use super::{ALLOCATION_LIFETIME, is_public};
+use super::{ALLOCATION_LIFETIME, is_public, network_of};
 use crate::Purpose;
 use crate::handles::ConnectionNumber;
 use crate::limits::{CONNECTIONS_MAX, HEADER_BYTES, RELAY_SHARE};
@@ -36,7 +36,7 @@ struct Client {
 
 pub struct RelayServer {
     clients: BTreeMap<SocketAddr, Client>,
-    /// The bytes that each sender has offered, and their sum. They are halved each tick.
+    /// The bytes that each sender's network has offered, and their sum. They are halved each tick.
     offered: BTreeMap<IpAddr, usize>,
     offered_in_all: usize,
     /// Those on this machine or its LAN that have sent a client something, and when. Only they are sent its answers.
@@ -83,9 +83,15 @@ impl RelayServer {
 
     pub fn forward(&mut self, transport: &mut Transport, from: SocketAddr, to: SocketAddr, inner: &[u8]) {
         let (now, link) = (transport.now, &mut transport.link);
-        // A packet to our own public address would pass for one from inside.
-        let own_ip = transport.peers.own().address().map(|own| own.ip());
-        let is_local = |address: SocketAddr| !is_public(address.ip()) || Some(address.ip()) == own_ip;
+        // A packet to our own public address would pass for one from inside. In IPv6 the whole LAN has public ones.
+        let is_local = |address: SocketAddr| {
+            !is_public(address.ip())
+                || transport
+                    .peers
+                    .own()
+                    .addresses()
+                    .any(|own| network_of(own.ip()) == network_of(address.ip()))
+        };
         if is_local(to) && !self.clients.contains_key(&to) && !self.local_senders.contains_key(&to) {
             return;
         }
@@ -98,7 +104,7 @@ impl RelayServer {
         if !is_from_client && !self.clients.contains_key(&to) {
             return;
         }
-        let is_modest = self.note_offer(from.ip(), inner.len() + HEADER_BYTES);
+        let is_modest = self.note_offer(network_of(from.ip()), inner.len() + HEADER_BYTES);
         if self.bucket.queue(now) < if is_modest { MODEST_BURST_TIME } else { BURST_TIME } {
             self.bucket.charge(now, inner.len() + HEADER_BYTES, link.up.rate() * RELAY_SHARE);
             link.tally.overhead("relayed", inner.len());

@@ -1,4 +1,4 @@
-//! Which addresses are on the internet at large.
+//! Which addresses are on the internet at large, and which belong together.
 
 use std::net::IpAddr;
 
@@ -14,6 +14,21 @@ pub fn is_public(ip: IpAddr) -> bool {
         // Global unicast is 2000::/3.
         IpAddr::V6(ip) => ip.segments()[0] >> 13 == 1,
     }
+}
+
+/// What counts as one sender: an IPv4 address, or the IPv6 /48 that one customer may be given.
+pub fn network_of(ip: IpAddr) -> IpAddr {
+    match ip.to_canonical() {
+        IpAddr::V6(ip) => IpAddr::V6((ip.to_bits() >> 80 << 80).into()),
+        ip => ip,
+    }
+}
+
+#[test]
+fn a_customers_addresses_are_one_network() {
+    let network = |ip: &str| network_of(ip.parse().unwrap()).to_string();
+    assert_eq!(["2001:db8:7:1::1", "2001:db8:7:ffff::2"].map(network), ["2001:db8:7::"; 2]);
+    assert_eq!(["11.0.0.1", "::ffff:11.0.0.1"].map(network), ["11.0.0.1"; 2]);
 }
 
 #[test]

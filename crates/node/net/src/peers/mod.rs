@@ -127,6 +127,11 @@ impl Peers {
         self.table.values().filter(|peer| peer.contact().is_some_and(Contact::is_open))
     }
 
+    /// It searches the whole table.
+    pub fn open_contact_at(&self, address: SocketAddr) -> Option<&Contact> {
+        self.open_peers().filter_map(Peer::contact).find(|contact| contact.is_at(address))
+    }
+
     pub fn connected(&self) -> Vec<PeerId> {
         self.iter().filter(|(_, peer)| peer.connection.is_some()).map(|(id, _)| id).collect()
     }
@@ -154,9 +159,10 @@ impl Peers {
 
     pub fn note_last_address(&mut self, now: Instant, id: PeerId, address: SocketAddr) {
         let peer = self.entry(now, id);
-        let signed = peer.contact().and_then(Contact::address);
-        peer.moved_to =
-            Some(address).filter(|address| signed.is_some_and(|signed| signed.ip() != address.ip()));
+        let is_elsewhere = |contact: &Contact| {
+            contact.address().is_some() && contact.addresses().all(|signed| signed.ip() != address.ip())
+        };
+        peer.moved_to = peer.contact().is_some_and(is_elsewhere).then_some(address);
     }
 
     pub fn clock_mut(&mut self, id: PeerId) -> Option<&mut Option<PeerClock>> {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Peers;
 use crate::contact::{Candidates, Incarnation, Incarnations};
-use crate::{Certificate, Contact, Identity, NetConfig};
+use crate::{Certificate, Contact, Identity, NetConfig, PublicAddress};
 
 /// More than the contacts that an outranked incarnation can sign before it hears that it is.
 const OUTRANKING_LEAD: u64 = 1000;
@@ -54,11 +54,12 @@ impl OwnContact {
         now: Instant,
         wall: SystemTime,
     ) -> Self {
-        let address = Some(local).filter(|local| !local.ip().is_unspecified());
+        let mut candidates = Candidates::default();
+        candidates.direct[usize::from(local.is_ipv6())] =
+            (!local.ip().is_unspecified()).then_some(PublicAddress { address: local, open: false });
         // The wall clock orders incarnations without a disk. Where it is wrong, peers correct us.
         let sequence = wall.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let incarnations = Incarnations { own, outranked: None };
-        let candidates = Candidates { address, ..Candidates::default() };
         Self {
             identity: config.identity.clone(),
             certificate: config.certificate.clone(),
@@ -86,7 +87,9 @@ impl OwnContact {
     /// `other` is authentic, has this node's key and is newer than this node's contact.
     pub fn contest(&mut self, now: Instant, other: &Contact) -> Contest {
         let duplicate = Duplicate { address: other.address(), has_yielded: other.outranks(&self.contact) };
-        let is_elsewhere = now - self.started > STARTUP_TIME && other.address() != self.contact.address();
+        let is_elsewhere = now - self.started > STARTUP_TIME
+            && other.address() != self.contact.address()
+            && !other.addresses().any(|address| self.contact.is_at(address));
         if duplicate.has_yielded || is_elsewhere {
             self.duplicate = Some((duplicate, now));
         }

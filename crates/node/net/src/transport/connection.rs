@@ -11,6 +11,7 @@ use super::route_proof::RouteProof;
 use super::tail_loss::UnackedTails;
 use crate::Purpose;
 use crate::calls::PerConnection;
+use crate::contact::RelayPath;
 use crate::limits::{ACK_DELAY, QUEUE_PROBING, REDIAL_PERIOD};
 use crate::pace::{Rtt, TransferPacer};
 use crate::wire::envelope::Route;
@@ -57,8 +58,8 @@ pub(super) struct Handshake {
     pub is_bootstrap: bool,
     /// The peer's `Hello` has arrived. No request is served before that.
     pub greeted: bool,
-    /// It is a stranger's dial that came through the member at this address, although this node counts as open.
-    pub missed_via: Option<SocketAddr>,
+    /// It is a stranger's dial that came by this path, although this node counts as open.
+    pub missed_via: Option<RelayPath>,
 }
 
 /// Which way packets go, and whether that way works.
@@ -199,7 +200,7 @@ impl Connection {
         now - self.opened
     }
 
-    pub fn missed_via(&self) -> Option<SocketAddr> {
+    pub fn missed_via(&self) -> Option<RelayPath> {
         self.handshake.missed_via
     }
 

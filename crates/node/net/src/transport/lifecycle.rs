@@ -8,6 +8,7 @@ use quinn_proto::{ConnectionError, Incoming, VarInt};
 
 use super::connection::Handshake;
 use super::{Connection, DialTarget, Transport};
+use crate::contact::RelayPath;
 use crate::handles::{CallNumber, ConnectionNumber};
 use crate::limits::{SILENCE_MAX, SIMULTANEOUS_DIAL_WINDOW};
 use crate::wire::envelope::{Packet, Preamble, Route};
@@ -66,7 +67,7 @@ impl Transport {
         incoming: Incoming,
         route: Route,
         preamble: Option<Preamble>,
-        missed_via: Option<SocketAddr>,
+        missed_via: Option<RelayPath>,
     ) {
         let urgent = preamble.is_some_and(|theirs| theirs.urgent);
         let handshake = Handshake { urgent, missed_via, ..Handshake::default() };
@@ -194,8 +195,8 @@ impl Transport {
         (is_superseded || idle > timeout).then_some(CloseCode::Idle.into())
     }
 
-    /// Call it once a tick. A node that `is_open` has no NAT mappings of its own to keep alive.
-    pub fn tick_connections(&mut self, is_open: bool) {
+    /// Call it once a tick. Mappings are kept alive for the addresses whose packets our router `may_filter`.
+    pub fn tick_connections(&mut self, may_filter: impl Fn(SocketAddr) -> bool) {
         // Their replies wait for an acknowledgement, and QUIC's own probes become rare.
         for number in self.connections.select(|one| one.is_live(self.now) && one.is_deaf(self.now)) {
             self.connections.get_mut(number).into_iter().for_each(|connection| connection.quic.ping());
@@ -205,7 +206,7 @@ impl Transport {
             self.connections.values().any(|one| one.transfers.choke.shows_clear_uplink(self.now));
         for connection in self.connections.values_mut() {
             connection.transfers.tick(connection.path.unacked_since.is_some(), is_uplink_clear);
-            let needs_keep_alive = !is_open || connection.is_relayed();
+            let needs_keep_alive = connection.is_relayed() || may_filter(connection.route().remote());
             if needs_keep_alive && self.now - connection.path.last_sent >= KEEP_ALIVE_PERIOD {
                 connection.path.last_sent = self.now;
                 self.link.send(self.now, connection.route(), Packet::KeepAlive, Purpose::Relay);

@@ -123,7 +123,8 @@ impl Transport {
     pub fn flows(&self) -> Flows {
         let working =
             self.connections.values().filter(|other| other.is_live(self.now) && !other.is_relayed());
-        let open = self.peers.iter().filter(|(_, peer)| peer.contact().is_some_and(Contact::is_open));
+        let is_open = |contact: &Contact| contact.open_addresses().any(|open| self.has_family_of(open));
+        let open = self.peers.iter().filter(|(_, peer)| peer.contact().is_some_and(is_open));
         Flows { working: working.count(), unanswered: open.filter(|&(id, _)| self.is_silent(id)).count() }
     }
 }

@@ -14,6 +14,8 @@ use rand::seq::IteratorRandom;
 use super::connection::HolePunch;
 use super::contacts::HELPERS;
 use super::{Connection, DialTarget, Transport};
+use crate::Contact;
+use crate::contact::RelayPath;
 use crate::handles::ConnectionNumber;
 use crate::limits::{INITIAL_RATE, REDIAL_PERIOD, RELAY_SHARE, TICK};
 use crate::wire::envelope::{Packet, Route};
@@ -36,17 +38,51 @@ fn relay_rank(mut ends: [PeerId; 2], relay: SocketAddr) -> [u8; 32] {
 }
 
 impl Transport {
-    /// Every route that the peer's contact offers, the direct one first.
+    /// Every route that the peer's contact offers, the direct ones first.
     pub fn routes_to(&self, id: PeerId) -> Vec<Route> {
         let Some(contact) = self.peers.contact_of(id) else { return Vec::new() };
-        let own = self.peers.own().address();
-        let relayed = contact.candidates().relays.into_iter().flatten().map(|path| {
-            // A relay reaches its own client directly.
-            if Some(path.relay) == own { Route::Direct(path.remote) } else { Route::Relayed(path) }
-        });
+        let relayed = contact.candidates().relays.into_iter().flatten().map(|path| self.route_through(path));
         // A peer that has moved may have been heard from before it could say so.
         let last_heard_at = self.peers.get(id).and_then(|peer| peer.moved_to()).map(Route::Direct);
-        contact.address().map(Route::Direct).into_iter().chain(relayed).chain(last_heard_at).collect()
+        let mut routes: Vec<_> =
+            contact.addresses().map(Route::Direct).chain(relayed).chain(last_heard_at).collect();
+        // With none that we can take, a dial must still begin, since other members may pass it on.
+        if routes.iter().any(|&route| self.can_take(route)) {
+            routes.retain(|&route| self.can_take(route));
+        }
+        routes
+    }
+
+    fn route_through(&self, mut path: RelayPath) -> Route {
+        // A relay reaches its own client directly.
+        if self.peers.own().is_at(path.relay) {
+            return Route::Direct(path.remote);
+        }
+        // Nor is a bridge needed on the way to a relay that we are connected to.
+        if self.link.bridges.is_needed_for(path.relay)
+            && let Some(relay) = self.peers.open_contact_at(path.relay)
+            && let Some(Route::Direct(address)) = self.connection_to(relay.id()).map(Connection::route)
+        {
+            path.relay = address;
+        }
+        Route::Relayed(path)
+    }
+
+    /// A route that begins with IPv4 can always be tried, if need be through a bridge.
+    fn can_take(&self, route: Route) -> bool {
+        route.next_hop().is_ipv4() || self.peers.own().addresses().any(|own| own.is_ipv6())
+    }
+
+    /// Whether this node can send straight to addresses of that family.
+    pub fn has_family_of(&self, address: SocketAddr) -> bool {
+        self.can_take(Route::Direct(address)) && !self.link.bridges.is_needed_for(address)
+    }
+
+    /// The one address by which both ends of a connection know a relay, whichever family each reaches it by.
+    fn relay_name(&self, relay: SocketAddr) -> SocketAddr {
+        let contact =
+            Some(relay).filter(SocketAddr::is_ipv6).and_then(|relay| self.peers.open_contact_at(relay));
+        contact.and_then(Contact::address).unwrap_or(relay)
     }
 
     /// A dial takes every route at once: the direct copy opens our NAT, and a relayed one reaches the peer. The answer
@@ -62,6 +98,7 @@ impl Transport {
                 let others = connection.peer().into_iter().flat_map(|id| self.routes_to(id));
                 routes
                     .extend(others.filter(|other| matches!(other, Route::Relayed(other) if *other != path)));
+                routes.retain(|&route| route == connection.route() || self.can_take(route));
                 routes
             }
             (_, direct) => vec![direct],
@@ -70,21 +107,13 @@ impl Transport {
 
     /// A new and authentic packet has come by `route`, so the connection migrates to that.
     pub(super) fn on_authentic_packet(&mut self, number: ConnectionNumber, route: Route) {
+        let is_worse =
+            self.connections.get(number).is_some_and(|connection| self.is_worse(route, connection));
         let Some(connection) = self.connections.get_mut(number) else { return };
         connection.handshake.failed_dials = 0;
         let (peer, path) = (connection.peer(), &mut connection.path);
         self.online.on_packet(self.now);
         path.unanswered_since = None;
-        let is_worse = match (path.route, route) {
-            (Route::Direct(_), Route::Relayed(_)) => true,
-            // Both ends must favour the same relay, or each would follow the other back and forth.
-            (Route::Relayed(ours), Route::Relayed(theirs)) => {
-                let own = self.peers.own().id();
-                let ends = [own, peer.unwrap_or(own)];
-                relay_rank(ends, ours.relay) < relay_rank(ends, theirs.relay)
-            }
-            (_, Route::Direct(_)) => false,
-        };
         // A straggler shows that the peer is alive, but not that the present route works.
         if is_worse && path.last_received.is_some_and(|received| self.now - received < STRAGGLER_TIME) {
             return;
@@ -97,6 +126,22 @@ impl Transport {
             tracing::debug!(?peer, ?route, "route changed");
             path.rtt.restart();
             self.on_route_changed(number);
+        }
+    }
+
+    /// Both ends must put routes in the same order, or each would follow the other back and forth.
+    fn is_worse(&self, route: Route, connection: &Connection) -> bool {
+        match (connection.route(), route) {
+            (Route::Direct(_), Route::Relayed(_)) => true,
+            (Route::Relayed(_), Route::Direct(_)) => false,
+            // IPv4's headers are shorter.
+            (Route::Direct(ours), Route::Direct(theirs)) => ours.is_ipv4() && theirs.is_ipv6(),
+            (Route::Relayed(ours), Route::Relayed(theirs)) => {
+                let own = self.peers.own().id();
+                let rank =
+                    |relay| relay_rank([own, connection.peer().unwrap_or(own)], self.relay_name(relay));
+                ours.relay != theirs.relay && rank(ours.relay) < rank(theirs.relay)
+            }
         }
     }
 
@@ -124,10 +169,14 @@ impl Transport {
         let Route::Relayed(path) = connection.route() else { return };
         let wait = Duration::from_millis(HOLE_PUNCH_WAITS_MS[attempts.min(HOLE_PUNCH_WAITS_MS.len() - 1)]);
         connection.path.hole_punch = Some(HolePunch { due: self.now + wait, attempts: attempts + 1 });
-        let advertised = connection.peer().and_then(|id| self.peers.contact_of(id)?.address());
-        let other = advertised.filter(|address| *address != path.remote);
-        let routes: Vec<_> = [path.remote].into_iter().chain(other).map(Route::Direct).collect();
-        self.ping_over(number, &routes);
+        let contact = connection.peer().and_then(|id| self.peers.contact_of(id));
+        let others =
+            contact.into_iter().flat_map(Contact::addresses).filter(|address| *address != path.remote);
+        let mut routes: Vec<_> = [path.remote].into_iter().chain(others).map(Route::Direct).collect();
+        routes.retain(|&route| self.can_take(route));
+        if !routes.is_empty() {
+            self.ping_over(number, &routes);
+        }
     }
 
     /// For a peer that may have moved or lost its relay, or after we have moved ourselves.
@@ -197,12 +246,13 @@ impl Transport {
             matches!(packet, Packet::Handshake { .. })
                 && self.connections.values().filter(is_late).count() <= LATE_DIALS_MAX
         };
-        if self.peers.contact_of(id).is_none_or(|contact| contact.is_open() && !may_be_mistaken()) {
+        let is_open = |contact: &Contact| contact.open_addresses().any(|open| self.has_family_of(open));
+        if self.peers.contact_of(id).is_none_or(|contact| is_open(contact) && !may_be_mistaken()) {
             return;
         }
         let helpers = self.peers.open_peers().filter_map(|peer| self.connections.get(peer.connection()?));
         let helpers = helpers.filter(|helper| helper.peer() != Some(id) && !helper.is_silent(self.now));
-        let routes = helpers.map(|helper| helper.route());
+        let routes = helpers.filter(|helper| !helper.is_relayed()).map(Connection::route);
         for route in routes.choose_multiple(&mut self.rng, HELPERS) {
             if let Route::Direct(helper) = route {
                 self.link.send_introduction(self.now, helper, id, packet);

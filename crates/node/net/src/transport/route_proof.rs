@@ -11,12 +11,12 @@ use hivemesh_ids::PeerId;
 use rand::Rng as _;
 
 use super::Transport;
-use crate::Purpose;
 use crate::handles::ConnectionNumber;
 use crate::limits::QUIC_PACKET_BYTES;
 use crate::pace::LeakyBucket;
 use crate::wire::envelope::{Packet, Route};
 use crate::wire::message::ControlMessage;
+use crate::{Purpose, network_of};
 
 /// QUIC's limit on amplification.
 const CREDIT_PER_BYTE: f64 = 3.0;
@@ -42,10 +42,7 @@ fn tagged(quic: &quinn_proto::Connection, mut nonce: [u8; 8]) -> [u8; 8] {
 type Hops = (IpAddr, IpAddr);
 
 fn hops(route: Route) -> Hops {
-    match route {
-        Route::Direct(address) => (address.ip(), address.ip()),
-        Route::Relayed(path) => (path.relay.ip(), path.remote.ip()),
-    }
+    (route.next_hop().ip(), route.remote().ip())
 }
 
 /// Who counts as one, where keys can't, since they cost nothing.
@@ -53,7 +50,7 @@ fn hops(route: Route) -> Hops {
 pub enum Origin {
     /// With personal invites: a member and its pure clients.
     Member(PeerId),
-    /// In an open run: an IPv4 address, or the /48 that one customer may be given.
+    /// In an open run: see [`network_of`].
     Network(IpAddr),
 }
 
@@ -181,9 +178,6 @@ impl Transport {
         }
         let connection = self.connection_to(peer)?;
         let route @ Route::Direct(address) = connection.route() else { return None };
-        connection.path.proof.covers(route).then(|| match address.ip().to_canonical() {
-            IpAddr::V6(ip) => Origin::Network(IpAddr::V6((ip.to_bits() >> 80 << 80).into())),
-            ip => Origin::Network(ip),
-        })
+        connection.path.proof.covers(route).then(|| Origin::Network(network_of(address.ip())))
     }
 }

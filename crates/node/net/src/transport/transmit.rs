@@ -179,7 +179,7 @@ impl Transport {
     }
 
     /// Sends one ack-eliciting packet over each of `routes`, and returns it.
-    pub(super) fn ping_over(&mut self, number: ConnectionNumber, routes: &[Route]) -> Option<Vec<u8>> {
+    pub fn ping_over(&mut self, number: ConnectionNumber, routes: &[Route]) -> Option<Vec<u8>> {
         self.flush(number);
         let (connection, mut packet) = (self.connections.get_mut(number)?, Vec::new());
         connection.quic.ping();

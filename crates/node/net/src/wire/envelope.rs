@@ -12,6 +12,7 @@ use hivemesh_ids::{FoundingId, PeerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::halves::Half;
 use crate::contact::RelayPath;
 
 // `HANDSHAKE` and `REFUSAL` must keep their layout in every version, so that any two builds can tell why they differ.
@@ -27,6 +28,7 @@ const INTRODUCE: u8 = 8;
 const PROBE: u8 = 9;
 const PROBE_ANSWER: u8 = 10;
 const CHALLENGE: u8 = 11;
+const HALF: u8 = 12;
 
 pub type HandshakeMac = [u8; 16];
 /// The first bytes of a peer's id, which take as much room in a packet as an IPv4 address does.
@@ -103,6 +105,13 @@ pub enum Route {
 }
 
 impl Route {
+    pub fn next_hop(self) -> SocketAddr {
+        match self {
+            Self::Direct(address) => address,
+            Self::Relayed(path) => path.relay,
+        }
+    }
+
     /// The address of the peer itself.
     pub fn remote(self) -> SocketAddr {
         match self {
@@ -152,6 +161,7 @@ pub enum Packet<'a> {
         from: PeerId,
         nonce: [u8; 8],
     },
+    Half(Half<'a>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -198,6 +208,7 @@ impl PacketCodec {
             Packet::Probe(nonce) => self.write_relayed(PROBE, nonce, &[], out),
             Packet::ProbeAnswer(nonce) => self.write_relayed(PROBE_ANSWER, nonce, &[], out),
             Packet::Challenge { from, nonce } => self.write_relayed(CHALLENGE, (from, nonce), &[], out),
+            Packet::Half(half) => self.write_relayed(HALF, (half.number, half.is_second), half.bytes, out),
         }
     }
 
@@ -224,6 +235,9 @@ impl PacketCodec {
             [CHALLENGE, rest @ ..] => {
                 self.read_relayed(rest).map(|((from, nonce), _)| Packet::Challenge { from, nonce })
             }
+            [HALF, rest @ ..] => self
+                .read_relayed(rest)
+                .map(|((number, is_second), bytes)| Packet::Half(Half { number, is_second, bytes })),
             [KEEP_ALIVE] => Some(Packet::KeepAlive),
             _ => None,
         };

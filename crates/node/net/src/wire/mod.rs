@@ -1,6 +1,7 @@
 //! What goes on the wire, around QUIC and inside it. No state, no I/O.
 
 pub mod envelope;
+pub mod halves;
 pub mod message;
 pub mod parity;
 

@@ -9,6 +9,7 @@ mod flood;
 mod flows;
 mod greed;
 mod household;
+mod ipv6;
 mod narrow;
 mod nat;
 mod pacing;

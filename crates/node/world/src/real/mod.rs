@@ -1,6 +1,7 @@
 //! The real machine: the only place below the commands that reads its clock or opens its files.
 #![allow(clippy::disallowed_methods)]
 
+mod dual_stack;
 mod folder;
 mod no_disk;
 mod pools;
@@ -11,10 +12,11 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 
+pub use dual_stack::Udp;
 pub use folder::{Folder, sync_folder, sync_name};
 pub use no_disk::NoDisk;
 pub use runtime::TokioRuntime;
-pub use udp::Udp;
+pub use udp::routed_ip;
 
 use crate::history::Unwatched;
 use crate::{Disk, Rng, World};

@@ -1,3 +1,5 @@
+//! One of the system's UDP sockets, which has one address family.
+
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
@@ -8,6 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::task::unconstrained;
@@ -24,7 +27,7 @@ const CALLER_MEMORY: Duration = Duration::from_secs(30);
 /// Twice the planned swarm. With more callers than this, each is forgotten sooner.
 const CALLERS_MAX: usize = 8192;
 
-pub struct Udp {
+pub struct SingleUdp {
     socket: UdpSocket,
     state: UdpSocketState,
     address: SocketAddr,
@@ -45,20 +48,34 @@ struct CalledAt {
     /// This period's, and the last one's.
     periods: [BTreeMap<SocketAddr, IpAddr>; 2],
     since: Instant,
+    /// A machine has several global IPv6 addresses, and new ones daily. It keeps to the last at which it was called, so
+    /// that all peers see the same.
+    global_ipv6: Option<(IpAddr, Instant)>,
+}
+
+/// Global unicast is 2000::/3.
+fn is_global_ipv6(ip: IpAddr) -> bool {
+    matches!(ip, IpAddr::V6(ip) if ip.segments()[0] >> 13 == 1)
 }
 
 impl CalledAt {
     fn note(&mut self, caller: SocketAddr, own: IpAddr) {
         self.expire();
         self.periods[0].insert(caller, own);
+        if is_global_ipv6(own) {
+            self.global_ipv6 = Some((own, Instant::now()));
+        }
     }
 
     fn get(&mut self, caller: SocketAddr) -> Option<IpAddr> {
         self.expire();
-        self.periods.iter().find_map(|period| period.get(&caller).copied())
+        let usual = self.global_ipv6.filter(|_| is_global_ipv6(caller.ip())).map(|(own, _)| own);
+        self.periods.iter().find_map(|period| period.get(&caller).copied()).or(usual)
     }
 
     fn expire(&mut self) {
+        // The system may keep an address for hours after the provider has stopped routing it.
+        self.global_ipv6.take_if(|(_, called)| called.elapsed() >= CALLER_MEMORY);
         if self.periods[0].len() >= CALLERS_MAX || self.since.elapsed() >= CALLER_MEMORY {
             self.periods[1] = std::mem::take(&mut self.periods[0]);
             self.since = Instant::now();
@@ -66,10 +83,15 @@ impl CalledAt {
     }
 }
 
-impl Udp {
+impl SingleUdp {
     /// Call it inside a tokio runtime.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = std::net::UdpSocket::bind(address)?;
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(true)?;
+        }
+        socket.bind(&address.into())?;
+        let socket = std::net::UdpSocket::from(socket);
         let state = UdpSocketState::new((&socket).into())?;
         // Systems cap these in different ways, and a smaller buffer only costs speed.
         let _ = state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES);
@@ -83,8 +105,22 @@ impl Udp {
                 meta: RecvMeta::default(),
                 read: 0,
             }),
-            called_at: Mutex::new(CalledAt { periods: Default::default(), since: Instant::now() }),
+            called_at: Mutex::new(CalledAt {
+                periods: Default::default(),
+                since: Instant::now(),
+                global_ipv6: None,
+            }),
         })
+    }
+
+    /// See [`Socket::routed_addrs`].
+    pub fn routed_addr(&self) -> Option<SocketAddr> {
+        let any = self.address.ip();
+        if !any.is_unspecified() {
+            return Some(self.address);
+        }
+        let usual = self.called_at.lock().global_ipv6.and_then(|(own, _)| routed_ip(own));
+        Some(SocketAddr::new(usual.or_else(|| routed_ip(any))?, self.address.port()))
     }
 
     fn poll_datagram(&self, context: &mut Context<'_>, datagram: &mut Datagram) -> Poll<io::Result<()>> {
@@ -109,7 +145,17 @@ impl Udp {
     }
 }
 
-impl Socket for Udp {
+/// The address from which a socket that is bound to `local` would write to the internet, if it could.
+///
+/// Connecting a UDP socket sends nothing. It only makes the system choose a route, here to a reserved address.
+pub fn routed_ip(local: IpAddr) -> Option<IpAddr> {
+    let socket = std::net::UdpSocket::bind((local, 0)).ok()?;
+    socket.connect((if local.is_ipv6() { "2001:db8::1" } else { "192.0.2.1" }, 9)).ok()?;
+    let own = socket.local_addr().ok()?.ip();
+    (!matches!(own, IpAddr::V6(own) if own.is_unicast_link_local() || own.is_loopback())).then_some(own)
+}
+
+impl Socket for SingleUdp {
     fn send(&self, to: SocketAddr, packet: &[u8]) {
         // Straight to the system: tokio refuses until its reactor has seen the socket.
         let send_from = |src_ip| {
@@ -173,7 +219,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_socket_with_a_packet_waiting_gives_it_however_much_the_task_has_done_in_this_turn() {
-        let udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let udp = SingleUdp::bind(([127, 0, 0, 1], 0).into()).unwrap();
         udp.send(udp.local_addr(), &[1]);
         udp.socket.peek_sender().await.unwrap();
         while tokio::task::coop::consume_budget().now_or_never().is_some() {}
@@ -182,7 +228,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_batch_arrives_as_its_packets() {
-        let udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let udp = SingleUdp::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let packets = [vec![1; 1200], vec![2; 1200], vec![3; 70]];
         udp.send_batch(udp.local_addr(), &packets.concat(), 1200);
         for packet in packets {
@@ -196,9 +242,9 @@ mod tests {
     #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn an_answer_comes_from_the_address_that_was_called_for_as_long_as_the_machine_has_it() {
-        let [server, caller] = [[0; 4], [127, 0, 0, 1]].map(|ip| Udp::bind((ip, 0).into()).unwrap());
+        let [server, caller] = [[0; 4], [127, 0, 0, 1]].map(|ip| SingleUdp::bind((ip, 0).into()).unwrap());
         let sender_at =
-            async |udp: &Udp| poll_fn(|context| udp.poll_recv(context, &mut [0; 8])).await.unwrap().1;
+            async |udp: &SingleUdp| poll_fn(|context| udp.poll_recv(context, &mut [0; 8])).await.unwrap().1;
         let address = |last| SocketAddr::from(([127, 0, 0, last], server.local_addr().port()));
         for called in [address(9), address(7)] {
             caller.send(called, &[1]);

@@ -112,7 +112,7 @@ pub fn main(mut args: Args) -> Result<()> {
     // It is for when the passphrase has been forgotten, too.
     let recovery_file = RecoveryFile { secret: Secret::Plain(recovery.seed()) };
     let keys = (OrganiserKeyFile::new(&organiser, &passphrase)?, recovery_file);
-    let mut invite = organiser.invite([address::own()]);
+    let mut invite = organiser.invite(address::own());
     if !args.address.is_empty() {
         invite = address::leading_to(&invite, &args.address)?;
     }
@@ -154,16 +154,17 @@ pub fn main(mut args: Args) -> Result<()> {
 
 /// A name, or this machine's own address, says nothing of who will be invited.
 fn is_open(args: &Args, invite: &Invite) -> bool {
-    let is_literal =
-        |place: &String| place.split(':').next().is_some_and(|host| host.parse::<IpAddr>().is_ok());
     let is_at_home = !args.address.is_empty()
-        && args.address.iter().all(is_literal)
+        && args.address.iter().all(|place| address::is_literal(place))
         && invite.addresses().iter().all(is_private);
     args.open || (is_at_home && !args.invite_only)
 }
 
 fn is_private(address: &SocketAddr) -> bool {
-    matches!(address.ip(), IpAddr::V4(ip) if ip.is_private() || ip.is_loopback())
+    match address.ip() {
+        IpAddr::V4(ip) => ip.is_private() || ip.is_loopback(),
+        IpAddr::V6(ip) => ip.is_unique_local() || ip.is_loopback(),
+    }
 }
 
 /// Empty, or holding only what an attempt that was cut off left.
@@ -316,9 +317,14 @@ fn explain(dir: &Path, run: &RunFile, invite: &Invite) {
     } else {
         println!("Then give volunteers this line:\n\n    hivemesh join {invite}\n");
     }
-    if let addresses @ [first, ..] = invite.resolved().addresses()
-        && !addresses.iter().any(|address| hivemesh_net::is_public(address.ip()))
-    {
+    let resolved = invite.resolved();
+    let public = resolved.addresses().iter().filter(|address| hivemesh_net::is_public(address.ip()));
+    if let Some(widest) = public.min_by_key(|address| address.is_ipv6()) {
+        if widest.is_ipv6() {
+            println!("The invite leads to {widest}, which only volunteers with IPv6 can reach.");
+            println!("Open UDP port {} to this computer in your router's IPv6 firewall.", widest.port());
+        }
+    } else if let Some(first) = resolved.addresses().first() {
         let whose = if is_private(first) { "own" } else { "internet provider's" };
         println!("The invite leads to {first}, which only your {whose} network can reach.");
         let key = if run.invite_only { format!(" --key {dir}") } else { String::new() };

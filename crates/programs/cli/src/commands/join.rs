@@ -1,6 +1,6 @@
 //! `hivemesh join`: runs a node until it is told to leave.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -44,8 +44,8 @@ pub struct Args {
     /// The UDP port for peers [default: last time's, or 7423, or any that is free]
     #[arg(long)]
     port: Option<u16>,
-    /// The local address for peers
-    #[arg(long, default_value_t = Ipv4Addr::UNSPECIFIED.into())]
+    /// The local address for peers; :: is all of IPv4 and IPv6, and 0.0.0.0 all of IPv4
+    #[arg(long, default_value_t = hivemesh_world::real::Udp::EVERYWHERE)]
     bind: IpAddr,
     /// The web page's port on 127.0.0.1 [default: 7423, or any that is free]
     #[arg(long)]

@@ -158,6 +158,10 @@ impl Socket for ClosableSocket {
     fn local_addr(&self) -> SocketAddr {
         self.address
     }
+
+    fn routed_addrs(&self) -> [Option<SocketAddr>; 2] {
+        self.udp.read().as_ref().map_or([None; 2], Udp::routed_addrs)
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]

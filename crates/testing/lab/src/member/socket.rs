@@ -6,7 +6,7 @@
 //! the next delivery.
 
 use std::io;
-use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -38,12 +38,12 @@ const DRAIN_GAP_MAX: Duration = Duration::from_millis(50);
 #[derive(Serialize, Deserialize)]
 struct PacketHeader {
     token: u32,
-    from: SocketAddrV4,
-    to: SocketAddrV4,
+    from: SocketAddr,
+    to: SocketAddr,
     arrives: Duration,
 }
 
-const DATAGRAM_BYTES_MAX: usize = PACKET_BYTES_MAX + 40;
+const DATAGRAM_BYTES_MAX: usize = PACKET_BYTES_MAX + 64;
 
 pub struct ShapedSocket {
     host: Host,
@@ -191,6 +191,10 @@ impl Socket for ShapedSocket {
 
     fn local_addr(&self) -> SocketAddr {
         self.link.lock().endpoint.local_address()
+    }
+
+    fn routed_addrs(&self) -> [Option<SocketAddr>; 2] {
+        self.link.lock().endpoint.local_addresses()
     }
 }
 

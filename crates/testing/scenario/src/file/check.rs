@@ -102,6 +102,12 @@ impl Scenario {
             within("a class's down_mbps", class.down_mbps, MBPS)?;
         }
         if_given("links.small_routers.share", links.small_routers.map(|routers| routers.share), [0.0, 1.0])?;
+        within("links.ipv6.beside_ipv4", links.ipv6.beside_ipv4, SHARE)?;
+        within("links.ipv6.alone", links.ipv6.alone, SHARE)?;
+        within("links.ipv6.open", links.ipv6.open, SHARE)?;
+        require(links.ipv6.beside_ipv4 + links.ipv6.alone <= 1.0, || {
+            "links.ipv6.beside_ipv4 and links.ipv6.alone come to more than 1".into()
+        })?;
         shares("links.classes", links.classes.iter().map(|class| class.share))?;
         shares("links.nat", [links.nat.open, links.nat.port_restricted, links.nat.symmetric])
     }

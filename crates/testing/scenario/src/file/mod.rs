@@ -83,7 +83,18 @@ pub struct LinksTable {
     pub mtu: usize,
     pub classes: Vec<LinkClass>,
     pub nat: NatShares,
+    pub ipv6: Ipv6Shares,
     pub small_routers: Option<SmallRouters>,
+}
+
+/// Who has IPv6. The rest have IPv4 alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Ipv6Shares {
+    pub beside_ipv4: f64,
+    pub alone: f64,
+    /// Of those behind routers, the share whose router lets strangers' IPv6 packets in.
+    pub open: f64,
 }
 
 /// Routers whose table of flows is small.
@@ -111,6 +122,7 @@ impl Default for LinksTable {
             mtu: hivemesh_links::PACKET_BYTES_MAX,
             classes: vec![LinkClass { name: "home".into(), share: 1.0, up_mbps: mbps, down_mbps: mbps }],
             nat: NatShares { open: 1.0, ..NatShares::default() },
+            ipv6: Ipv6Shares::default(),
             small_routers: None,
         }
     }

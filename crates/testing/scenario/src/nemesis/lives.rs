@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use hivemesh_links::{Host, Nat};
+use hivemesh_links::{Access, Host};
 use rand::seq::IndexedRandom;
 
 use super::{Departure, MachineState, Nemesis, Pending};
@@ -99,12 +99,18 @@ impl Nemesis {
         Start { life: machine.lives - 1, condition, invited_by }
     }
 
-    /// A few of the nodes that `fit` and that a stranger can reach.
+    /// A few of the nodes that `fit` and that the guest can reach.
     fn inviters(&self, guest: Host, fit: impl Fn(Host, &MachineState) -> bool) -> Vec<(Host, SocketAddr)> {
+        let families = self.plan.member(guest).access.families;
+        let way_in = |host, access: Access| {
+            access.addresses(host).find(|&at| families.include(at) && !access.filters(at))
+        };
         let candidates: Vec<_> = (self.plan.members.iter().zip(&self.machines))
-            .filter(|(member, _)| member.is_node() && member.access.nat == Nat::Open && member.host != guest)
+            .filter(|(member, _)| member.is_node() && member.host != guest)
             .filter(|(member, machine)| fit(member.host, machine))
-            .map(|(member, machine)| (member.host, member.host.address(machine.moves).into()))
+            .filter_map(|(member, machine)| {
+                Some((member.host, way_in(member.host, Access { moves: machine.moves, ..member.access })?))
+            })
             .collect();
         let purpose = format!("invite to life {}", self.machines[guest.index()].lives);
         let rng = &mut self.plan.scenario.rng(&purpose, guest.index());
