@@ -6,27 +6,31 @@
 use hivemesh_ids::PartId;
 use rand::Rng;
 
+use crate::architecture::induction::Wiring;
 use crate::architecture::layout::Weight;
 use crate::{Bits, CONVOLUTION_TAPS, Mamba, ModelSpec, Quantized};
 
 /// The mean of an embedding's channels, which the head's bias and the Mamba blocks' gates read as a constant.
-const EMBEDDING_MEAN: f32 = 0.7;
+pub(super) const EMBEDDING_MEAN: f32 = 0.7;
 /// A Mamba block's gate is this many times the mean of its input. It is then open, and the block nearly linear.
 const OPEN_GATE: f32 = 4.0;
 /// A channel of the convolution has one tap, of this size, which looks back by its entry of [`LAGS`].
 const TAP: f32 = 2.0;
-const LAGS: [usize; 8] = [1, 2, 1, 3, 1, 2, 1, 0];
+pub(super) const LAGS: [usize; 8] = [1, 2, 1, 3, 1, 2, 1, 0];
 
 impl ModelSpec {
     pub(crate) fn initial_weights(&self, part: PartId) -> Quantized {
         let mut rng = self.rng("weights", part.0.into());
-        let mut weights = Vec::new();
+        let (mut weights, wiring) = (Vec::new(), self.induction_heads.then(|| Wiring::of(self)).flatten());
         for block in self.blocks(part) {
             let (start, reach) = (weights.len(), block.weight.initial_std(self) * 12f32.sqrt());
             weights.extend((0..block.len()).map(|_| (rng.random::<f32>() - 0.5) * reach));
             if self.nemotron_h().is_some() {
                 let rows = weights[start..].chunks_mut(block.columns).zip(block.rows);
-                rows.for_each(|(values, row)| block.weight.shape_row(self.mamba(), row, values));
+                for (values, row) in rows {
+                    block.weight.shape_row(self.mamba(), row, values);
+                    wiring.iter().for_each(|wiring| wiring.set_row(block.weight, row, values));
+                }
             }
         }
         Quantized::new(&weights, weights.len(), Bits::Eight)

@@ -5,6 +5,7 @@ pub mod batch;
 pub mod description;
 pub mod expert;
 pub mod grid;
+mod induction;
 pub mod initial;
 pub mod layout;
 pub mod moe;

@@ -28,6 +28,7 @@ impl ModelSpec {
             row_bits: None,
             lagged_embedding: None,
             architecture: Architecture::Hivemesh,
+            induction_heads: false,
         }
     }
 

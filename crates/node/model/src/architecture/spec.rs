@@ -66,6 +66,10 @@ pub struct ModelSpec {
     pub lagged_embedding: Option<bool>,
     #[serde(default, skip_serializing_if = "Architecture::is_hivemesh")]
     pub architecture: Architecture,
+    /// Whether the first weights can copy from the context, if the model has room for that (`induction.rs`). It is off
+    /// in a file that doesn't name it, whose run began without. New runs ask [`Self::suits_induction_heads`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub induction_heads: bool,
 }
 
 /// Why a [`ModelSpec`] can't be trained.

@@ -9,6 +9,7 @@ mod card;
 mod corpus;
 mod credit;
 mod desktop;
+mod first_weights;
 mod formats;
 mod keys;
 mod lone_founder;

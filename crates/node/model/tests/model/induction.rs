@@ -1,0 +1,29 @@
+//! What first weights with induction heads can do, and what they can't.
+
+use hivemesh_model::{Model, ModelSpec};
+
+use crate::{rng, tokens};
+
+#[test]
+fn an_untrained_model_knows_nothing_of_a_phrase_until_it_has_read_it_once() {
+    let sizes = ModelSpec { vocab: 1024, width: 512, heads: 4, context: 128, ..ModelSpec::loom_nemotron_h() };
+    let spec = ModelSpec { grid: vec![1, 8], expert_width: 16, expert_hidden: 16, ..sizes.with_layers(4) };
+    let phrase = tokens(&mut rng(1), &spec, 64);
+    let [plain, wired] = [false, true].map(|induction_heads| {
+        let model = Model::initial(&ModelSpec { induction_heads, ..spec.clone() });
+        let first = model.bits_per_token(&phrase);
+        [first, (127.0 * model.bits_per_token(&phrase.repeat(2)) - 63.0 * first) / 64.0]
+    });
+    let is_guessing = |bits: &f64| (9.8..10.6).contains(bits);
+    assert!(plain.iter().all(is_guessing) && is_guessing(&wired[0]), "{plain:?} and {wired:?}");
+    assert!(wired[1] < 3.0, "{wired:?}");
+}
+
+#[test]
+fn only_a_wide_nemotron_h_of_words_suits_them() {
+    let words = ModelSpec::loom_nemotron_h();
+    let bytes = ModelSpec { vocab: 256, ..words.clone() };
+    let narrow = ModelSpec { vocab: 4096, ..ModelSpec::tiny_nemotron_h() };
+    let suits = [words, bytes, narrow, ModelSpec::loom()].map(|spec| spec.suits_induction_heads());
+    assert_eq!(suits, [true, false, false, false]);
+}
