@@ -5,25 +5,16 @@ use hivemesh_world::Work;
 use hivemesh_world::history::Op;
 
 use crate::message::{Destination, Message, Timing, ended};
-use crate::{Arrival, CallError, CallPacer, Client, Gradient, GradientAck, Replies, Ticket};
+use crate::{Arrival, CallError, Client, Gradient, GradientAck, Replies, Ticket};
 
 impl Client {
     /// Sends each gradient to the host that issued its ticket.
     pub fn backward_quantized(&self, calls: Vec<Gradient>) -> Replies<GradientAck<InputGradient>> {
-        self.backward_paced(None, calls)
-    }
-
-    /// The same, but each host's message leaves when `pacer` lets it through, or is refused if that is too late.
-    pub fn backward_paced(
-        &self,
-        pacer: Option<&CallPacer>,
-        calls: Vec<Gradient>,
-    ) -> Replies<GradientAck<InputGradient>> {
         let (count, asked) = (calls.len(), self.asked());
         let address = |call: Gradient| {
             (self.destination(call.ticket.part, call.ticket.host), call.payload.wire_bytes(), call)
         };
-        self.send_all(pacer, asked, count, self.messages(calls.into_iter().map(address)), Self::ask_backward)
+        self.send_all(asked, count, self.messages(calls.into_iter().map(address)), Self::ask_backward)
     }
 
     fn ask_backward(

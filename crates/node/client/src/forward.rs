@@ -15,7 +15,7 @@ use hivemesh_world::history::Op;
 use crate::message::{Destination, GIVE_UP_AFTER, Message, Timing, ended};
 use crate::owner_cache::{BLOCK_FOR, BLOCK_IMPOSTOR_FOR};
 use crate::pull::weights_of;
-use crate::{Answer, Arrival, CallError, CallPacer, Client, Replies, Ticket};
+use crate::{Answer, Arrival, CallError, Client, Replies, Ticket};
 
 /// One forward call, with what stays at the caller.
 pub(crate) struct ForwardCall {
@@ -29,7 +29,7 @@ pub(crate) struct ForwardCall {
 impl Client {
     /// Calls experts with their input rows. An answer that is overtaken before it is collected becomes `Outdated`.
     pub fn forward_quantized(&self, calls: Vec<(PartId, Quantized)>) -> Replies<Answer<Quantized>> {
-        self.ordered_by_return(self.forward_paced(None, calls))
+        self.ordered_by_return(self.forward_streamed(calls))
     }
 
     /// Checks each answer's version again as it is handed over. Answers that are handed over together don't outdate
@@ -49,12 +49,10 @@ impl Client {
         })
     }
 
-    /// For trainers, whose steps overlap. Each host's message leaves when `pacer` lets it through, or is refused if
-    /// that is too late. Each call ends as its answer arrives. Versions rise in that order, however late the answers
-    /// are collected.
-    pub fn forward_paced(
+    /// For trainers, whose steps overlap. Each call ends as its answer arrives. Versions rise in that order, however
+    /// late the answers are collected.
+    pub fn forward_streamed(
         &self,
-        pacer: Option<&CallPacer>,
         calls: Vec<(PartId, Quantized)>,
     ) -> Replies<Answer<Quantized>> {
         let call = |(part, rows): (PartId, Quantized)| ForwardCall {
@@ -62,12 +60,11 @@ impl Client {
             item: ForwardItem { part, input: ForwardInput::Rows(rows) },
             base: None,
         };
-        self.forward_calls(pacer, calls.into_iter().map(call))
+        self.forward_calls(calls.into_iter().map(call))
     }
 
     pub(crate) fn forward_calls(
         &self,
-        pacer: Option<&CallPacer>,
         calls: impl ExactSizeIterator<Item = ForwardCall>,
     ) -> Replies<Answer<Quantized>> {
         let (count, asked, now) = (calls.len(), self.asked(), self.world().now());
@@ -79,10 +76,10 @@ impl Client {
         });
         let mut messages = self.messages(addressed);
         // In a step of many rounds the delay would freshen little, and it leaves near hosts no time to be late.
-        if pacer.is_some() && self.spec().rounds == 1 {
+        if self.is_in_rounds && self.spec().rounds == 1 {
             self.delay_near_hosts(&mut messages);
         }
-        self.send_all(pacer, asked, count, messages, Self::ask_forward)
+        self.send_all(asked, count, messages, Self::ask_forward)
     }
 
     fn ask_forward(

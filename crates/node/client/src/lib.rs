@@ -14,7 +14,6 @@ mod impostors;
 mod lookup;
 mod message;
 mod owner_cache;
-mod pacer;
 mod pull;
 mod replies;
 mod retry;
@@ -41,7 +40,6 @@ use tokio::sync::Semaphore;
 pub use backpressure::Backpressure;
 pub use error::CallError;
 pub use hivemesh_protocol::calls::{InputGradient, Payload};
-pub use pacer::CallPacer;
 pub use pull::{CachedShard, ShardPull};
 pub use replies::{Arrival, Replies, ReplyRelay};
 pub use sampler::CallSample;
@@ -58,6 +56,7 @@ pub struct Client {
     shared: Arc<Shared>,
     bits: CallBits,
     is_probe: bool,
+    is_in_rounds: bool,
     asked: Option<Instant>,
     retries_until: Option<Instant>,
 }
@@ -107,6 +106,7 @@ impl Client {
             shared: Arc::new(shared),
             bits: CallBits { sent: Bits::Eight, replies: Bits::Full },
             is_probe: false,
+            is_in_rounds: false,
             asked: None,
             retries_until: None,
         }
@@ -125,6 +125,11 @@ impl Client {
     /// The same client, for calls that only look at the model. Hosts don't balance their experts' biases by them.
     pub fn probing(&self) -> Self {
         Self { is_probe: true, ..self.clone() }
+    }
+
+    /// The same client, for a caller with several large batches in flight, each of which it uses only as a whole.
+    pub fn in_rounds(&self) -> Self {
+        Self { is_in_rounds: true, ..self.clone() }
     }
 
     /// The same client, for calls that its user asked for at this earlier time. Their deadline runs from then.

@@ -9,7 +9,7 @@ use hivemesh_protocol::CALL_DEADLINE;
 use hivemesh_protocol::calls::ITEMS_MAX;
 use hivemesh_world::history::{Event, Op};
 
-use crate::{Arrival, CallError, CallPacer, Client, Replies};
+use crate::{Arrival, CallError, Client, Replies};
 
 /// When a call gives up. It leaves room for a lost packet at a 1 s round trip, and the rest of the
 /// promised deadline for a busy machine to notice.
@@ -57,8 +57,7 @@ pub struct Message<T> {
 #[derive(Clone, Copy)]
 pub struct Timing {
     pub asked: Instant,
-    /// `None` if the link has no room for it in time.
-    leaves: Option<Instant>,
+    leaves: Instant,
 }
 
 impl Timing {
@@ -119,7 +118,6 @@ impl Client {
     /// all, and the deadline of each runs from `asked`, however long it waits.
     pub(crate) fn send_all<T: Send + 'static, R: Send + 'static, F>(
         &self,
-        pacer: Option<&CallPacer>,
         asked: Instant,
         count: usize,
         messages: Vec<Message<T>>,
@@ -128,18 +126,17 @@ impl Client {
     where
         F: Future<Output = Arrival<R>> + Send + 'static,
     {
-        let (now, bytes_per_s) = (self.world().now(), CallPacer::bytes_per_s(self));
+        let now = self.world().now();
         let send = |message: Message<T>| {
-            let Some(pacer) = pacer else {
-                return Either::Left(ask(self.clone(), message, Timing { asked, leaves: Some(now) }));
-            };
-            let leaves =
-                pacer.book(now, message.bytes, bytes_per_s).map(|wait| now + wait.max(message.delay));
+            let timing = Timing { asked, leaves: now + message.delay };
+            if !self.is_in_rounds {
+                return Either::Left(ask(self.clone(), message, timing));
+            }
             // Recording a whole round in one turn would make the calls of other rounds late on a starved thread.
             let client = self.clone();
             Either::Right(async move {
                 client.world().after_overdue().await;
-                ask(client, message, Timing { asked, leaves }).await
+                ask(client, message, timing).await
             })
         };
         Replies::spawn(self.world(), count, messages.into_iter().map(send))
@@ -152,13 +149,9 @@ impl Client {
         exchange: impl Future<Output = Result<T, CallError>>,
     ) -> Result<T, CallError> {
         let world = self.world();
-        let Some(leaves) = timing.leaves else {
-            world.meter().count("refusals", "caller_pacer", 1);
-            return Err(CallError::Congested);
-        };
         let work = async {
-            if leaves > world.now() {
-                world.sleep_until(leaves).await;
+            if timing.leaves > world.now() {
+                world.sleep_until(timing.leaves).await;
                 world.after_overdue().await;
             }
             if world.now() >= timing.deadline() { Err(CallError::Starved) } else { exchange.await }

@@ -7,7 +7,7 @@ use hivemesh_model::{Bits, Kernel, Quantized, ShardDelta, stand_in};
 use hivemesh_protocol::calls::{ForwardInput, ForwardItem, OutputBody};
 
 use crate::forward::ForwardCall;
-use crate::{Answer, CallError, CallPacer, Client, Replies};
+use crate::{Answer, CallError, Client, Replies};
 
 /// A shard's weights that the caller has.
 #[derive(Clone, Debug)]
@@ -31,8 +31,8 @@ impl CachedShard {
 }
 
 impl Client {
-    /// They are paced, and end, as in [`Self::forward_paced`].
-    pub fn pull_paced(&self, pacer: Option<&CallPacer>, pulls: Vec<ShardPull>) -> Replies<Answer<Quantized>> {
+    /// They end as in [`Self::forward_streamed`].
+    pub fn pull_streamed(&self, pulls: Vec<ShardPull>) -> Replies<Answer<Quantized>> {
         let call = |ShardPull { part, held, expected_bytes }| ForwardCall {
             item: ForwardItem {
                 part,
@@ -41,14 +41,14 @@ impl Client {
             base: held.map(|held| held.weights),
             bytes: expected_bytes,
         };
-        self.forward_calls(pacer, pulls.into_iter().map(call))
+        self.forward_calls(pulls.into_iter().map(call))
     }
 
     /// Pulls shards whole.
     pub fn pull(&self, shards: impl IntoIterator<Item = PartId>) -> Replies<Answer<Quantized>> {
         let whole_bytes = |part| Quantized::bytes_for(1, self.spec().shard_len(part), Bits::Eight);
         let pull = |part| ShardPull { part, held: None, expected_bytes: whole_bytes(part) };
-        self.ordered_by_return(self.pull_paced(None, shards.into_iter().map(pull).collect()))
+        self.ordered_by_return(self.pull_streamed(shards.into_iter().map(pull).collect()))
     }
 }
 

@@ -9,8 +9,10 @@ mod accelerator;
 #[cfg(feature = "hostile")]
 mod attack;
 mod bad_gradients;
+mod calls;
 mod instalments;
 mod memory;
+mod near_hosts;
 mod pacing;
 mod round;
 mod saved_experts;
@@ -26,7 +28,7 @@ use hivemesh_client::Client;
 use hivemesh_corpus::Batches;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::device::Accelerator;
-use hivemesh_model::{Batch, Footprint, OutputFilter, Quantized};
+use hivemesh_model::{Batch, Footprint, OutputFilter, Pass, Quantized};
 
 use hivemesh_world::Task;
 use parking_lot::Mutex;
@@ -196,22 +198,31 @@ impl Trainer {
         self.mean_loss(batches, Patience::Step).await
     }
 
+    /// The logits of the token that follows the batch's last input. It runs, and fails, as [`Self::score`] does.
+    pub async fn next_logits(&self, batch: Batch) -> Option<Vec<f32>> {
+        let (shared, exchange) = (&self.shared, self.whole_trunk()?);
+        let _slot_and_memory = (shared.slots.acquire().await.ok()?, exchange.memory.for_scoring().await?);
+        if !shared.has_enough_experts() {
+            return None;
+        }
+        Some(step::evaluate(shared, &exchange, batch, Pass::next_logits).await)
+    }
+
+    fn whole_trunk(&self) -> Option<Arc<TrunkExchange>> {
+        let exchange = self.shared.exchange.lock().upgrade();
+        exchange.filter(|exchange| exchange.fetched() == self.shared.client.spec().shards() as usize)
+    }
+
     async fn mean_loss(&self, batches: &[Batch], patience: Patience) -> Option<f32> {
-        let (shared, spec) = (&self.shared, self.shared.client.spec());
-        let exchange = shared
-            .exchange
-            .lock()
-            .upgrade()
-            .filter(|exchange| exchange.fetched() == spec.shards() as usize)?;
+        let (shared, exchange) = (&self.shared, self.whole_trunk()?);
         let (mut nats, mut tokens) = (0.0, 0.0);
         let _slot_and_memory = (shared.slots.acquire().await.ok()?, exchange.memory.for_scoring().await?);
         for batch in batches {
-            if (shared.client.available_experts().len() as f32) < EXPERTS_WANTED_SHARE * spec.experts() as f32
-            {
+            if !shared.has_enough_experts() {
                 return None;
             }
             let loss = match patience {
-                Patience::Score => step::score(shared, &exchange, batch.clone()).await,
+                Patience::Score => step::evaluate(shared, &exchange, batch.clone(), Pass::loss).await,
                 Patience::Step => step::rehearse(shared, &exchange, batch.clone()).await,
             };
             nats += loss * batch.tokens() as f32;
@@ -275,6 +286,10 @@ impl Shared {
 
         *self.exchange.lock() = Arc::downgrade(&exchange);
         self.keep_starting_steps(exchange, rng).await;
+    }
+
+    fn has_enough_experts(&self) -> bool {
+        self.client.available_experts().len() as f32 >= EXPERTS_WANTED_SHARE * self.client.spec().experts() as f32
     }
 
     fn status(&self) -> TrainStatus {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{CallError, Client, Replies};
+use hivemesh_client::{CallError, Client, Gradient, Replies};
 use hivemesh_ids::PartId;
 use hivemesh_world::World;
 
@@ -14,7 +14,7 @@ const ROUND_GRACE: f32 = 1.15;
 /// tenth of the hosts may have crashed together.
 const ROUND_OVERRUN: f32 = 1.4;
 /// No answer is dropped sooner than this. Where rounds take tens of milliseconds, a sound host often overruns them.
-const WAIT_MIN: Duration = Duration::from_millis(300);
+pub const WAIT_MIN: Duration = Duration::from_millis(300);
 /// A host that is further than this is waited for only as if it were this far. A path through a relay has two
 /// such legs.
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
@@ -27,7 +27,8 @@ pub struct RoundResults<T> {
 }
 
 /// Waits for most of the calls, whose sizes are `rows` and which were made at `began`. The rest stay in `pending`.
-/// Nothing is dropped before `least` has passed.
+/// Nothing is dropped before `least` has passed. After that it stops at once when this share of the rows, `enough`, has
+/// been answered.
 pub async fn gather<T>(
     world: &World,
     pending: &mut Replies<T>,
@@ -35,6 +36,7 @@ pub async fn gather<T>(
     began: Instant,
     usual: Option<Duration>,
     least: Duration,
+    enough: f32,
 ) -> RoundResults<T> {
     let total = rows.iter().sum::<usize>().max(1) as f32;
     let mut results: Vec<_> = rows.iter().map(|_| None).collect();
@@ -51,7 +53,8 @@ pub async fn gather<T>(
             answered += if result.is_ok() { rows[position] } else { 0 };
             results[position] = Some(result);
         }
-        limit = [limit, time_limit(returned as f32 / total, world.since(began), usual)]
+        let at_once = (answered as f32 >= enough * total).then_some(Duration::ZERO);
+        limit = [limit, at_once, time_limit(returned as f32 / total, world.since(began), usual)]
             .into_iter()
             .flatten()
             .min();
@@ -69,9 +72,14 @@ pub fn least_wait(client: &Client, experts: impl Iterator<Item = PartId>) -> Dur
     experts.filter_map(allowed).max().unwrap_or_default().mul_f32(ROUND_GRACE).max(WAIT_MIN)
 }
 
+pub fn describe_gradient(gradient: &Gradient) -> (PartId, usize) {
+    (gradient.ticket.part, gradient.payload.wire_bytes())
+}
+
 /// How long the whole round may take, given that `share` of its rows were back after `elapsed`.
 fn time_limit(share: f32, elapsed: Duration, usual: Option<Duration>) -> Option<Duration> {
     let graced = elapsed.mul_f32(ROUND_GRACE);
+    let graced = graced.mul_f64(hivemesh_net::knob("grace", 1.15) / 1.15); // TRIAL
     if share >= ROUND_QUORUM {
         Some(graced)
     } else {

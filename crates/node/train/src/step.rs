@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{Answer, Client, Gradient, GradientAck, InputGradient, Payload, Replies, Ticket};
+use hivemesh_client::{Answer, CallError, Client, Gradient, GradientAck, InputGradient, Payload, Replies, Ticket};
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::{Batch, ModelSpec, Pass, Quantized};
+use hivemesh_protocol::CALL_DEADLINE;
+use hivemesh_world::history::Op;
 
 use crate::Shared;
 use crate::accelerator::Hardware;
-use crate::pacing::{HostRows, StepStats};
-use crate::round;
+use crate::calls::Calls;
+use crate::pacing::StepStats;
+use crate::{near_hosts, round};
 use crate::saved_experts::Patience;
 use crate::trunk::{ShardTickets, TrunkExchange};
 
@@ -31,6 +34,7 @@ struct Step<'a> {
     cpu_time: Duration,
     elapsed: Duration,
     began: Instant,
+    phase_began: Instant,
 }
 
 pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) {
@@ -83,8 +87,14 @@ pub async fn rehearse(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batc
     step.compute(move || pass.loss()).await
 }
 
-/// The batch's mean loss in nats. No gradient is sent, and unlike a step it waits for every expert that will answer.
-pub async fn score(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) -> f32 {
+/// A forward pass whose last stage is `finish`. No gradient is sent, and unlike a step it waits for every expert that
+/// will answer.
+pub async fn evaluate<T: Send + 'static>(
+    trainer: &Arc<Shared>,
+    exchange: &Arc<TrunkExchange>,
+    batch: Batch,
+    finish: fn(&mut Pass) -> T,
+) -> T {
     // A score must leave the model as it is, even its biases: the run may be paused, or have ended.
     let mut step = Step::new(trainer, trainer.client.probing(), &batch);
     let mut pass = exchange.begin_forward_only(batch);
@@ -98,7 +108,7 @@ pub async fn score(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: 
         exchange.load(pulls, &mut pass, None).await;
     }
     let _turn = exchange.memory.turn_for_loss().await;
-    step.compute(move || pass.loss()).await
+    step.compute(move || finish(&mut pass)).await
 }
 
 /// It is rounded as a host's answer is, and like that it is `None` if its numbers are enormous.
@@ -117,19 +127,16 @@ struct StepTickets {
     shard_tickets: Vec<ShardTickets>,
 }
 
-/// A round's calls, on their way.
-struct Calls<T> {
-    replies: Replies<T>,
-    rows: Vec<usize>,
-    hosts: Vec<Option<PeerId>>,
-    began: Instant,
-    least_wait: Duration,
-}
-
 type ForwardCalls = Calls<Answer<Quantized>>;
 
-/// A round's backward calls, and for each of the round's visits the ticket that was spent on it, if any.
-type BackwardCalls = (Calls<GradientAck<InputGradient>>, Vec<Option<Ticket>>);
+/// The backward calls that a round waits for.
+struct BackwardCalls {
+    calls: Calls<GradientAck<InputGradient>>,
+    /// For each of the round's visits, its ticket if it is among them.
+    awaited: Vec<Option<Ticket>>,
+    /// These and the others together.
+    rows_sent: usize,
+}
 
 impl<'a> Step<'a> {
     fn new(trainer: &'a Arc<Shared>, client: Client, batch: &Batch) -> Self {
@@ -143,27 +150,41 @@ impl<'a> Step<'a> {
             cpu_time: Duration::ZERO,
             elapsed: Duration::ZERO,
             began: trainer.client.world().now(),
+            phase_began: trainer.client.world().now(),
         }
+    }
+
+    /// Counts the time since the last phase ended, so that `step_ms` accounts for all of a step.
+    fn end_phase(&mut self, phase: &'static str) {
+        let world = self.trainer.client.world();
+        let ms = world.since(std::mem::replace(&mut self.phase_began, world.now())).as_millis() as u64;
+        tracing::trace!(id = ?self.client.net().id(), phase, ms, up = self.client.net().uplink_bytes_per_s(), down = self.client.net().downlink_bytes_per_s(), used = self.client.net().link_used(), share = self.trainer.planner.lock().link.share(), "phase"); // TRIAL
+        world.meter().count("step_ms", phase, ms);
     }
 
     /// Takes the pass through all its rounds, up to the loss.
     async fn forward(&mut self, exchange: &Arc<TrunkExchange>, mut pass: Pass) -> (Pass, StepTickets) {
         let trainer = self.trainer;
-        let usual_round = || trainer.planner.lock().usual_round();
+        let usual_round = || trainer.planner.lock().usual_round(Op::Forward);
         let first_tickets = exchange.load(exchange.pull(0), &mut pass, usual_round()).await;
+        self.end_phase("first_pulls");
 
         let (began, mut expert_tickets, mut shard_tickets) =
             (self.client.world().now(), Vec::new(), Vec::new());
         for round in 0..trainer.client.spec().rounds {
             let (visits, tickets);
             // The next stage's weights come while this one computes, and leave the downlink to the round.
-            let pulls = exchange.pull(round + 1);
+            let late = hivemesh_net::knob("latepull", 0.0); // TRIAL
+            let pulls = (late == 0.0).then(|| exchange.pull(round + 1)); // TRIAL let pulls = exchange.pull(round + 1);
             (pass, visits) = self.dispatch(pass).await;
             let pending = self.call_forward(visits.clone());
+            self.client.world().sleep(Duration::from_secs_f64(late)).await; // TRIAL
+            let pulls = pulls.unwrap_or_else(|| exchange.pull(round + 1)); // TRIAL
             let answers = self.gather_answers(pending).await;
             (pass, tickets) = self.take_outputs(pass, visits, answers, Patience::Step).await;
             expert_tickets.push(tickets);
             shard_tickets.push(exchange.load(pulls, &mut pass, usual_round()).await);
+            self.end_phase("pulls");
         }
         (pass, StepTickets { began, first_tickets, expert_tickets, shard_tickets })
     }
@@ -195,24 +216,27 @@ impl<'a> Step<'a> {
         let hosts = calls.iter().map(|&(part, _)| client.owner(part)).collect();
         let least_wait = round::least_wait(&client, calls.iter().map(|&(part, _)| part));
         let replies = self.trainer.instalments.send_for_step(
-            self.began,
+            Some(self.began),
             &self.retrying(&client),
             calls,
             describe,
-            Client::forward_paced,
+            Client::forward_streamed,
         );
-        Calls { replies, rows, hosts, began, least_wait }
+        Calls { replies, rows, hosts, began, least_wait, enough: 1.0 }
     }
 
     /// For a round that begins now. It retries a refusal only if the answer would come within a usual round.
     fn retrying(&self, client: &Client) -> Client {
-        let usual = self.trainer.planner.lock().usual_round();
+        let usual = self.trainer.planner.lock().usual_round(Op::Forward);
         client.retrying_until(client.world().now() + usual.unwrap_or_default())
     }
 
     /// The answers that come in time. Each host is told how many of its own did.
     async fn gather_answers(&mut self, mut calls: ForwardCalls) -> Vec<Option<Answer<Quantized>>> {
-        let answers = self.gather(&mut calls, "forward_rows").await;
+        let answers = self.gather(&mut calls, Op::Forward).await;
+        calls.count_answers(self.client.world(), &answers);
+        self.trainer.planner.lock().note_rows(&calls.by_host(&answers));
+        let answers = Vec::from_iter(answers.into_iter().map(|result| result?.ok()));
         for ((host, rows), answer) in calls.hosts.into_iter().zip(calls.rows).zip(&answers) {
             host.inspect(|&host| self.client.count_outcome(host, rows, answer.is_some()));
         }
@@ -244,7 +268,7 @@ impl<'a> Step<'a> {
     ) -> (Pass, Vec<Option<Ticket>>) {
         let trainer = self.trainer.clone();
         let (mut pass, tickets, doubted): (_, Vec<Option<Ticket>>, _) = self
-            .compute(move || {
+            .compute_briefly(move || {
                 let read = |answer: Option<Answer<Quantized>>| {
                     let answer = answer?;
                     let rows = trainer.client.output_rows(&answer.output, &answer.ticket).ok()?;
@@ -289,7 +313,7 @@ impl<'a> Step<'a> {
         #[cfg(feature = "hostile")]
         let factor = crate::attack::row_factor(client.world());
         let (pass, calls): (_, Vec<Option<Gradient>>) = self
-            .compute(move || {
+            .compute_briefly(move || {
                 let quantize = |(gradient, ticket): (Option<Vec<f32>>, Option<Ticket>)| {
                     #[cfg(feature = "hostile")]
                     let gradient = gradient.map(|rows| crate::attack::scaled(rows, factor));
@@ -303,66 +327,91 @@ impl<'a> Step<'a> {
             })
             .await;
 
-        let spent: Vec<_> = calls.iter().map(|call| Some(call.as_ref()?.ticket.clone())).collect();
-        let rows = spent.iter().flatten().map(|ticket| ticket.len / width).collect();
-        let began = client.world().now();
-        let describe = |gradient: &Gradient| (gradient.ticket.part, gradient.payload.wire_bytes());
-        let (sender, calls) = (self.retrying(&client), calls.into_iter().flatten().collect());
-        let replies = self.trainer.instalments.send_for_step(
-            self.began,
-            &sender,
-            calls,
-            describe,
-            Client::backward_paced,
-        );
-        let least_wait = round::least_wait(&client, spent.iter().flatten().map(|ticket| ticket.part));
-        let hosts = spent.iter().flatten().map(|ticket| Some(ticket.host)).collect();
-        (pass, (Calls { replies, rows, hosts, began, least_wait }, spent))
+        (pass, self.send_gradients(&client, calls))
     }
 
-    async fn take_input_gradients(&mut self, mut pass: Pass, (mut calls, spent): BackwardCalls) -> Pass {
-        let (acks, client) = (self.gather(&mut calls, "backward_rows").await, self.trainer.client.clone());
-        let applied = calls.rows.iter().zip(&acks).filter_map(|(rows, ack)| ack.as_ref().and(Some(rows)));
-        client.world().meter().count("visits", "applied", applied.sum::<usize>() as u64);
+    /// Those for near hosts go as a round, and the others behind it.
+    fn send_gradients(&self, client: &Client, calls: Vec<Option<Gradient>>) -> BackwardCalls {
+        let (width, began) = (client.spec().expert_width, client.world().now());
+        let mut rows = BTreeMap::<PeerId, usize>::new();
+        for Gradient { ticket, .. } in calls.iter().flatten() {
+            *rows.entry(ticket.host).or_default() += ticket.len / width;
+        }
+        let near = near_hosts::choose(&rows, |host| client.net().round_trip(host));
+        let rows_sent = rows.values().sum();
+        let is_near = |call: &Gradient| near.contains(&call.ticket.host);
+        let awaited = calls.iter().map(|call| Some(call.as_ref().filter(|call| is_near(call))?.ticket.clone()));
+        let awaited = awaited.collect();
+
+        // An expert learns from a gradient that comes too late for the round, so it has all of its deadline.
+        let client = client.retrying_until(began + CALL_DEADLINE);
+        let send = |step_began, calls: Vec<Gradient>| Calls {
+            rows: calls.iter().map(|call| call.ticket.len / width).collect(),
+            hosts: calls.iter().map(|call| Some(call.ticket.host)).collect(),
+            began,
+            least_wait: round::WAIT_MIN,
+            enough: near_hosts::enough(rows_sent, calls.iter().map(|call| call.ticket.len / width).sum(), near.len() == rows.len()),
+            replies: self.trainer.instalments.send_for_step(
+                step_began,
+                &client,
+                calls,
+                round::describe_gradient,
+                Client::backward_quantized,
+            ),
+        };
+        let (for_near, for_far) = calls.into_iter().flatten().partition(is_near);
+        let (calls, far) = (send(Some(self.began), for_near), send(None, for_far));
+        far.count_gradients(client.world(), &[]);
+        BackwardCalls { calls, awaited, rows_sent }
+    }
+
+    async fn take_input_gradients(&mut self, mut pass: Pass, backward: BackwardCalls) -> Pass {
+        let BackwardCalls { mut calls, awaited, rows_sent } = backward;
+        let (acks, client) = (self.gather(&mut calls, Op::Backward).await, self.trainer.client.clone());
+        let returned = calls.rows.iter().zip(&acks).filter(|(_, ack)| matches!(ack, Some(Ok(_))));
+        let weight = near_hosts::weight(rows_sent, returned.map(|(rows, _)| rows).sum());
+        calls.count_gradients(client.world(), &acks);
 
         self.compute(move || {
             let mut acks = acks.into_iter();
             let read = |ticket: Option<Ticket>| {
                 let ticket = ticket?;
-                let rows = client.input_gradient_rows(&acks.next()??.input_gradient, &ticket);
+                let rows = client.input_gradient_rows(&acks.next()??.ok()?.input_gradient, &ticket);
                 // A liar still needs the true gradient, to reverse it.
                 #[cfg(feature = "hostile")]
                 let rows = rows.map(|rows| {
                     crate::attack::scaled(rows, crate::attack::row_factor(client.world()).recip())
                 });
-                rows.ok()
+                Some(rows.ok()?.into_iter().map(|value| weight * value).collect())
             };
-            pass.backward(spent.into_iter().map(read).collect());
+            pass.backward(awaited.into_iter().map(read).collect());
             pass
         })
         .await
     }
 
-    /// Waits for a round, and adds its rows to `counter` by their outcome.
-    async fn gather<T>(&mut self, calls: &mut Calls<T>, counter: &'static str) -> Vec<Option<T>> {
-        let (world, usual) = (self.trainer.client.world(), self.trainer.planner.lock().usual_round());
+    /// Waits for a round. A call that is still on its way then has no result.
+    async fn gather<T>(&mut self, calls: &mut Calls<T>, op: Op) -> Vec<Option<Result<T, CallError>>> {
+        let (world, usual) = (self.trainer.client.world(), self.trainer.planner.lock().usual_round(op));
         let round =
-            round::gather(world, &mut calls.replies, &calls.rows, calls.began, usual, calls.least_wait).await;
-        let mut by_host = BTreeMap::<PeerId, HostRows>::new();
-        for ((result, &rows), host) in round.results.iter().zip(&calls.rows).zip(&calls.hosts) {
-            host.inspect(|&host| by_host.entry(host).or_default().count(rows, result));
-            let outcome = match result {
-                Some(Ok(_)) => "ok",
-                Some(Err(error)) => error.name(),
-                None => "cut_off",
-            };
-            world.meter().count(counter, outcome, rows as u64);
-            world.meter().observe("rows_per_call", rows as f64);
-        }
-        self.trainer.planner.lock().note_round(round.took, &by_host);
+            round::gather(world, &mut calls.replies, &calls.rows, calls.began, usual, calls.least_wait, calls.enough).await;
+        self.end_phase(if op == Op::Forward { "forward_rounds" } else { "backward_rounds" });
+        self.trainer.planner.lock().note_round(op, round.took);
         world.meter().observe("round_s", round.took.as_secs_f64());
         world.meter().observe("round_missed_share", round.missed_share.into());
-        round.results.into_iter().map(|result| result?.ok()).collect()
+        round.results
+    }
+
+    /// For the little arithmetic between a stage and a round, which shouldn't wait for another step's stage.
+    async fn compute_briefly<T: Send + 'static>(&mut self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let (world, flops) = (self.trainer.client.world(), self.job_flops);
+        let (timer, began) = (world.clone(), world.now());
+        let ((result, cpu_time), ended) =
+            self.hardware.compute(world, move || (timer.timed(flops, job), timer.now())).await;
+        self.cpu_time += cpu_time;
+        self.elapsed += ended - began;
+        self.end_phase("arithmetic");
+        result
     }
 
     async fn compute<T: Send + 'static>(&mut self, job: impl FnOnce() -> T + Send + 'static) -> T {
@@ -370,6 +419,7 @@ impl<'a> Step<'a> {
         let (result, time) = self.hardware.stage(world, self.began, self.job_flops, job).await;
         self.cpu_time += time.cpu;
         self.elapsed += time.elapsed;
+        self.end_phase("arithmetic");
         result
     }
 }

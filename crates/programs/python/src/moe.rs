@@ -87,7 +87,7 @@ impl ForwardCalls {
         }
 
         let client = client.asked_at(asked);
-        let answers = worker.begin_call(asked, async move { client.forward_paced(None, calls).all().await });
+        let answers = worker.begin_call(asked, async move { client.forward_streamed(calls).all().await });
         let (first_expert, visits) =
             (spec.experts_in(layer).start, chosen.into_values().map(Arc::from).collect());
         Ok(Self { connection, first_expert, slots: tokens * top_k, visits, answers })

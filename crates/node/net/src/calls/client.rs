@@ -125,7 +125,7 @@ impl CallLayer {
         }
         self.last_number += 1;
         let number = CallNumber(self.last_number);
-        tracing::trace!(?number, peer = ?call.peer, method = call.method.id, "call");
+        tracing::trace!(?number, peer = ?call.peer, method = call.method.name, bytes = call.body.len(), "call");
         self.outgoing.insert(number, call);
         self.dispatch(transport, number);
         Ok(number)
@@ -192,6 +192,7 @@ impl CallLayer {
             Some(_) => match connection.quic.streams().open(Dir::Bi) {
                 None => connection.calls.waiting.push(number),
                 Some(stream) => {
+                    tracing::trace!(?number, stream = u64::from(stream), rtt_ms = rtt.as_millis(), "sent");
                     call.state = CallState::OnStream((chosen, stream));
                     let exchange = StreamExchange {
                         method: Some(call.method),

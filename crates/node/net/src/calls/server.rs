@@ -138,6 +138,7 @@ impl CallLayer {
         else {
             return;
         };
+        tracing::trace!(?peer, stream = u64::from(key.1), "request");
         let decoded_bytes = body.len() * (method.expansion - 1);
         let origin = transport.origin_of(peer);
         let Some(place) = self.handlers.enter(method.id, member, origin, HANDLER_BYTES + decoded_bytes)
@@ -161,7 +162,8 @@ impl CallLayer {
 
     /// `body` is `None` if the handler could not read the request.
     pub fn reply(&mut self, transport: &mut Transport, handle: ReplyHandle, body: Option<Bytes>) {
-        let (now, ReplyHandle { place, key, held_bytes, .. }) = (transport.now, handle);
+        let (now, ReplyHandle { caller, place, key, held_bytes }) = (transport.now, handle);
+        tracing::trace!(peer = ?caller, stream = u64::from(key.1), "reply");
         let member = place.member;
         self.handlers.leave(place);
         self.memory.release(member, held_bytes);
@@ -213,6 +215,7 @@ impl CallLayer {
         transport.link.tally.refusal(match why {
             Rejection::Busy => "server_memory",
             Rejection::TooLate => "server_reply_too_late",
+            Rejection::Unserved => "server_unserved",
             _ => "server_bad_request",
         });
         self.remove_exchange(transport, key);

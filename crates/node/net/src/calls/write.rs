@@ -285,6 +285,7 @@ impl CallLayer {
         let is_finished = header_left.is_empty() && bytes == unsent.body.len() && stream.finish().is_ok();
         if is_finished {
             let is_reply = exchange.side == CallSide::Server;
+            tracing::trace!(peer = ?exchange.peer, stream = u64::from(key.1), is_reply, "written");
             let delivery = Delivery { stream: key.1, bytes: unsent.body_bytes, is_reply, since: now };
             connection.calls.deliveries.push(delivery);
         }

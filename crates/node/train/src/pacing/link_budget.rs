@@ -20,6 +20,28 @@ const FACTOR_MIN: f64 = 0.1;
 /// In a swarm of equals, a node hosts about as much as it sends.
 const OTHERS_AT_FIRST: f64 = 0.6 * LINK_USED_MAX;
 
+/// What sets the time from one step to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Limit {
+    Link,
+    MissedRows,
+    Processor,
+    Messages,
+    Overlap,
+}
+
+impl Limit {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Link => "link",
+            Self::MissedRows => "missed_rows",
+            Self::Processor => "processor",
+            Self::Messages => "messages",
+            Self::Overlap => "overlap",
+        }
+    }
+}
+
 pub struct LinkBudget {
     /// An EMA of the share of the link that everything else takes.
     others: f64,
@@ -42,6 +64,7 @@ impl LinkBudget {
 
     /// Sound hosts have missed this share of their rows, over so many steps. A round is a fraction of one.
     pub fn note_missed(&mut self, share: f32, steps: f64) {
+        let share = share + 0.05 - hivemesh_net::knob("aim", 0.05) as f32; // TRIAL
         self.scale((GAIN * steps * (MISSED_SHARE_AIM - f64::from(share))).exp());
     }
 
@@ -49,8 +72,12 @@ impl LinkBudget {
         self.factor = (self.factor * by).clamp(FACTOR_MIN, 1.0);
     }
 
+    pub fn limit(&self) -> Limit {
+        if self.factor < 0.8 { Limit::MissedRows } else { Limit::Link }
+    }
+
     pub fn share(&self) -> f64 {
-        ((LINK_USED_MAX - self.others) * self.factor).clamp(SHARE_RANGE.0, SHARE_RANGE.1)
+        ((hivemesh_net::knob("used", LINK_USED_MAX) - self.others) * self.factor).clamp(hivemesh_net::knob("floor", SHARE_RANGE.0), SHARE_RANGE.1)
     }
 }
 

@@ -35,6 +35,12 @@ impl MessageRate {
         self.per_s.unwrap_or(initial(cores))
     }
 
+    pub fn spacing(&self, messages: f64, cpu_time: Duration, cores: f32) -> Duration {
+        use hivemesh_ids::stand_in::scaled;
+        let beyond = (messages - cpu_time.as_secs_f64() * scaled(PER_CORE_S) * hivemesh_net::knob("msg", 1.0)).max(0.0);
+        Duration::from_secs_f64(beyond / scaled(self.per_s(cores)))
+    }
+
     /// Call it once a second while training.
     pub fn note_lag(&mut self, lag: Duration, cores: f32) {
         if lag > CONGESTED_LAG && !is_capped(cores) {

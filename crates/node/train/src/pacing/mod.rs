@@ -49,7 +49,7 @@ pub use self::overload::HostRows;
 use self::plan::{Resources, StepPlan};
 pub use self::plan::{StepPlanner, StepStats};
 use crate::trunk::TrunkExchange;
-use crate::{Activity, Shared, step};
+use crate::{Activity, Shared, instalments, step};
 
 /// Several steps are in flight, since one alone would leave the link idle while it waits or computes.
 const STEPS_IN_FLIGHT_MAX: usize = 8;
@@ -98,7 +98,7 @@ impl Shared {
             if !self.running.load(Ordering::Relaxed) {
                 drop(slot);
                 self.resumed.notified().await;
-                world.sleep(self.plan().spacing.clamp(STAGGER_MIN, STAGGER_MAX).mul_f32(rng.random())).await;
+                world.sleep(self.plan().spacing.clamp(STAGGER_MIN, STAGGER_MAX.mul_f64(hivemesh_net::knob("stagger", 3.0))).mul_f32(rng.random())).await;
                 continue;
             }
 
@@ -117,7 +117,7 @@ impl Shared {
                 continue;
             };
 
-            let length = self.client.spec().context;
+            let length = plan.length;
             let Some(tokens) = self.batches.draw(&mut rng, memory.sequences, length + 1) else {
                 self.idle(Activity::WaitingForText).await;
                 continue;
@@ -125,6 +125,7 @@ impl Shared {
             self.status.lock().activity = Activity::Training;
             *self.idle_since.lock() = world.now();
             self.status.lock().steps_in_flight += 1;
+            world.meter().count("steps_limited_by", plan.limit.name(), 1);
             let (trainer, exchange) = (self.clone(), exchange.clone());
             world.spawn(async move {
                 step::run(&trainer, &exchange, Batch::new(tokens, length)).await;
@@ -133,7 +134,7 @@ impl Shared {
             });
 
             // Trainers that back off together would otherwise come back in waves.
-            let jitter = if plan.is_message_bound { rng.random_range(SPACING_JITTER) } else { 1.0 };
+            let jitter = if plan.limit == link_budget::Limit::Messages { rng.random_range(SPACING_JITTER) } else { 1.0 };
             // The spacing may be minutes, in which the link's budget can change.
             while let Some(left) = self
                 .plan()
@@ -148,10 +149,8 @@ impl Shared {
     }
 
     fn plan(&self) -> StepPlan {
-        let net = self.client.net();
-        let link_bytes_per_s = net.uplink_bytes_per_s().min(net.downlink_bytes_per_s()) as f64;
         self.planner.lock().plan(Resources {
-            link_bytes_per_s,
+            link_bytes_per_s: instalments::link_bytes_per_s(&self.client),
             cores: *self.cores.lock(),
             hosts: self.client.hosts(),
         })
@@ -232,5 +231,5 @@ impl Shared {
 /// The number of slots. The semaphore and the test for overlap must agree on it.
 pub fn steps_in_flight_max(spec: &ModelSpec) -> usize {
     let spec = spec.full_size();
-    (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, STEPS_IN_FLIGHT_MAX)
+    (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, hivemesh_net::knob("slots", STEPS_IN_FLIGHT_MAX as f64) as usize)
 }

@@ -6,9 +6,10 @@ use std::time::Duration;
 use hivemesh_ids::PeerId;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_model::ModelSpec;
+use hivemesh_world::history::Op;
 
 use super::STAGGER_MIN;
-use super::link_budget::LinkBudget;
+use super::link_budget::{Limit, LinkBudget};
 use super::message_rate::MessageRate;
 use super::overload::{HostRecords, HostRows};
 
@@ -67,10 +68,11 @@ pub struct Resources {
 #[derive(Debug, PartialEq)]
 pub struct StepPlan {
     pub sequences: usize,
+    /// The tokens of each.
+    pub length: usize,
     /// The time from this step's start to the next one's, before any jitter and any waits.
     pub spacing: Duration,
-    /// Whether it is the rate of messages that sets the spacing.
-    pub is_message_bound: bool,
+    pub limit: Limit,
     /// The processor time that its own arithmetic will take.
     pub cpu_time: Duration,
 }
@@ -79,6 +81,7 @@ pub struct StepPlanner {
     context: usize,
     rounds: usize,
     experts: usize,
+    visits_per_token: usize,
     /// What one token sends to the experts of all layers, as a mean of forward and backward. No more comes back.
     token_bytes: f64,
     tokens_max: usize,
@@ -88,7 +91,8 @@ pub struct StepPlanner {
     pub messages: MessageRate,
     /// The size of the last step to finish.
     last_tokens: usize,
-    usual_round: Option<Duration>,
+    /// Forward, and backward.
+    usual_rounds: [Option<Duration>; 2],
 }
 
 impl StepPlanner {
@@ -99,6 +103,7 @@ impl StepPlanner {
             context: spec.context,
             rounds: spec.rounds,
             experts: spec.experts() as usize,
+            visits_per_token: spec.visits_per_token(),
             token_bytes: (bytes(precision.input) + bytes(precision.output_gradient)) / 2.0,
             tokens_max: tokens_max.unwrap_or(STEP_TOKENS_MAX),
             cpu_time_per_token: Duration::ZERO,
@@ -106,7 +111,7 @@ impl StepPlanner {
             link: LinkBudget::default(),
             messages: MessageRate::default(),
             last_tokens: 0,
-            usual_round: None,
+            usual_rounds: [None; 2],
         }
     }
 
@@ -147,20 +152,27 @@ impl StepPlanner {
         let is_growing = wanted < self.size(resources, f64::INFINITY);
         let sequences = (wanted / self.context).max(1);
 
-        let tokens = sequences * self.context;
+        let length = self.context / if self.context > wanted { hivemesh_net::knob("len", 2.0) as usize } else { 1 };
+        let tokens = sequences * length;
         let bytes = 2.0 * tokens as f64 * self.token_bytes * WIRE_OVERHEAD;
         let link_spacing = Duration::from_secs_f64(bytes / (link_bytes_per_s * self.link.share()));
         let cpu_time = self.cpu_time_per_token * tokens as u32;
         let cpu_spacing = cpu_time.div_f32(cores);
-        let messages = 2 * self.forward_messages(hosts);
-        let message_spacing = Duration::from_secs_f64(messages as f64 / scaled(self.messages.per_s(cores)));
+        // Rows fall on hosts at random, so a small step misses some.
+        let (most, rows) = (self.forward_messages(hosts).max(1) as f64, (tokens * self.visits_per_token) as f64);
+        let messages = 2.0 * most * (1.0 - (-rows / most).exp());
+        let message_spacing = self.messages.spacing(messages, cpu_time, cores);
         // One larger step is cheaper than many small ones in flight, so small ones overlap little.
-        let step_waits = self.usual_round.unwrap_or(ROUND_AT_FIRST) * 2 * self.rounds as u32;
+        let [forward, backward] = self.usual_rounds.map(|usual| usual.unwrap_or(ROUND_AT_FIRST));
+        let step_waits = (forward + backward) * self.rounds as u32;
         let in_flight = if is_growing { 1 } else { STEPS_IN_FLIGHT_AIM };
-        let is_one_sequence_too_large = tokens > wanted;
+        let is_one_sequence_too_large = self.context > wanted;
         let overlap_spacing = if is_one_sequence_too_large { Duration::ZERO } else { step_waits / in_flight };
-        let spacing = link_spacing.max(cpu_spacing).max(message_spacing).max(overlap_spacing);
-        StepPlan { sequences, spacing, is_message_bound: spacing == message_spacing, cpu_time }
+        let (spacing, limit) = (link_spacing, self.link.limit())
+            .max((cpu_spacing, Limit::Processor))
+            .max((message_spacing, Limit::Messages))
+            .max((overlap_spacing, Limit::Overlap));
+        StepPlan { sequences, length, spacing, limit, cpu_time }
     }
 
     pub fn note_step(&mut self, stats: &StepStats, cores: f32) {
@@ -174,13 +186,16 @@ impl StepPlanner {
     }
 
     /// An EMA of a round's time, once there has been one.
-    pub fn usual_round(&self) -> Option<Duration> {
-        self.usual_round
+    pub fn usual_round(&self, op: Op) -> Option<Duration> {
+        self.usual_rounds[op as usize]
     }
 
-    pub fn note_round(&mut self, took: Duration, rows: &BTreeMap<PeerId, HostRows>) {
-        self.link.note_missed(self.hosts.note_round(rows), 1.0 / (2 * self.rounds) as f64);
-        self.usual_round = Some(self.usual_round.map_or(took, |usual| update_ema(usual, took)));
+    pub fn note_rows(&mut self, rows: &BTreeMap<PeerId, HostRows>) {
+        self.link.note_missed(self.hosts.note_round(rows), 1.0 / self.rounds as f64);
+    }
+
+    pub fn note_round(&mut self, op: Op, took: Duration) {
+        self.usual_rounds[op as usize] = Some(self.usual_round(op).map_or(took, |usual| update_ema(usual, took)));
     }
 }
 
@@ -265,7 +280,7 @@ mod tests {
         let mut rows = HostRows::default();
         rows.count(8, &Some(Ok(())));
         rows.count::<()>(8, &Some(Err(hivemesh_client::CallError::Busy)));
-        planner.note_round(ROUND_AT_FIRST, &BTreeMap::from([(PeerId([1; 32]), rows)]));
+        planner.note_rows(&BTreeMap::from([(PeerId([1; 32]), rows)]));
         assert!(planner.plan(resources(20.0, 1.0)).spacing > plan.spacing);
     }
 }

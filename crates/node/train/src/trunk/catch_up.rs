@@ -163,7 +163,7 @@ impl CatchUp {
             held: Some(held),
             expected_bytes: if is_small { 0 } else { shard.whole_bytes() },
         };
-        let answer = client.pull_paced(None, vec![pull]).all().await.pop().unwrap_or(Err(CallError::Timeout));
+        let answer = client.pull_streamed(vec![pull]).all().await.pop().unwrap_or(Err(CallError::Timeout));
         self.exchange.note_pull(answer.as_ref().err());
         let answer = answer?;
         self.is_trained.fetch_or(answer.version.step > 0, Ordering::Relaxed);

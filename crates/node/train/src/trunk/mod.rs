@@ -154,7 +154,7 @@ impl TrunkExchange {
         parts.retain(|&part| self.client.round_trip(part).is_some() && !is_catching_up(part));
         let pulls = parts.iter().map(|&part| self.pull_of(part, began)).collect();
         let describe = |pull: &ShardPull| (pull.part, pull.expected_bytes);
-        let replies = self.pulls.send(&self.client, pulls, describe, Client::pull_paced);
+        let replies = self.pulls.send(&self.client, pulls, describe, Client::pull_streamed);
         PendingPulls { stage, parts, replies, began }
     }
 
@@ -183,7 +183,7 @@ impl TrunkExchange {
                 }
             }
             let parts = pulls.iter().map(|pull| pull.part).collect();
-            let (exchange, replies) = (self.clone(), self.client.pull_paced(None, pulls));
+            let (exchange, replies) = (self.clone(), self.client.pull_streamed(pulls));
             world.spawn(async move {
                 exchange.keep_late_answers(parts, replies, |error| exchange.note_pull(error)).await;
             });
@@ -219,7 +219,7 @@ impl TrunkExchange {
     ) -> ShardTickets {
         let (PendingPulls { stage, parts, mut replies, began }, world) = (pulls, self.client.world());
         let results =
-            round::gather(world, &mut replies, &vec![1; parts.len()], began, usual_round, Duration::ZERO)
+            round::gather(world, &mut replies, &vec![1; parts.len()], began, usual_round, Duration::ZERO, 1.0)
                 .await
                 .results;
         let mut results: BTreeMap<_, _> = parts.iter().copied().zip(results).collect();
@@ -353,9 +353,10 @@ impl TrunkExchange {
     }
 
     async fn deliver(&self, mut pushes: Vec<Gradient>) {
+        tracing::trace!(n = pushes.len(), bytes = pushes.iter().map(|p| p.payload.wire_bytes()).sum::<usize>(), "push"); // TRIAL
         for _ in 0..PUSH_ATTEMPTS {
             let mut results =
-                self.instalments.send_gradients(&self.client, pushes.clone()).all().await.into_iter();
+                self.instalments.send(&self.client, pushes.clone(), round::describe_gradient, Client::backward_quantized).all().await.into_iter();
             pushes.retain(|push| {
                 let result = results.next();
                 let staleness = match &result {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hivemesh_client::{Backpressure, CallError, CallPacer, Client};
+use hivemesh_client::{Backpressure, CallError, Client};
 use hivemesh_ids::PartId;
 use hivemesh_model::ModelSpec;
 use hivemesh_model::{Bits, Quantized};
@@ -144,8 +144,8 @@ fn answered_of_a_large_round(seed: u64, links: Links, instalments: Option<Arc<In
         let calls = (0..18).map(|expert| (PartId(expert), input(expert))).collect();
         let describe = |(part, input): &(PartId, Quantized)| (*part, input.wire_bytes());
         let replies = match instalments {
-            Some(instalments) => instalments.send(&caller.client, calls, describe, Client::forward_paced),
-            None => caller.client.forward_paced(None, calls),
+            Some(instalments) => instalments.send(&caller.client, calls, describe, Client::forward_streamed),
+            None => caller.client.forward_streamed(calls),
         };
         let results = caller.run(replies.all()).await;
         assert!(swarm.slowest_recorded_call() <= CALL_DEADLINE);
@@ -204,7 +204,7 @@ fn a_trainers_wait_in_the_pacer_is_within_the_deadline() {
     let took = time_of(async |caller| {
         let input = Quantized::new(&rows(9000), small_spec().expert_width, Bits::Eight);
         let calls = (0..18).map(|expert| (PartId(expert), input.clone())).collect();
-        let results = caller.client.forward_paced(Some(&CallPacer::default()), calls).all().await;
+        let results = caller.client.in_rounds().forward_streamed(calls).all().await;
         let refused = results.iter().filter(|result| matches!(result, Err(CallError::Congested))).count();
         assert!(results.iter().any(Result::is_ok) && refused > 0);
     });
@@ -220,7 +220,7 @@ fn a_batchs_wait_for_its_link_is_within_the_deadline() {
         client.world().sleep(seconds(1)).await;
         let batch = async |_| {
             let calls = (0..8).map(|expert| (PartId(expert), input.clone())).collect();
-            client.forward_paced(None, calls).all().await
+            client.forward_streamed(calls).all().await
         };
         assert!(join_all((0..18).map(batch)).await.iter().flatten().any(Result::is_ok));
     });
