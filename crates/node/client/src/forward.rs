@@ -51,10 +51,7 @@ impl Client {
 
     /// For trainers, whose steps overlap. Each call ends as its answer arrives. Versions rise in that order, however
     /// late the answers are collected.
-    pub fn forward_streamed(
-        &self,
-        calls: Vec<(PartId, Quantized)>,
-    ) -> Replies<Answer<Quantized>> {
+    pub fn forward_streamed(&self, calls: Vec<(PartId, Quantized)>) -> Replies<Answer<Quantized>> {
         let call = |(part, rows): (PartId, Quantized)| ForwardCall {
             bytes: rows.wire_bytes(),
             item: ForwardItem { part, input: ForwardInput::Rows(rows) },

@@ -24,8 +24,10 @@ const SHORT_QUEUE: Duration = Duration::from_millis(100);
 /// A reply this long fills much of a router's queue, so two that meet there are both cut, and each needs a round trip more.
 /// Such a call is an instalment by itself, and does all its waiting before its deadline begins to run.
 const LONG_CALL_BYTES: usize = 128 << 10;
-/// The least share of the link that instalments get, however long others' calls keep its queue. Long calls keep to it.
-const LINK_SHARE_MIN: f64 = 0.6;
+/// The share of the link that long calls keep to.
+const LONG_CALLS_SHARE: f64 = 0.6;
+/// The least share that other calls get, however long hosting keeps the queue.
+const LINK_SHARE_MIN: f64 = 0.3;
 
 /// Gives a call's part, and its size in bytes.
 pub type Describe<T> = fn(&T) -> (PartId, usize);
@@ -60,10 +62,10 @@ impl Instalments {
         describe: Describe<T>,
         ask: Ask<T, R>,
     ) -> Replies<R> {
-        let ((relay, replies), this, client) = (Replies::relayed(calls.len()), self.clone(), client.in_rounds());
+        let ((relay, replies), this, client) =
+            (Replies::relayed(calls.len()), self.clone(), client.in_rounds());
         let place = step_began.unwrap_or(client.world().now());
         let length = step_began.map_or(SHORT_QUEUE, |_| ROUND_INSTALMENT);
-        let length = if step_began.is_some() { Duration::from_secs_f64(hivemesh_net::knob("inst", 0.7)) } else { length }; // TRIAL
         client.world().clone().spawn(async move {
             let world = client.world();
             let mut messages = by_host(&client, calls, describe).into_iter().peekable();
@@ -90,13 +92,15 @@ impl Instalments {
         replies
     }
 
-    /// With a `gap`, it waits so much beyond the longest that the last instalment may take.
+    /// A long call that follows another has a `gap`, which it waits in addition.
     async fn wait_for_room(&self, client: &Client, gap: Option<Duration>) {
         let (world, Some((asked, length))) = (client.world(), *self.last.lock()) else { return };
+        if let Some(gap) = gap {
+            return world.sleep_until(asked + length.div_f64(LONG_CALLS_SHARE) + gap).await;
+        }
         let latest = asked + length.div_f64(LINK_SHARE_MIN);
-        let latest = if gap.is_none() { asked + length.div_f64(hivemesh_net::knob("least", 0.3)) } else { latest }; // TRIAL
         // Its messages are queued by tasks of their own, so they don't show at once.
-        world.sleep_until(gap.map_or(asked + length / 4, |gap| latest + gap)).await;
+        world.sleep_until(asked + length / 4).await;
         while world.now() < latest
             && let Some(excess) = client.net().backlog(Class::Call).checked_sub(SHORT_QUEUE)
         {
@@ -115,17 +119,21 @@ struct HostCalls<T> {
 
 /// The farthest hosts come first. One host's calls stay together, up to the size of a long call.
 fn by_host<T>(client: &Client, calls: Vec<T>, describe: Describe<T>) -> Vec<HostCalls<T>> {
-    let mut calls = Vec::from_iter(calls.into_iter().enumerate().map(|call| (client.owner(describe(&call.1).0), call)));
+    let mut calls =
+        Vec::from_iter(calls.into_iter().enumerate().map(|call| (client.owner(describe(&call.1).0), call)));
     calls.sort_by_key(|&(host, _)| host);
     let (mut messages, mut last_host) = (Vec::<HostCalls<T>>::new(), None);
     for (host, call) in calls {
-        let ((part, bytes), is_same_host) = (describe(&call.1), std::mem::replace(&mut last_host, host) == host);
+        let ((part, bytes), is_same_host) =
+            (describe(&call.1), std::mem::replace(&mut last_host, host) == host);
         match messages.last_mut().filter(|last| is_same_host && last.bytes + bytes < LONG_CALL_BYTES) {
             Some(last) => {
                 last.bytes += bytes;
                 last.calls.push(call);
             }
-            None => messages.push(HostCalls { round_trip: client.round_trip(part), bytes, calls: vec![call] }),
+            None => {
+                messages.push(HostCalls { round_trip: client.round_trip(part), bytes, calls: vec![call] })
+            }
         }
     }
     messages.sort_by_key(|message| Reverse(message.round_trip));

@@ -289,7 +289,8 @@ impl Shared {
     }
 
     fn has_enough_experts(&self) -> bool {
-        self.client.available_experts().len() as f32 >= EXPERTS_WANTED_SHARE * self.client.spec().experts() as f32
+        self.client.available_experts().len() as f32
+            >= EXPERTS_WANTED_SHARE * self.client.spec().experts() as f32
     }
 
     fn status(&self) -> TrainStatus {

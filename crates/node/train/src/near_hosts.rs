@@ -1,8 +1,8 @@
 //! Whose replies a backward round waits for. No clock and no I/O.
 //!
 //! Every expert is sent its gradient, and learns from it. Its reply is the gradient of its input, which the trunk only
-//! needs as a sum over thousands of rows. So a step estimates that sum from its nearer hosts, and doesn't wait for the
-//! rest. Other trainers are near to those (journal/near-input-gradients.md).
+//! needs as a sum over thousands of rows. While the model is young, a step takes that sum from its nearer hosts, and
+//! doesn't wait for the rest. Other trainers are near to those (journal/a-shorter-step.md).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,11 +19,14 @@ const NEAR_SHARE: f32 = 0.6;
 const NEAR_HOSTS_MIN: usize = 6;
 
 /// Takes each host's rows.
-pub fn choose(rows: &BTreeMap<PeerId, usize>, round_trip: impl Fn(PeerId) -> Option<Duration>) -> BTreeSet<PeerId> {
-    let mut hosts = Vec::from_iter(rows.keys().map(|&host| (round_trip(host).unwrap_or(Duration::MAX), host)));
+pub fn choose(
+    rows: &BTreeMap<PeerId, usize>,
+    round_trip: impl Fn(PeerId) -> Option<Duration>,
+) -> BTreeSet<PeerId> {
+    let mut hosts =
+        Vec::from_iter(rows.keys().map(|&host| (round_trip(host).unwrap_or(Duration::MAX), host)));
     hosts.sort();
     let (mut near, mut wanted) = (BTreeSet::new(), NEAR_SHARE * rows.values().sum::<usize>() as f32);
-    wanted *= hivemesh_net::knob("near", 0.6) as f32 / 0.6; // TRIAL
     for (round_trip, host) in hosts {
         // A round waits long enough for the very near anyway.
         if wanted > 0.0 || near.len() < NEAR_HOSTS_MIN || round_trip < WAIT_MIN / 2 {
@@ -35,15 +38,8 @@ pub fn choose(rows: &BTreeMap<PeerId, usize>, round_trip: impl Fn(PeerId) -> Opt
 }
 
 /// The share of the `near` rows that is enough, when so many were `sent` in all.
-pub fn enough(sent: usize, near: usize, all: bool) -> f32 {
-    if all { 1.0 } else { hivemesh_net::knob("await", 0.4) as f32 * sent as f32 / near.max(1) as f32 }
-}
-
-/// The factor by which the input gradients of the rows that `returned` stand for all that were `sent`. It is bounded, so
-/// that a few hosts can't speak for a whole round.
-pub fn weight(sent: usize, returned: usize) -> f32 {
-    if hivemesh_net::knob("weigh", 1.0) == 0.0 { return 1.0; } // TRIAL
-    (sent as f32 / returned.max(1) as f32).min(AWAITED_SHARE.recip())
+pub fn enough(sent: usize, near: usize) -> f32 {
+    if near == sent { 1.0 } else { AWAITED_SHARE * sent as f32 / near.max(1) as f32 }
 }
 
 #[cfg(test)]
@@ -58,13 +54,9 @@ mod tests {
     }
 
     #[test]
-    fn a_round_waits_for_the_nearer_half_unless_its_hosts_are_few_or_all_near() {
-        assert_eq!(near(20, 50), Vec::from_iter(1..=10));
+    fn a_round_is_for_the_nearer_three_fifths_unless_its_hosts_are_few_or_all_near() {
+        assert_eq!(near(20, 50), Vec::from_iter(1..=12));
         assert_eq!([near(5, 200).len(), near(20, 1).len()], [5, 20]);
-    }
-
-    #[test]
-    fn the_rows_that_return_count_for_the_rest_but_at_most_double() {
-        assert_eq!([100, 80, 50, 5, 0].map(|returned| weight(100, returned)), [1.0, 1.25, 2.0, 2.0, 2.0]);
+        assert_eq!([enough(100, 80), enough(100, 100)], [0.5, 1.0]);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{Answer, CallError, Client, Gradient, GradientAck, InputGradient, Payload, Replies, Ticket};
+use hivemesh_client::{Answer, CallError, Client, Gradient, GradientAck, InputGradient, Payload, Ticket};
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::{Batch, ModelSpec, Pass, Quantized};
 use hivemesh_protocol::CALL_DEADLINE;
@@ -14,9 +14,9 @@ use crate::Shared;
 use crate::accelerator::Hardware;
 use crate::calls::Calls;
 use crate::pacing::StepStats;
-use crate::{near_hosts, round};
 use crate::saved_experts::Patience;
 use crate::trunk::{ShardTickets, TrunkExchange};
+use crate::{near_hosts, round};
 
 /// If a fifth of the calls fail, under 1% of the rows then go unanswered.
 const SCORING_ATTEMPTS: u32 = 3;
@@ -134,8 +134,6 @@ struct BackwardCalls {
     calls: Calls<GradientAck<InputGradient>>,
     /// For each of the round's visits, its ticket if it is among them.
     awaited: Vec<Option<Ticket>>,
-    /// These and the others together.
-    rows_sent: usize,
 }
 
 impl<'a> Step<'a> {
@@ -158,7 +156,6 @@ impl<'a> Step<'a> {
     fn end_phase(&mut self, phase: &'static str) {
         let world = self.trainer.client.world();
         let ms = world.since(std::mem::replace(&mut self.phase_began, world.now())).as_millis() as u64;
-        tracing::trace!(id = ?self.client.net().id(), phase, ms, up = self.client.net().uplink_bytes_per_s(), down = self.client.net().downlink_bytes_per_s(), used = self.client.net().link_used(), share = self.trainer.planner.lock().link.share(), "phase"); // TRIAL
         world.meter().count("step_ms", phase, ms);
     }
 
@@ -174,12 +171,9 @@ impl<'a> Step<'a> {
         for round in 0..trainer.client.spec().rounds {
             let (visits, tickets);
             // The next stage's weights come while this one computes, and leave the downlink to the round.
-            let late = hivemesh_net::knob("latepull", 0.0); // TRIAL
-            let pulls = (late == 0.0).then(|| exchange.pull(round + 1)); // TRIAL let pulls = exchange.pull(round + 1);
+            let pulls = exchange.pull(round + 1);
             (pass, visits) = self.dispatch(pass).await;
             let pending = self.call_forward(visits.clone());
-            self.client.world().sleep(Duration::from_secs_f64(late)).await; // TRIAL
-            let pulls = pulls.unwrap_or_else(|| exchange.pull(round + 1)); // TRIAL
             let answers = self.gather_answers(pending).await;
             (pass, tickets) = self.take_outputs(pass, visits, answers, Patience::Step).await;
             expert_tickets.push(tickets);
@@ -337,10 +331,15 @@ impl<'a> Step<'a> {
         for Gradient { ticket, .. } in calls.iter().flatten() {
             *rows.entry(ticket.host).or_default() += ticket.len / width;
         }
-        let near = near_hosts::choose(&rows, |host| client.net().round_trip(host));
+        let is_young = self.trainer.planner.lock().is_model_young();
+        let near = match is_young {
+            true => near_hosts::choose(&rows, |host| client.net().round_trip(host)),
+            false => rows.keys().copied().collect(),
+        };
         let rows_sent = rows.values().sum();
         let is_near = |call: &Gradient| near.contains(&call.ticket.host);
-        let awaited = calls.iter().map(|call| Some(call.as_ref().filter(|call| is_near(call))?.ticket.clone()));
+        let awaited =
+            calls.iter().map(|call| Some(call.as_ref().filter(|call| is_near(call))?.ticket.clone()));
         let awaited = awaited.collect();
 
         // An expert learns from a gradient that comes too late for the round, so it has all of its deadline.
@@ -349,8 +348,11 @@ impl<'a> Step<'a> {
             rows: calls.iter().map(|call| call.ticket.len / width).collect(),
             hosts: calls.iter().map(|call| Some(call.ticket.host)).collect(),
             began,
-            least_wait: round::WAIT_MIN,
-            enough: near_hosts::enough(rows_sent, calls.iter().map(|call| call.ticket.len / width).sum(), near.len() == rows.len()),
+            least_wait: match is_young {
+                true => round::WAIT_MIN,
+                false => round::least_wait(&client, calls.iter().map(|call| call.ticket.part)),
+            },
+            enough: near_hosts::enough(rows_sent, calls.iter().map(|call| call.ticket.len / width).sum()),
             replies: self.trainer.instalments.send_for_step(
                 step_began,
                 &client,
@@ -362,14 +364,12 @@ impl<'a> Step<'a> {
         let (for_near, for_far) = calls.into_iter().flatten().partition(is_near);
         let (calls, far) = (send(Some(self.began), for_near), send(None, for_far));
         far.count_gradients(client.world(), &[]);
-        BackwardCalls { calls, awaited, rows_sent }
+        BackwardCalls { calls, awaited }
     }
 
     async fn take_input_gradients(&mut self, mut pass: Pass, backward: BackwardCalls) -> Pass {
-        let BackwardCalls { mut calls, awaited, rows_sent } = backward;
+        let BackwardCalls { mut calls, awaited } = backward;
         let (acks, client) = (self.gather(&mut calls, Op::Backward).await, self.trainer.client.clone());
-        let returned = calls.rows.iter().zip(&acks).filter(|(_, ack)| matches!(ack, Some(Ok(_))));
-        let weight = near_hosts::weight(rows_sent, returned.map(|(rows, _)| rows).sum());
         calls.count_gradients(client.world(), &acks);
 
         self.compute(move || {
@@ -382,7 +382,7 @@ impl<'a> Step<'a> {
                 let rows = rows.map(|rows| {
                     crate::attack::scaled(rows, crate::attack::row_factor(client.world()).recip())
                 });
-                Some(rows.ok()?.into_iter().map(|value| weight * value).collect())
+                rows.ok()
             };
             pass.backward(awaited.into_iter().map(read).collect());
             pass
@@ -393,8 +393,16 @@ impl<'a> Step<'a> {
     /// Waits for a round. A call that is still on its way then has no result.
     async fn gather<T>(&mut self, calls: &mut Calls<T>, op: Op) -> Vec<Option<Result<T, CallError>>> {
         let (world, usual) = (self.trainer.client.world(), self.trainer.planner.lock().usual_round(op));
-        let round =
-            round::gather(world, &mut calls.replies, &calls.rows, calls.began, usual, calls.least_wait, calls.enough).await;
+        let round = round::gather(
+            world,
+            &mut calls.replies,
+            &calls.rows,
+            calls.began,
+            usual,
+            calls.least_wait,
+            calls.enough,
+        )
+        .await;
         self.end_phase(if op == Op::Forward { "forward_rounds" } else { "backward_rounds" });
         self.trainer.planner.lock().note_round(op, round.took);
         world.meter().observe("round_s", round.took.as_secs_f64());

@@ -64,7 +64,6 @@ impl LinkBudget {
 
     /// Sound hosts have missed this share of their rows, over so many steps. A round is a fraction of one.
     pub fn note_missed(&mut self, share: f32, steps: f64) {
-        let share = share + 0.05 - hivemesh_net::knob("aim", 0.05) as f32; // TRIAL
         self.scale((GAIN * steps * (MISSED_SHARE_AIM - f64::from(share))).exp());
     }
 
@@ -77,7 +76,7 @@ impl LinkBudget {
     }
 
     pub fn share(&self) -> f64 {
-        ((hivemesh_net::knob("used", LINK_USED_MAX) - self.others) * self.factor).clamp(hivemesh_net::knob("floor", SHARE_RANGE.0), SHARE_RANGE.1)
+        ((LINK_USED_MAX - self.others) * self.factor).clamp(SHARE_RANGE.0, SHARE_RANGE.1)
     }
 }
 

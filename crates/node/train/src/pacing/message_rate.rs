@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use hivemesh_ids::stand_in::scaled;
+
 /// A message costs its two ends about 0.7 ms, so this many about fill a core.
 const PER_CORE_S: f64 = 1500.0;
 /// Nobody starts with more than this. However congested, the rate never falls below half of where it started.
@@ -35,9 +37,10 @@ impl MessageRate {
         self.per_s.unwrap_or(initial(cores))
     }
 
+    /// The least time between steps of so many messages. Those that cost less than the step's own arithmetic,
+    /// `cpu_time`, are not what fills a processor, and don't count.
     pub fn spacing(&self, messages: f64, cpu_time: Duration, cores: f32) -> Duration {
-        use hivemesh_ids::stand_in::scaled;
-        let beyond = (messages - cpu_time.as_secs_f64() * scaled(PER_CORE_S) * hivemesh_net::knob("msg", 1.0)).max(0.0);
+        let beyond = (messages - cpu_time.as_secs_f64() * scaled(PER_CORE_S)).max(0.0);
         Duration::from_secs_f64(beyond / scaled(self.per_s(cores)))
     }
 

@@ -72,7 +72,7 @@ const IDLE_POLL: Duration = Duration::from_millis(200);
 /// Trainers spread their starts over one step, so that owners get a steady stream and not bursts. The least is a
 /// step of one round each way, where a round takes a little over the worst planned round trip of 1 s.
 const STAGGER_MIN: Duration = Duration::from_millis(2200);
-const STAGGER_MAX: Duration = Duration::from_secs(10);
+const STAGGER_MAX: Duration = Duration::from_secs(30);
 const _: () = assert!(STAGGER_MIN.as_millis() <= STAGGER_MAX.as_millis());
 /// A random factor on a spacing that the rate of messages has set.
 const SPACING_JITTER: std::ops::Range<f32> = 0.5..1.5;
@@ -88,17 +88,17 @@ impl Shared {
         let mut budget = CpuBudget::new(world.now(), world.process_time());
         let mut had_experts = None;
         loop {
-            let plan = self.plan();
-
             // Whatever the step lacks, it either waits for, or starts the loop again.
             let Ok(slot) = slots.clone().acquire_owned().await else {
                 return;
             };
             self.wait_for_parts(&exchange, &mut had_experts).await;
+            self.planner.lock().trunk_steps = Some(exchange.steps());
+            let plan = self.plan();
             if !self.running.load(Ordering::Relaxed) {
                 drop(slot);
                 self.resumed.notified().await;
-                world.sleep(self.plan().spacing.clamp(STAGGER_MIN, STAGGER_MAX.mul_f64(hivemesh_net::knob("stagger", 3.0))).mul_f32(rng.random())).await;
+                world.sleep(self.plan().spacing.clamp(STAGGER_MIN, STAGGER_MAX).mul_f32(rng.random())).await;
                 continue;
             }
 
@@ -117,7 +117,7 @@ impl Shared {
                 continue;
             };
 
-            let length = plan.length;
+            let length = self.client.spec().context;
             let Some(tokens) = self.batches.draw(&mut rng, memory.sequences, length + 1) else {
                 self.idle(Activity::WaitingForText).await;
                 continue;
@@ -134,7 +134,11 @@ impl Shared {
             });
 
             // Trainers that back off together would otherwise come back in waves.
-            let jitter = if plan.limit == link_budget::Limit::Messages { rng.random_range(SPACING_JITTER) } else { 1.0 };
+            let jitter = if plan.limit == link_budget::Limit::Messages {
+                rng.random_range(SPACING_JITTER)
+            } else {
+                1.0
+            };
             // The spacing may be minutes, in which the link's budget can change.
             while let Some(left) = self
                 .plan()
@@ -231,5 +235,5 @@ impl Shared {
 /// The number of slots. The semaphore and the test for overlap must agree on it.
 pub fn steps_in_flight_max(spec: &ModelSpec) -> usize {
     let spec = spec.full_size();
-    (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, hivemesh_net::knob("slots", STEPS_IN_FLIGHT_MAX as f64) as usize)
+    (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, STEPS_IN_FLIGHT_MAX)
 }

@@ -29,6 +29,8 @@ const STEP_TOKENS_FOR_LINK_MAX: usize = 3072;
 const STEP_TOKENS_MAX: usize = 8192;
 const _: () =
     assert!(STEP_TOKENS_MIN <= STEP_TOKENS_FOR_LINK_MAX && STEP_TOKENS_FOR_LINK_MAX <= STEP_TOKENS_MAX);
+/// A model is young until its trunk has taken this many optimizer steps, which is about 200 turnarounds. A guess.
+const YOUNG_STEPS: u64 = 800;
 /// Slow start: under a cap on the processor, a step is at most this many times as large as the last.
 const STEP_GROWTH: f64 = 1.5;
 /// Among many hosts, the cost is in messages and not in rows. So a step is large enough for each message to have this
@@ -68,8 +70,6 @@ pub struct Resources {
 #[derive(Debug, PartialEq)]
 pub struct StepPlan {
     pub sequences: usize,
-    /// The tokens of each.
-    pub length: usize,
     /// The time from this step's start to the next one's, before any jitter and any waits.
     pub spacing: Duration,
     pub limit: Limit,
@@ -91,6 +91,8 @@ pub struct StepPlanner {
     pub messages: MessageRate,
     /// The size of the last step to finish.
     last_tokens: usize,
+    /// How many optimizer steps the trunk has taken, once that is known.
+    pub trunk_steps: Option<u64>,
     /// Forward, and backward.
     usual_rounds: [Option<Duration>; 2],
 }
@@ -111,6 +113,7 @@ impl StepPlanner {
             link: LinkBudget::default(),
             messages: MessageRate::default(),
             last_tokens: 0,
+            trunk_steps: None,
             usual_rounds: [None; 2],
         }
     }
@@ -151,28 +154,33 @@ impl StepPlanner {
         // It is still growing if it would be larger without slow start.
         let is_growing = wanted < self.size(resources, f64::INFINITY);
         let sequences = (wanted / self.context).max(1);
+        let is_one_sequence_too_large = self.context > wanted;
 
-        let length = self.context / if self.context > wanted { hivemesh_net::knob("len", 2.0) as usize } else { 1 };
-        let tokens = sequences * length;
+        let tokens = sequences * self.context;
         let bytes = 2.0 * tokens as f64 * self.token_bytes * WIRE_OVERHEAD;
         let link_spacing = Duration::from_secs_f64(bytes / (link_bytes_per_s * self.link.share()));
         let cpu_time = self.cpu_time_per_token * tokens as u32;
         let cpu_spacing = cpu_time.div_f32(cores);
         // Rows fall on hosts at random, so a small step misses some.
-        let (most, rows) = (self.forward_messages(hosts).max(1) as f64, (tokens * self.visits_per_token) as f64);
+        let (most, rows) =
+            (self.forward_messages(hosts).max(1) as f64, (tokens * self.visits_per_token) as f64);
         let messages = 2.0 * most * (1.0 - (-rows / most).exp());
         let message_spacing = self.messages.spacing(messages, cpu_time, cores);
         // One larger step is cheaper than many small ones in flight, so small ones overlap little.
         let [forward, backward] = self.usual_rounds.map(|usual| usual.unwrap_or(ROUND_AT_FIRST));
         let step_waits = (forward + backward) * self.rounds as u32;
         let in_flight = if is_growing { 1 } else { STEPS_IN_FLIGHT_AIM };
-        let is_one_sequence_too_large = self.context > wanted;
         let overlap_spacing = if is_one_sequence_too_large { Duration::ZERO } else { step_waits / in_flight };
         let (spacing, limit) = (link_spacing, self.link.limit())
             .max((cpu_spacing, Limit::Processor))
             .max((message_spacing, Limit::Messages))
             .max((overlap_spacing, Limit::Overlap));
-        StepPlan { sequences, length, spacing, limit, cpu_time }
+        StepPlan { sequences, spacing, limit, cpu_time }
+    }
+
+    /// A young model learns more from short turnarounds than from exact gradients (journal/a-shorter-step.md).
+    pub fn is_model_young(&self) -> bool {
+        self.trunk_steps.is_some_and(|steps| steps < YOUNG_STEPS)
     }
 
     pub fn note_step(&mut self, stats: &StepStats, cores: f32) {
@@ -195,7 +203,8 @@ impl StepPlanner {
     }
 
     pub fn note_round(&mut self, op: Op, took: Duration) {
-        self.usual_rounds[op as usize] = Some(self.usual_round(op).map_or(took, |usual| update_ema(usual, took)));
+        self.usual_rounds[op as usize] =
+            Some(self.usual_round(op).map_or(took, |usual| update_ema(usual, took)));
     }
 }
 

@@ -135,6 +135,13 @@ impl TrunkExchange {
         self.shards.values().filter(|shard| shard.copy.lock().version().is_some()).count()
     }
 
+    /// How many optimizer steps the median shard has taken.
+    pub fn steps(&self) -> u64 {
+        let step = |shard: &ShardState| shard.copy.lock().version().unwrap_or_default().step;
+        let mut steps = Vec::from_iter(self.shards.values().map(step));
+        *steps.select_nth_unstable(self.shards.len() / 2).1
+    }
+
     pub fn begin(&self, batch: Batch) -> Pass {
         Pass::begin(&self.template.lock(), batch)
     }
@@ -218,10 +225,17 @@ impl TrunkExchange {
         usual_round: Option<Duration>,
     ) -> ShardTickets {
         let (PendingPulls { stage, parts, mut replies, began }, world) = (pulls, self.client.world());
-        let results =
-            round::gather(world, &mut replies, &vec![1; parts.len()], began, usual_round, Duration::ZERO, 1.0)
-                .await
-                .results;
+        let results = round::gather(
+            world,
+            &mut replies,
+            &vec![1; parts.len()],
+            began,
+            usual_round,
+            Duration::ZERO,
+            1.0,
+        )
+        .await
+        .results;
         let mut results: BTreeMap<_, _> = parts.iter().copied().zip(results).collect();
 
         let mut tickets = ShardTickets::new();
@@ -353,10 +367,13 @@ impl TrunkExchange {
     }
 
     async fn deliver(&self, mut pushes: Vec<Gradient>) {
-        tracing::trace!(n = pushes.len(), bytes = pushes.iter().map(|p| p.payload.wire_bytes()).sum::<usize>(), "push"); // TRIAL
         for _ in 0..PUSH_ATTEMPTS {
-            let mut results =
-                self.instalments.send(&self.client, pushes.clone(), round::describe_gradient, Client::backward_quantized).all().await.into_iter();
+            let mut results = self
+                .instalments
+                .send(&self.client, pushes.clone(), round::describe_gradient, Client::backward_quantized)
+                .all()
+                .await
+                .into_iter();
             pushes.retain(|push| {
                 let result = results.next();
                 let staleness = match &result {
