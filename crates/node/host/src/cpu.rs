@@ -1,5 +1,6 @@
 //! Runs hosting's arithmetic in the world's lanes, and estimates its cost and its queueing delay for admission.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use hivemesh_world::{Lane, World};
@@ -14,6 +15,10 @@ const INLINE_TURN: Duration = Duration::from_millis(1);
 const SECONDS_PER_FLOP_GUESS: f64 = 1e-10;
 /// A smaller job isn't worth the two system calls that read the thread's clock.
 const TIMED_FLOPS_MIN: f64 = 3e5;
+
+thread_local! {
+    static HAS_OWN_THREAD: Cell<bool> = const { Cell::new(false) };
+}
 
 pub struct CpuScheduler {
     world: World,
@@ -124,6 +129,11 @@ impl CpuScheduler {
         self.account.lock().lane(lane).time_for(flops)
     }
 
+    /// Whether the calling job has a thread of its own, and so may wait for a moment.
+    pub fn may_wait() -> bool {
+        HAS_OWN_THREAD.get()
+    }
+
     pub fn wait(&self, lane: Lane) -> Duration {
         let (now, width) = (self.world.now(), lane.width(self.world.cores()));
         let mut account = self.account.lock();
@@ -192,7 +202,13 @@ impl CpuScheduler {
         let since = self.world.now();
         self.account.lock().lane(lane).running_since.push(since);
         let _running = RunningJob { cpu: self, lane, since };
-        self.world.compute(job).await
+        let on_own_thread = move || {
+            HAS_OWN_THREAD.set(true);
+            let result = job();
+            HAS_OWN_THREAD.set(false);
+            result
+        };
+        self.world.compute(on_own_thread).await
     }
 
     fn charge(&self, lane: Lane, flops: f64, spent: Duration, took: Duration) {

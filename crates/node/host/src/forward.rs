@@ -70,7 +70,7 @@ impl Host {
     async fn forward_batch(
         &self,
         part: &Part,
-        mut state: OwnedMutexGuard<TrainingState>,
+        state: OwnedMutexGuard<TrainingState>,
         calls: Vec<QueuedForward>,
     ) -> Vec<Result<ForwardResult, Refusal>> {
         let (now, width) = (self.world.now(), self.spec.expert_width);
@@ -79,6 +79,7 @@ impl Host {
         }
         let rows = calls.iter().filter_map(|call| Some(call.input.rows()?.rows(width))).sum();
         let flops = self.flops(part, Op::Forward, rows);
-        self.cpu.run(self.lane_of_calls(part.id), flops, move || state.forward(calls, width, now)).await
+        let job = self.job(part.id, state, move |mut state| state.forward(calls, width, now));
+        self.cpu.run(self.lane_of_calls(part.id), flops, job).await
     }
 }

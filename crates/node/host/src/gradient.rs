@@ -95,13 +95,13 @@ impl Host {
         }
 
         let rows = gradients.iter().filter_map(|gradient| Some(gradient.payload.rows()?.rows(width))).sum();
-        let job = move || {
+        let job = self.job(part.id, state, move |mut state| {
             let accumulated = state.accumulate(&gradients, width, now);
             let describe = |(accumulated, CheckedGradient { member, staleness, .. })| {
                 (accumulated, member, staleness, state.is_reversing(member))
             };
             Vec::from_iter(accumulated.into_iter().zip(gradients).map(describe))
-        };
+        });
         let flops = self.flops(part, Op::Backward, rows);
         let mut results = self.cpu.run(self.lane_of_calls(part.id), flops, job).await.into_iter();
 
@@ -219,10 +219,10 @@ impl Host {
         state.limit_deltas(|trainers| self.delta_rate(part.id, trainers));
         let (part, world, rates) = (part.clone(), self.world.clone(), *self.rates.lock());
         let (lane, flops) = (self.lane_of_steps(part.id), step_flops(&part));
-        let job = move || {
+        let job = self.job(part.id, state, move |mut state| {
             part.step(&mut state, &world, rates);
             state
-        };
+        });
         let (state, spent) = self.cpu.run_timed(lane, flops, job).await;
         let name = if lane == Lane::Shards { "shard_step_cpu_s" } else { "expert_step_cpu_s" };
         self.world.meter().observe(name, spent.as_secs_f64());

@@ -32,6 +32,7 @@ use std::time::Duration;
 
 use hivemesh_dht::Dht;
 use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_model::device::Accelerator;
 use hivemesh_model::{Footprint, ModelSpec};
 use hivemesh_net::Net;
 use hivemesh_protocol::listing;
@@ -100,6 +101,7 @@ pub struct Host {
     changed: Notify,
     admission: Mutex<Admission>,
     cpu: CpuScheduler,
+    accelerator: Mutex<Option<Arc<dyn Accelerator>>>,
     /// Held through an expert's step.
     experts_turn: tokio::sync::Mutex<()>,
     expert_tickets: Mutex<TicketTable>,
@@ -137,6 +139,7 @@ impl Host {
             changed: Notify::new(),
             admission: Mutex::default(),
             cpu: CpuScheduler::new(world.clone()),
+            accelerator: Mutex::default(),
             experts_turn: Default::default(),
             expert_tickets: Mutex::new(TicketTable::new(TicketLimits::for_experts(spec.expert_width))),
             shard_tickets: Mutex::new(TicketTable::new(TicketLimits::FOR_SHARDS)),
@@ -181,6 +184,11 @@ impl Host {
     /// The cores that hosting may use. Calls beyond it are refused.
     pub fn set_cpu_share(&self, share: f32) {
         self.cpu.set_share(share);
+    }
+
+    /// The experts' calls and optimizer steps are offered to it from now on.
+    pub fn set_accelerator(&self, accelerator: Option<Arc<dyn Accelerator>>) {
+        *self.accelerator.lock() = accelerator;
     }
 
     pub fn status(&self) -> HostStatus {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId};
+use hivemesh_model::offload::offering;
 use hivemesh_model::{Bits, Quantized};
 use hivemesh_net::Class;
 use hivemesh_protocol::calls::{
@@ -14,12 +15,13 @@ use hivemesh_protocol::calls::{
 use hivemesh_world::Lane;
 use hivemesh_world::history::{Event, Op};
 use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
 
 use crate::Host;
 use crate::admission::Estimate;
 use crate::batcher::BATCH_ROWS_MAX;
-use crate::cpu::AdmittedWork;
-use crate::part::Part;
+use crate::cpu::{AdmittedWork, CpuScheduler};
+use crate::part::{Part, TrainingState};
 use crate::tickets::TicketTable;
 
 /// Reading an expert's weights at all costs about as much as this many rows.
@@ -149,6 +151,20 @@ impl Host {
         let longest = reasons.into_iter().max_by_key(|&(time, _)| time);
         longest.into_iter().for_each(|(_, reason)| self.world.meter().count("refusals", reason, 1));
         None
+    }
+
+    /// Makes a job of `work` on a part's state. An expert's is offered to the accelerator, unless it turns out to run on the
+    /// thread that answers the network.
+    pub(crate) fn job<T, Work: FnOnce(OwnedMutexGuard<TrainingState>) -> T>(
+        &self,
+        id: PartId,
+        state: OwnedMutexGuard<TrainingState>,
+        work: Work,
+    ) -> impl FnOnce() -> T + use<T, Work> {
+        let accelerator = self.accelerator.lock().clone().filter(|_| self.spec.is_expert(id));
+        move || {
+            offering(accelerator.filter(|_| CpuScheduler::may_wait()), (id, state.weights), || work(state))
+        }
     }
 
     pub(crate) fn tickets_for(&self, part: PartId) -> &Mutex<TicketTable> {

@@ -164,6 +164,7 @@ impl Node {
         let suspects =
             Suspects::start(net.clone(), dht.clone(), custody.clone(), host.clone(), archive.clone());
         if let Some(trainer) = trainer.clone() {
+            host.set_accelerator(config.accelerator.clone());
             trainer.set_accelerator(config.accelerator);
             world.spawn(crate::shards::keep_complaining(world.clone(), trainer.clone(), archive.clone()));
             world.spawn(count::find_untrained(client.clone(), archive.clone()));

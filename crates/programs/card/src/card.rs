@@ -3,15 +3,19 @@
 //! The card is opened at the first step that is offered. It must agree with the processor on small models of noise, and
 //! then on one of the node's own steps, on which it must also be the faster. Only then does a step depend on it, and
 //! now and then one is checked again. After any failure the node trains on the processor, and later starts over.
+//!
+//! While it is in use it is also offered the experts' jobs (`experts.rs`), and a failure there ends both.
 
 use std::process::Command;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use hivemesh_model::device::{Accelerator, Lease};
+use hivemesh_model::offload::ExpertJob;
 use hivemesh_model::{Footprint, ModelSpec, Pass};
 use parking_lot::Mutex;
 
+use crate::experts::{EXPERTS_BYTES, Experts};
 use crate::{Checked, Comparison, Failure, Gpu, Trial};
 
 /// A guess at the width under which starting the card's kernels takes longer than the processor's whole step.
@@ -33,6 +37,8 @@ pub struct CardConfig {
     pub command: Arc<dyn Fn() -> Command + Send + Sync>,
     /// How long the driver may take over any one result.
     pub timeout: Duration,
+    /// How long an expert's job waits for the card at most, or twice if it is checked. The processor then does it.
+    pub job_wait_max: Duration,
     /// From the first check to the second, and from the first failure to the next try. Later waits are longer.
     pub first_wait: Duration,
     /// Uses a card that is right even where it doesn't pay. It gains nothing, and is for tests on a software driver
@@ -47,6 +53,7 @@ impl CardConfig {
         Self {
             command: Arc::new(command),
             timeout: Duration::from_secs(30),
+            job_wait_max: Duration::from_millis(100),
             first_wait: Duration::from_secs(60),
             ignores_speed: false,
             on_thread_start: Arc::new(|| ()),
@@ -97,6 +104,10 @@ struct Open {
     next_check: Instant,
     checks_passed: u32,
     slow_steps: u32,
+    /// Whether the limit has room for the experts beside one step.
+    has_room_for_experts: bool,
+    /// From their first job. It is filled once their own process has started.
+    experts: Option<Arc<OnceLock<Arc<Experts>>>>,
 }
 
 struct StepLease {
@@ -148,12 +159,36 @@ impl Card {
 
     /// Whether the card has had any work of ours since then.
     pub fn has_worked_since(&self, since: Instant) -> bool {
-        self.state.lock().open.as_ref().is_some_and(|open| open.gpu.session.has_worked_since(since))
+        let has_worked = |gpu: &Gpu| gpu.session.has_worked_since(since);
+        let either = |open: &Open| {
+            has_worked(&open.gpu) || open.experts().is_some_and(|experts| has_worked(&experts.gpu))
+        };
+        self.state.lock().open.as_ref().is_some_and(either)
     }
 
     /// While it is paused, steps wait and the card gets no new work. That shows whether others are using it.
     pub fn set_paused(&self, is_paused: bool) {
         self.state.lock().open.iter().for_each(|open| open.gpu.session.set_paused(is_paused));
+    }
+
+    /// `None` unless the card is in use, and ready for their jobs.
+    fn experts(&self) -> Option<Arc<Experts>> {
+        let state = &mut *self.state.lock();
+        state.review(&self.config);
+        let open = state.open.as_mut().filter(|open| open.checks_passed > 0 && open.has_room_for_experts)?;
+        if open.experts.is_none() {
+            let (opened, gpu, config) =
+                (open.experts.insert(Arc::default()).clone(), open.gpu.clone(), self.config.clone());
+            gpu.session.set_aside(EXPERTS_BYTES);
+            std::thread::spawn(move || {
+                (config.on_thread_start)();
+                match Experts::open(config) {
+                    Ok(experts) => drop(opened.set(experts.into())),
+                    Err(failure) => drop(gpu.session.process.end(failure)),
+                }
+            });
+        }
+        open.experts().filter(|_| !open.gpu.session.is_paused()).cloned()
     }
 
     fn open_and_try(&self, memory_limit_bytes: u64) {
@@ -211,7 +246,12 @@ impl Accelerator for Card {
 
         let is_checked = open.check.is_none() && now >= open.next_check;
         let leased: u64 = open.leases.iter().filter_map(Weak::upgrade).map(|lease| lease.bytes).sum();
-        if needs.shared + leased + needs.step > limit || (open.checks_passed == 0 && !is_checked) {
+        open.has_room_for_experts =
+            open.experts.is_some() || needs.shared + needs.step + EXPERTS_BYTES <= limit;
+        let for_experts = if open.has_room_for_experts { EXPERTS_BYTES } else { 0 };
+        if needs.shared + for_experts + leased + needs.step > limit
+            || (open.checks_passed == 0 && !is_checked)
+        {
             return (pass, None);
         }
         let (gpu, on_thread_start) = (open.gpu.clone(), self.config.on_thread_start.clone());
@@ -223,6 +263,10 @@ impl Accelerator for Card {
             pass.on(gpu)
         };
         (pass, Some(lease))
+    }
+
+    fn run(&self, job: ExpertJob) -> Option<Vec<Vec<f32>>> {
+        self.experts()?.run(job)
     }
 }
 
@@ -239,6 +283,9 @@ impl State {
             || open.last_used.elapsed() > UNUSED_MAX
         {
             session.process.end(Failure::Released);
+        }
+        if let Some(failure) = open.experts().and_then(|experts| experts.gpu.failure()) {
+            session.process.end(failure);
         }
         if let Some(failure) = open.gpu.failure() {
             self.note_failure(failure, config);
@@ -264,6 +311,7 @@ impl Drop for Open {
     /// Steps that wait for a pause to end must come to see that the card is gone.
     fn drop(&mut self) {
         self.gpu.session.set_paused(false);
+        self.experts().map(|experts| experts.gpu.session.process.end(Failure::Released));
     }
 }
 
@@ -278,7 +326,13 @@ impl Open {
             next_check: now,
             checks_passed: 0,
             slow_steps: 0,
+            has_room_for_experts: false,
+            experts: None,
         }
+    }
+
+    fn experts(&self) -> Option<&Arc<Experts>> {
+        self.experts.as_ref()?.get()
     }
 
     /// A checked step that was dropped half way shows nothing, and the next is checked in its place.

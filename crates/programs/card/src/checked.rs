@@ -41,18 +41,33 @@ type Kept = <Cpu as Device>::Kept;
 
 /// Sums of squares.
 #[derive(Default)]
-struct Difference {
+pub(crate) struct Difference {
     of_errors: f64,
     of_expected: f64,
 }
 
 impl Difference {
-    fn with(mut self, expected: &[f32], found: &[f32]) -> Self {
+    pub fn with(mut self, expected: &[f32], found: &[f32]) -> Self {
         for (&expected, &found) in expected.iter().zip(found) {
             self.of_errors += (f64::from(found) - f64::from(expected)).powi(2);
             self.of_expected += f64::from(expected).powi(2);
         }
         self
+    }
+
+    /// Gives the card up if the error is too large, and returns it as a share of the expected size.
+    pub fn judge(self, gpu: &Gpu) -> f64 {
+        // A model that has blown up is not the card's fault, and its step is dropped.
+        if !self.of_expected.is_finite() {
+            return 0.0;
+        }
+        // Cards round the very smallest numbers to zero.
+        let error = (self.of_errors / (self.of_expected + 1e-50)).sqrt();
+        let error = if error.is_nan() { f64::INFINITY } else { error };
+        if error > ERROR_MAX {
+            gpu.session.process.end(Failure::Disagreed(error));
+        }
+        error
     }
 }
 
@@ -74,19 +89,9 @@ impl Checked {
         (expected, found)
     }
 
-    fn judge(&self, Difference { of_errors, of_expected }: Difference) {
-        // A model that has blown up is not the card's fault, and its step is dropped.
-        if !of_expected.is_finite() {
-            return;
-        }
-        // Cards round the very smallest numbers to zero.
-        let error = (of_errors / (of_expected + 1e-50)).sqrt();
-        let (error, mut comparison) =
-            (if error.is_nan() { f64::INFINITY } else { error }, self.comparison.lock());
+    fn judge(&self, difference: Difference) {
+        let (error, mut comparison) = (difference.judge(&self.gpu), self.comparison.lock());
         comparison.error = comparison.error.max(error);
-        if error > ERROR_MAX {
-            self.gpu.session.process.end(Failure::Disagreed(error));
-        }
     }
 
     fn compare(&self, (expected, found): (Gradient, <Gpu as Device>::Gradient)) -> Gradient {

@@ -1,9 +1,10 @@
-//! The trunk's arithmetic on a graphics card, through the Vulkan driver that games use.
+//! The trunk's and the experts' arithmetic on a graphics card, through the Vulkan driver that games use.
 //!
 //! | for | read |
 //! | --- | --- |
 //! | when a node uses its card, and when it stops | `card.rs` |
 //! | the comparison with the processor | `checked.rs` |
+//! | which of the experts' jobs it takes | `experts.rs` |
 //! | the shaders | `arithmetic/` |
 //! | the child process that loads the driver | `driver/` |
 
@@ -13,6 +14,7 @@ mod arithmetic;
 mod card;
 mod checked;
 mod driver;
+mod experts;
 mod session;
 mod trial;
 
@@ -21,4 +23,5 @@ pub use card::{Card, CardConfig, CardStatus};
 pub use checked::{Checked, Comparison, ERROR_MAX};
 pub use driver::child::serve;
 pub use driver::process::{Failure, hide_window};
+pub use experts::Experts;
 pub use trial::Trial;

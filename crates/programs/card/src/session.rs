@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -51,7 +52,7 @@ struct State {
     allocated_bytes: u64,
     /// The card counts as busy while anyone waits to read from it.
     readers: usize,
-    last_reply: Option<Instant>,
+    last_worked: Option<Instant>,
     is_paused: bool,
 }
 
@@ -131,13 +132,34 @@ impl Session {
             let mut state = self.state.lock();
             self.resumed.wait_while(&mut state, |state| state.is_paused);
             state.readers += 1;
-            state.unsent.push((Command::Read { buffer: buffer.id, offset: range.start, words }, Vec::new()));
-            self.process.ask(std::mem::take(&mut state.unsent), words)
+            self.send_read(&mut state, buffer, range)
         };
         let numbers = self.process.wait_for(&reply).unwrap_or_else(|_| vec![f32::NAN; words]);
         let state = &mut *self.state.lock();
-        (state.readers, state.last_reply) = (state.readers - 1, Some(Instant::now()));
+        (state.readers, state.last_worked) = (state.readers - 1, Some(Instant::now()));
         numbers
+    }
+
+    /// The same without any wait, even in a pause.
+    pub fn request(&self, buffer: &Buffer, range: Range<usize>) -> Receiver<Vec<f32>> {
+        let state = &mut *self.state.lock();
+        state.last_worked = Some(Instant::now());
+        self.send_read(state, buffer, range)
+    }
+
+    fn send_read(&self, state: &mut State, buffer: &Buffer, range: Range<usize>) -> Receiver<Vec<f32>> {
+        let read = Command::Read { buffer: buffer.id, offset: range.start, words: range.len() };
+        state.unsent.push((read, Vec::new()));
+        self.process.ask(std::mem::take(&mut state.unsent), range.len())
+    }
+
+    /// Counts memory that another session will take against this one's limit.
+    pub fn set_aside(&self, bytes: u64) {
+        self.state.lock().allocated_bytes += bytes;
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.state.lock().is_paused
     }
 
     pub fn set_paused(&self, is_paused: bool) {
@@ -151,6 +173,6 @@ impl Session {
 
     pub fn has_worked_since(&self, since: Instant) -> bool {
         let state = self.state.lock();
-        state.readers > 0 || state.last_reply > Some(since)
+        state.readers > 0 || state.last_worked > Some(since)
     }
 }

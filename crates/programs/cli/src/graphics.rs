@@ -27,7 +27,9 @@ pub fn config() -> CardConfig {
 pub fn in_words(status: CardStatus) -> String {
     let why = match status {
         CardStatus::InUse(name) => {
-            return format!("the graphics card ({name}) for training, and the processor for experts");
+            return format!(
+                "the graphics card ({name}) for training, and for experts where it is the faster"
+            );
         }
         CardStatus::Closed => "a graphics card is used only for training".into(),
         CardStatus::Checking => "the graphics card is being checked against it".into(),

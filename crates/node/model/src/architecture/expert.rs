@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use crate::kernels::matrix::{root_mean_square, view};
+use crate::kernels::offload::{self, ExpertJob};
 use crate::kernels::product::{Group, Operand, Precision};
 use crate::kernels::simd::with_simd;
 use crate::{ModelSpec, Quantized};
@@ -13,6 +14,8 @@ pub(crate) struct Expert<'a> {
     width: usize,
     hidden: usize,
     precision: Precision,
+    /// What an accelerator would compute from.
+    stored: Option<(&'a ModelSpec, &'a Quantized)>,
 }
 
 enum Weights<'a> {
@@ -68,21 +71,22 @@ impl<'a> Expert<'a> {
     }
 
     /// As a host serves it: at half precision, and from the 8-bit weights themselves if they are many.
-    pub fn stored(spec: &ModelSpec, weights: &'a Quantized) -> Self {
+    pub fn stored(spec: &'a ModelSpec, weights: &'a Quantized) -> Self {
         let rows = |half: usize, columns| {
             let rows = Precision::Half.stored_rows([weights].into_iter(), columns)?;
             let count = weights.width() / columns / 2;
             Some(rows.skip(half * count).take(count).collect())
         };
+        let stored = Some((spec, weights));
         let weights = match rows(0, spec.expert_width).zip(rows(1, spec.expert_hidden)) {
             Some(matrices) => Weights::Codes(matrices.into()),
             None => Weights::Floats(weights.values().into()),
         };
-        Self::of(spec, weights, Precision::Half)
+        Self { stored, ..Self::of(spec, weights, Precision::Half) }
     }
 
     fn of(spec: &ModelSpec, weights: Weights<'a>, precision: Precision) -> Self {
-        Self { weights, width: spec.expert_width, hidden: spec.expert_hidden, precision }
+        Self { weights, width: spec.expert_width, hidden: spec.expert_hidden, precision, stored: None }
     }
 
     fn matrices(&self) -> [Operand<'_>; 2] {
@@ -98,13 +102,8 @@ impl<'a> Expert<'a> {
     }
 
     pub fn forward(&self, x: &[f32]) -> Vec<f32> {
-        let [input, output] = self.matrices();
-        let mut active = self.precision.product(view(x, self.width), input.transpose());
-        with_simd(
-            #[inline(always)]
-            || active.iter_mut().for_each(|value| *value = value.max(0.0).powi(2)),
-        );
-        self.precision.product(view(&active, self.hidden), output.transpose())
+        let [y] = self.compute(x, None);
+        y
     }
 
     /// Returns the gradient of `x`, and buffers each row in `factors`, scaled by its entry in `row_weights`.
@@ -115,16 +114,10 @@ impl<'a> Expert<'a> {
         row_weights: &[f32],
         factors: &mut GradientFactors,
     ) -> Vec<f32> {
-        let (Self { width, hidden, precision, .. }, [input, output]) = (self, self.matrices());
-        let mut active = precision.product(view(x, *width), input.transpose());
-        let mut d_hidden = precision.product(view(dy, *width), output);
+        let (Self { width, hidden, .. }, [dx, active, d_hidden]) = (self, self.compute(x, Some(dy)));
         with_simd(
             #[inline(always)]
             || {
-                for (active, d_hidden) in active.iter_mut().zip(&mut d_hidden) {
-                    *d_hidden *= 2.0 * active.max(0.0);
-                    *active = active.max(0.0).powi(2);
-                }
                 let rows = x.chunks(*width).zip(dy.chunks(*width));
                 let hidden_rows = active.chunks(*hidden).zip(d_hidden.chunks(*hidden));
                 for (((x, dy), (active, d_hidden)), &weight) in rows.zip(hidden_rows).zip(row_weights) {
@@ -138,7 +131,37 @@ impl<'a> Expert<'a> {
                 }
             },
         );
-        precision.product(view(&d_hidden, *hidden), input)
+        dx
+    }
+
+    /// The results of an [`ExpertJob::Call`], wherever it runs.
+    fn compute<const N: usize>(&self, x: &[f32], dy: Option<&[f32]>) -> [Vec<f32>; N] {
+        let offer = |(spec, weights)| offload::offer(|id| ExpertJob::Call { spec, id, weights, x, dy });
+        let results = self.stored.and_then(offer).unwrap_or_else(|| self.on_processor(x, dy));
+        results.try_into().expect("a call has one result forward, and three backward")
+    }
+
+    pub fn on_processor(&self, x: &[f32], dy: Option<&[f32]>) -> Vec<Vec<f32>> {
+        let (&Self { width, hidden, precision, .. }, [input, output]) = (self, self.matrices());
+        let mut active = precision.product(view(x, width), input.transpose());
+        let Some(dy) = dy else {
+            with_simd(
+                #[inline(always)]
+                || active.iter_mut().for_each(|value| *value = value.max(0.0).powi(2)),
+            );
+            return vec![precision.product(view(&active, hidden), output.transpose())];
+        };
+        let mut d_hidden = precision.product(view(dy, width), output);
+        with_simd(
+            #[inline(always)]
+            || {
+                for (active, d_hidden) in active.iter_mut().zip(&mut d_hidden) {
+                    *d_hidden *= 2.0 * active.max(0.0);
+                    *active = active.max(0.0).powi(2);
+                }
+            },
+        );
+        vec![precision.product(view(&d_hidden, hidden), input), active, d_hidden]
     }
 }
 

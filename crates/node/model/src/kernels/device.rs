@@ -12,6 +12,7 @@ use hivemesh_ids::{PartId, Version};
 
 pub use crate::codecs::power_sgd::ResidualAge;
 pub use crate::costs::bench::DeviceSpeed;
+use crate::offload::ExpertJob;
 use crate::{LazyGradient, Mamba, ModelSpec, Pass, Quantized, ShardGradient};
 
 /// What a norm adds to the mean square.
@@ -181,6 +182,11 @@ pub struct Mixer<'a> {
 pub trait Accelerator: std::fmt::Debug + Send + Sync {
     /// Takes a pass over so many `tokens`, which has read nothing yet. Without a lease it stays on the processor.
     fn offer(&self, pass: Pass, spec: &ModelSpec, tokens: usize) -> (Pass, Option<Arc<dyn Lease>>);
+
+    /// Does a hosted expert's job, or leaves it to the processor. It returns within a moment, whatever the hardware does.
+    fn run(&self, _job: ExpertJob) -> Option<Vec<Vec<f32>>> {
+        None
+    }
 }
 
 /// One step's use of an [`Accelerator`]. Keep it until the step's gradients have been read.

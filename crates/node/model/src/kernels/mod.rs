@@ -5,6 +5,7 @@ pub mod device;
 #[cfg(target_arch = "x86_64")]
 mod int16;
 pub mod matrix;
+pub mod offload;
 pub mod product;
 pub mod simd;
 pub mod threads;

@@ -4,41 +4,46 @@
 //! along all of the gradient's singular vectors.
 
 use crate::kernels::matrix::{add_scaled, dot, root_mean_square, scale, view};
-use crate::kernels::product::Precision::Half;
+use crate::kernels::offload::{self, ExpertJob};
+use crate::kernels::product::Precision;
 
 /// Jordan's polynomial. Each iteration multiplies small singular values by the first number, and keeps the rest near 1.
-const NEWTON_SCHULZ: [f32; 3] = [3.4445, -4.7750, 2.0315];
-const ITERATIONS: usize = 4;
+pub const NEWTON_SCHULZ: [f32; 3] = [3.4445, -4.7750, 2.0315];
+pub const ITERATIONS: usize = 4;
 
 /// Gives a matrix singular values that are all about equal, and entries with a root mean square of 1.
-///
-/// The iterations work on the Gram matrix of the shorter side, so the long side is met only twice.
 pub(crate) fn orthogonalize(matrix: &mut Vec<f32>, columns: usize) {
     let squares = dot(matrix, matrix);
     if !squares.is_normal() {
         return;
     }
     scale(matrix, squares.sqrt().recip());
-    let rows = view(matrix, columns);
-    let is_wide = rows.nrows() <= columns;
-    let wide = if is_wide { rows } else { rows.transpose() };
-    let side = wide.nrows();
-    let root = inverse_square_root(Half.product(wide, wide.transpose()), side);
-    *matrix =
-        if is_wide { Half.product(view(&root, side), rows) } else { Half.product(rows, view(&root, side)) };
+    let offloaded =
+        offload::offer(|_| ExpertJob::NewtonSchulz { matrix, columns }).and_then(|mut one| one.pop());
+    *matrix = offloaded.unwrap_or_else(|| iterate(matrix, columns, Precision::Half));
     let size = root_mean_square(matrix);
     scale(matrix, size.recip());
 }
 
+/// The iterations work on the Gram matrix of the shorter side, so the long side is met only twice.
+pub(crate) fn iterate(matrix: &[f32], columns: usize, precision: Precision) -> Vec<f32> {
+    let rows = view(matrix, columns);
+    let is_wide = rows.nrows() <= columns;
+    let wide = if is_wide { rows } else { rows.transpose() };
+    let root = inverse_square_root(precision.product(wide, wide.transpose()), wide.nrows(), precision);
+    let root = view(&root, wide.nrows());
+    if is_wide { precision.product(root, rows) } else { precision.product(rows, root) }
+}
+
 /// Roughly, and only for a symmetric matrix whose eigenvalues are between 0 and 1.
-fn inverse_square_root(mut gram: Vec<f32>, side: usize) -> Vec<f32> {
-    let times = |left: &[f32], right: &[f32]| Half.product(view(left, side), view(right, side));
+fn inverse_square_root(mut gram: Vec<f32>, side: usize, precision: Precision) -> Vec<f32> {
+    let times = |left: &[f32], right: &[f32]| precision.product(view(left, side), view(right, side));
     let [constant, linear, square] = NEWTON_SCHULZ;
     let factor_for = |gram: &[f32]| {
         let mut factor = vec![0.0; gram.len()];
         factor.iter_mut().step_by(side + 1).for_each(|entry| *entry = constant);
         add_scaled(&mut factor, linear, gram);
-        Half.add_product(&mut factor, square, view(gram, side), view(gram, side));
+        precision.add_product(&mut factor, square, view(gram, side), view(gram, side));
         factor
     };
     let mut factor = factor_for(&gram);

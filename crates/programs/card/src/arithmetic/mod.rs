@@ -3,12 +3,14 @@
 
 mod attention;
 mod device;
+mod expert;
 mod product;
 mod pushes;
 mod weights;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 pub use self::product::Tile;
@@ -89,6 +91,11 @@ impl Gpu {
 
     fn read_rows(&self, tensor: &Tensor, rows: Range<usize>) -> Vec<f32> {
         self.session.read(&tensor.buffer, rows.start * tensor.columns..rows.end * tensor.columns)
+    }
+
+    /// Asks for the numbers, and doesn't wait.
+    pub(crate) fn request(&self, tensor: &Tensor) -> Receiver<Vec<f32>> {
+        self.session.request(&tensor.buffer, 0..tensor.rows * tensor.columns)
     }
 
     /// Call it before changing a tensor in place.

@@ -93,6 +93,20 @@ fn dequantize(row: u32, lane: u32, start: u32, end: u32) {
     }
 }
 
+// An expert's activation, in place.
+fn squared_relu(row: u32, lane: u32, start: u32, end: u32) {
+    for (var i = start + lane; i < end; i += LANES) {
+        out[i] = max(out[i], 0) * max(out[i], 0);
+    }
+}
+
+// Takes a gradient back through it, in place. `a` is its input.
+fn squared_relu_backward(row: u32, lane: u32, start: u32, end: u32) {
+    for (var i = start + lane; i < end; i += LANES) {
+        out[i] *= 2 * max(a[i], 0);
+    }
+}
+
 // Fills the channels from `x` to `y` from the table `b`, which has `z` rows. `words` is the tokens.
 fn embed(row: u32, lane: u32, start: u32, end: u32) {
     let token = words[row];

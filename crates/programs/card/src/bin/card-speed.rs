@@ -1,4 +1,4 @@
-//! Times matrix products and the trunk on this machine's card, with several sizes of tile. The crate's tests use it as
+//! Times matrix products, experts and the trunk on this machine's card, with several sizes of tile. The crate's tests use it as
 //! their driver's process.
 //!
 //! ```sh
@@ -12,10 +12,12 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use hivemesh_card::{Gpu, Tile, Trial};
-use hivemesh_ids::Version;
+use hivemesh_card::{CardConfig, Experts, Gpu, Tile, Trial};
+use hivemesh_ids::{PartId, Version};
 use hivemesh_model::device::{Device, EqualShards};
-use hivemesh_model::{ErrorFeedback, LazyGradient, ModelSpec};
+use hivemesh_model::offload::ExpertJob;
+use hivemesh_model::{Bits, ErrorFeedback, LazyGradient, ModelSpec, Quantized};
+use rand::{Rng, SeedableRng};
 
 /// As in `hivemesh`.
 #[global_allocator]
@@ -97,17 +99,58 @@ fn time_pushes(gpu: &Gpu, spec: &ModelSpec, trial: &Trial, is_on_card: bool) -> 
     spent
 }
 
+/// Calls go round a host's twenty experts, so that their weights come from memory and not from a cache.
+fn time_experts(experts: &Experts, spec: &ModelSpec) -> Option<()> {
+    let (mut rng, width) = (rand_chacha::ChaCha8Rng::seed_from_u64(0), spec.expert_width);
+    // Its norm is about 1.
+    let mut noise =
+        |len: usize| Vec::from_iter((0..len).map(|_| rng.random_range(-1.7..1.7) / (len as f32).sqrt()));
+    let weights =
+        [(); 20].map(|()| Quantized::new(&noise(spec.expert_params()), spec.expert_params(), Bits::Eight));
+    let report = |name: String, jobs: Vec<ExpertJob>| {
+        let (began, count) = (Instant::now(), jobs.len() as u32);
+        jobs.iter().for_each(|job| drop(std::hint::black_box(job.as_usual())));
+        let (on_core, mut on_card, mut worst) = (began.elapsed() / count, Duration::ZERO, 0f64);
+        for job in jobs {
+            let (time, error) = experts.measure(job)?;
+            (on_card, worst) = (on_card + time / count, worst.max(error));
+        }
+        println!("{name}: {on_card:.2?} on the card, {on_core:.2?} on one core; they differ by {worst:.0e}");
+        Some(())
+    };
+    for rows in [8, 16, 64, 256] {
+        let (x, dy) = (noise(rows * width), noise(rows * width));
+        for (name, dy) in [("forward", None), ("backward", Some(&dy[..]))] {
+            let calls = (0..).map(PartId).zip(&weights);
+            let calls = calls.map(|(part, weights)| ExpertJob::Call {
+                spec,
+                id: (part, weights.fingerprint()),
+                weights,
+                x: &x,
+                dy,
+            });
+            report(format!("an expert, {rows} rows {name}"), calls.collect())?;
+        }
+    }
+    let matrix = &noise(spec.expert_params() / 2);
+    let steps = [width, spec.expert_hidden].map(|columns| ExpertJob::NewtonSchulz { matrix, columns });
+    report("Muon's iterations, for one of its two matrices".into(), steps.into())
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let options = Options::parse();
     if options.driver {
         hivemesh_card::serve(options.software);
     }
     tracing_subscriber::fmt::fmt().init();
-    let open = || -> Result<Gpu, Box<dyn Error>> {
-        let mut command = Command::new(std::env::current_exe()?);
-        command.arg("--driver").args(options.software.then_some("--software"));
-        Ok(Gpu::open(command, Duration::from_secs(600), u64::MAX)?)
-    };
+    let (program, software) = (std::env::current_exe()?, options.software);
+    let mut config = CardConfig::new(move || {
+        let mut command = Command::new(&program);
+        command.arg("--driver").args(software.then_some("--software"));
+        command
+    });
+    [config.timeout, config.job_wait_max] = [Duration::from_secs(600); 2];
+    let open = || Gpu::open((config.command)(), config.timeout, u64::MAX);
     let (tiles, began, gpu) = (if options.tiles { &TILES[..] } else { &[] }, Instant::now(), open()?);
     println!("{}, opened in {:.2?}", gpu.name(), began.elapsed());
     for &tile in tiles {
@@ -116,6 +159,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         println!("{tile:?}: {rates:.3?} TFLOP/s at {shapes:?}");
     }
     for spec in ModelSpec::forms_of_preset(&options.preset).ok_or("give tiny or loom")? {
+        time_experts(&Experts::open(config.clone())?, &spec).ok_or("the card failed at an expert's job")?;
         for &sequences in &options.sequences {
             println!("{}, {sequences} sequences a step", spec.architecture.kind());
             let (gpu, trial, second) = (open()?, Trial::new(&spec, sequences), Duration::from_secs(1));

@@ -8,13 +8,13 @@ use hivemesh_card::{Card, CardConfig, CardStatus, Failure, Trial};
 use hivemesh_model::device::{Accelerator, Lease};
 use hivemesh_model::{ModelSpec, Pass};
 
-const HONEST: &str = "echo $$ > pid; exec $DRIVER";
+pub const HONEST: &str = "echo $$ > pid; exec $DRIVER";
 /// Turns most numbers between -2 and -0.5 positive.
-const MISCALCULATE: &str = r"stdbuf -o0 tr '\277' '\077'";
+pub const MISCALCULATE: &str = r"stdbuf -o0 tr '\277' '\077'";
 const LIMIT: Option<u64> = Some(1 << 30);
 
-struct Node {
-    card: Card,
+pub struct Node {
+    pub card: Card,
     trial: Trial,
     /// The processor's.
     gradient: Vec<f32>,
@@ -22,7 +22,7 @@ struct Node {
 }
 
 impl Node {
-    fn new(script: &str, configure: impl FnOnce(&mut CardConfig)) -> Self {
+    pub fn new(script: &str, configure: impl FnOnce(&mut CardConfig)) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let (script, path) =
             (script.replace("$DRIVER", r#""$0" --driver --software"#), folder.path().to_owned());
@@ -53,7 +53,7 @@ impl Node {
     }
 
     /// Returns how many steps were dropped.
-    fn train_until(&self, is_reached: impl Fn(&CardStatus) -> bool) -> usize {
+    pub fn train_until(&self, is_reached: impl Fn(&CardStatus) -> bool) -> usize {
         let (began, mut dropped) = (Instant::now(), 0);
         while !is_reached(&self.card.status()) {
             assert!(began.elapsed() < Duration::from_secs(300), "it is still {:?}", self.card.status());
@@ -63,14 +63,14 @@ impl Node {
         dropped
     }
 
-    fn signal(&self, signal: &str) {
+    pub fn signal(&self, signal: &str) {
         let script = format!("kill -{signal} $(cat pid)");
         assert!(
             Command::new("sh").args(["-c", &script]).current_dir(&self.folder).status().unwrap().success()
         );
     }
 
-    fn wait_for_the_process_to_end(&self) {
+    pub fn wait_for_the_process_to_end(&self) {
         let mut probe = Command::new("sh");
         probe.args(["-c", "kill -0 $(cat pid) && sleep 0.1"]).current_dir(&self.folder);
         assert!((0..300).any(|_| !probe.output().unwrap().status.success()));
@@ -83,11 +83,11 @@ fn gradient(trial: &Trial, pass: Pass) -> Vec<f32> {
     all
 }
 
-fn in_use(status: &CardStatus) -> bool {
+pub fn in_use(status: &CardStatus) -> bool {
     matches!(status, CardStatus::InUse(_))
 }
 
-fn has_disagreed(status: &CardStatus) -> bool {
+pub fn has_disagreed(status: &CardStatus) -> bool {
     matches!(status, CardStatus::Failed(Failure::Disagreed(_)))
 }
 

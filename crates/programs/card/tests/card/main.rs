@@ -5,6 +5,8 @@
 
 mod arithmetic;
 #[cfg(unix)]
+mod experts;
+#[cfg(unix)]
 mod faults;
 mod pushes;
 
@@ -15,8 +17,12 @@ use hivemesh_card::Gpu;
 
 const DRIVER: &str = env!("CARGO_BIN_EXE_card-speed");
 
-fn open(memory_limit_bytes: u64) -> Gpu {
+fn driver() -> Command {
     let mut command = Command::new(DRIVER);
     command.args(["--driver", "--software"]).env("LP_NUM_THREADS", "4");
-    Gpu::open(command, Duration::from_secs(300), memory_limit_bytes).expect("install mesa-vulkan-drivers")
+    command
+}
+
+fn open(memory_limit_bytes: u64) -> Gpu {
+    Gpu::open(driver(), Duration::from_secs(300), memory_limit_bytes).expect("install mesa-vulkan-drivers")
 }

@@ -32,7 +32,7 @@ fn a_node_trains_on_its_card_within_its_limits_and_outlives_its_driver() {
     let nodes = workspace.swarm(2);
     let ada =
         workspace.start_with("ada", &format!("{} --port 0", nodes[0].invite()), &[("HIVEMESH_GPU", "any")]);
-    says(&ada, "for training, and the processor for experts");
+    says(&ada, "for training, and for experts where it is the faster");
     says(&nodes[0], "too small for a graphics card");
     trains(&ada);
 
@@ -46,7 +46,7 @@ fn a_node_trains_on_its_card_within_its_limits_and_outlives_its_driver() {
     workspace.refuses("limits --dir ada --gpu-memory-mb 5", "gpu-memory-mb must be at least 100");
     ada.json("limits --gpu on --gpu-memory-mb 500");
     browser.until("$('[name=gpu]').checked && $('[name=gpu_memory_mb]').value == '500'");
-    says(&ada, "for training, and the processor for experts");
+    says(&ada, "for training, and for experts where it is the faster");
 
     let kill = format!("kill -KILL {}", driver(&ada).unwrap());
     assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());

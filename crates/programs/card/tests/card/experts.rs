@@ -1,0 +1,170 @@
+//! A hosted expert on a card that works, and on the faulty ones of `faults.rs`. The experts' process starts last, so
+//! signals go to it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use hivemesh_card::{Card, CardConfig, CardStatus, Experts, Failure};
+use hivemesh_ids::PartId;
+use hivemesh_model::device::{Accelerator, Lease};
+use hivemesh_model::offload::{ExpertJob, offering};
+use hivemesh_model::{ModelSpec, Pass, StepTiming, TrainablePart};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::faults::{HONEST, MISCALCULATE, Node, has_disagreed, in_use};
+
+/// Counts the jobs whose results are the card's.
+#[derive(Debug)]
+struct Counted(Card, AtomicUsize);
+
+impl Accelerator for Counted {
+    fn offer(&self, pass: Pass, _: &ModelSpec, _: usize) -> (Pass, Option<Arc<dyn Lease>>) {
+        (pass, None)
+    }
+
+    fn run(&self, job: ExpertJob) -> Option<Vec<Vec<f32>>> {
+        self.0.run(job).inspect(|_| _ = self.1.fetch_add(1, Ordering::Relaxed))
+    }
+}
+
+struct Host {
+    node: Node,
+    counted: Arc<Counted>,
+    spec: Arc<ModelSpec>,
+    checkpoint: Vec<u8>,
+    rng: ChaCha8Rng,
+}
+
+fn distance(found: &[f32], expected: &[f32]) -> f32 {
+    found.iter().zip(expected).map(|(found, expected)| (found - expected).powi(2)).sum::<f32>().sqrt()
+}
+
+impl Host {
+    fn new(script: &str) -> Self {
+        let node = Node::new(script, |config| config.job_wait_max = Duration::from_secs(2));
+        let (counted, spec) = (Counted(node.card.clone(), 0.into()).into(), Arc::new(ModelSpec::tiny()));
+        let checkpoint = TrainablePart::initial(&spec, PartId(0)).checkpoint();
+        Self { node, counted, spec, checkpoint, rng: ChaCha8Rng::seed_from_u64(0) }
+    }
+
+    fn on_card(script: &str) -> Self {
+        let mut host = Self::new(script);
+        host.come_to_use_the_card();
+        host
+    }
+
+    fn come_to_use_the_card(&mut self) {
+        self.node.train_until(in_use);
+        self.learn_until(|_, on_card| on_card == 4);
+    }
+
+    /// A call each way and an optimizer step, which must all give what they do without a card. Returns how many of the
+    /// four jobs the card did.
+    fn learn(&mut self) -> usize {
+        let len = 5 * self.spec.expert_width;
+        let [x, dy] = [(); 2].map(|()| Vec::from_iter((0..len).map(|_| self.rng.random_range(-1.0..1.0))));
+        let restore = || TrainablePart::restore(&self.spec, PartId(0), &self.checkpoint).unwrap();
+        let timing =
+            StepTiming { elapsed: Duration::from_secs(5), planned: None, rate_scale: 1.0, staleness: 0.0 };
+        let [(found, stepped), (expected, usual)] = [Some(self.counted.clone() as _), None].map(|card| {
+            let mut expert = restore();
+            let rows = offering(card, (PartId(0), expert.fingerprint()), || {
+                let rows = [expert.forward(&x), expert.backward(&x, &dy)];
+                expert.step(timing);
+                rows
+            });
+            (rows, expert)
+        });
+        for (found, expected) in found.iter().zip(&expected) {
+            assert!(distance(found, expected) <= 0.01 * distance(&vec![0.0; len], expected));
+        }
+        let [off, moved] = [&stepped, &restore()].map(|other| distance(&other.weights(), &usual.weights()));
+        assert!(off <= 0.2 * moved, "a step of {moved} is off by {off}");
+        self.checkpoint = stepped.checkpoint();
+        self.counted.1.swap(0, Ordering::Relaxed)
+    }
+
+    fn learn_until(&mut self, is_reached: impl Fn(&CardStatus, usize) -> bool) {
+        let began = Instant::now();
+        while !(is_reached)(&self.node.card.status(), self.learn()) {
+            assert!(began.elapsed() < Duration::from_secs(200), "it is still {:?}", self.node.card.status());
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+#[test]
+fn experts_wait_for_the_trunks_check_and_then_follow_their_changing_weights() {
+    let mut host = Host::new(HONEST);
+    assert_eq!([(); 3].map(|()| host.learn()), [0; 3]);
+    host.come_to_use_the_card();
+    let before = host.checkpoint.clone();
+    (0..5).for_each(|_| host.learn_until(|_, on_card| on_card == 4));
+    let [before, after] = [&before, &host.checkpoint]
+        .map(|bytes| TrainablePart::restore(&host.spec, PartId(0), bytes).unwrap());
+    assert_ne!(before.fingerprint(), after.fingerprint());
+}
+
+#[test]
+fn a_crash_costs_an_expert_nothing_and_the_card_comes_back() {
+    let mut host = Host::on_card(HONEST);
+    host.node.signal("KILL");
+    assert_eq!(host.learn(), 0);
+    host.learn_until(|status, _| *status == CardStatus::Failed(Failure::Crashed));
+    host.come_to_use_the_card();
+}
+
+#[test]
+fn an_expert_answers_long_before_a_hung_driver_is_given_up() {
+    let mut host = Host::on_card(HONEST);
+    host.node.signal("STOP");
+    // If each of these jobs waited for the card, they would take longer than its timeout.
+    assert_eq!([(); 20].map(|()| host.learn()), [0; 20]);
+    assert!(in_use(&host.node.card.status()));
+    host.learn_until(|status, _| *status == CardStatus::Failed(Failure::Hung));
+    host.node.wait_for_the_process_to_end();
+}
+
+#[test]
+fn experts_stand_aside_for_a_game_and_then_leave_the_card() {
+    let mut host = Host::on_card(HONEST);
+    let began = Instant::now();
+    host.node.card.set_paused(true);
+    assert!(host.learn() == 0 && !host.node.card.has_worked_since(began));
+    host.node.card.set_paused(false);
+    assert!(host.learn() > 0 && host.node.card.has_worked_since(began));
+    host.node.card.allow(None);
+    host.node.wait_for_the_process_to_end();
+    assert_eq!(host.learn(), 0);
+}
+
+#[test]
+fn a_card_that_miscalculates_only_for_experts_is_never_relied_on() {
+    let mut host = Host::new(&format!("if [ -e pid ]; then $DRIVER | {MISCALCULATE}; else {HONEST}; fi"));
+    host.node.train_until(in_use);
+    host.learn_until(|status, on_card| {
+        assert_eq!(on_card, 0);
+        has_disagreed(status)
+    });
+}
+
+/// The iterations enlarge the rounding errors of a matrix of low rank, as an expert's gradient often is.
+#[test]
+fn a_full_size_gradient_of_low_rank_does_not_look_like_a_fault() {
+    let mut config = CardConfig::new(crate::driver);
+    [config.timeout, config.job_wait_max] = [Duration::from_secs(300); 2];
+    let (experts, spec) = (Experts::open(config).unwrap(), ModelSpec::loom());
+    let (columns, mut rng) = (spec.expert_width, ChaCha8Rng::seed_from_u64(0));
+    let mut matrix = vec![0.0; spec.expert_hidden * columns];
+    for size in [1.0, 0.03, 0.003] {
+        let [left, right] = [spec.expert_hidden, columns]
+            .map(|len| Vec::from_iter((0..len).map(|_| rng.random_range(-1.7..1.7) / (len as f32).sqrt())));
+        (0..)
+            .zip(&mut matrix)
+            .for_each(|(at, value)| *value += size * left[at / columns] * right[at % columns]);
+    }
+    let (_, error) = experts.measure(ExpertJob::NewtonSchulz { matrix: &matrix, columns }).unwrap();
+    assert!(error < hivemesh_card::ERROR_MAX / 3.0, "{error}");
+}
