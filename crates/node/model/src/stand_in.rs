@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{Kernel, ModelSpec};
 
 #[cfg(feature = "stand-in")]
-pub use simulated::with_costs;
+pub use simulated::{on_card, with_costs};
 #[cfg(feature = "stand-in")]
 use simulated::{read_costs, spend};
 
@@ -96,7 +96,7 @@ impl ModelSpec {
 
 #[cfg(feature = "stand-in")]
 mod simulated {
-    use std::cell::RefCell;
+    use std::cell::{Cell, RefCell};
     use std::time::Duration;
 
     use hivemesh_ids::stand_in::{self, scale};
@@ -111,6 +111,8 @@ mod simulated {
 
     thread_local! {
         static STAND_IN: RefCell<Option<StandIn>> = const { RefCell::new(None) };
+        /// While a job runs on a card, what it would have cost a core.
+        static ON_CARD: Cell<Option<Duration>> = const { Cell::new(None) };
     }
 
     /// Runs a stand-in on this thread, in which `toy` stands for the model that `costs` were measured on.
@@ -119,6 +121,14 @@ mod simulated {
         let shards_per_weight = shards / toy.trunk_params() as f64;
         STAND_IN.set(Some(StandIn { costs: costs.clone(), shards_per_weight }));
         stand_in::with_scale(scale, costs.serial_share.unwrap_or(1.0), run)
+    }
+
+    /// Runs a job that costs the processor nothing, and says how long the card that was measured would take over it.
+    pub fn on_card(job: impl FnOnce()) -> Duration {
+        ON_CARD.set(Some(Duration::ZERO));
+        job();
+        let speedup = read_costs(|costs| costs.card_speedup).flatten().expect("a card has been measured");
+        ON_CARD.take().unwrap_or_default().div_f64(speedup)
     }
 
     fn read<T>(read: impl FnOnce(&StandIn) -> T) -> Option<T> {
@@ -147,7 +157,11 @@ mod simulated {
                 ShardStep => shards / scale,
             };
             let seconds = costs.seconds(kernel, count).expect("the bench times every kernel");
-            stand_in::spend(Duration::from_secs_f64(runs * seconds));
+            let time = Duration::from_secs_f64(runs * seconds);
+            match ON_CARD.get() {
+                Some(so_far) => ON_CARD.set(Some(so_far + time)),
+                None => stand_in::spend(time),
+            }
         });
     }
 }

@@ -67,6 +67,9 @@ impl Hardware {
         let Some(lease) = &self.lease else { return world.compute(job).await };
         let (sender, result) = oneshot::channel();
         lease.run(Box::new(move || drop(sender.send(job()))));
+        if !lease.time_left().is_zero() {
+            world.sleep(lease.time_left()).await;
+        }
         if let Some(result) = result.await.ok().filter(|_| !lease.has_failed()) {
             return result;
         }

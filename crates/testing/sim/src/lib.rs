@@ -4,6 +4,7 @@
 //! history checked. A drawn scenario then heals, and must get back to learning and saving. Tests of particular races
 //! drive a [`Swarm`] by hand.
 
+mod card;
 mod command;
 mod descent;
 mod downloads;

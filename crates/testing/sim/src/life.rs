@@ -18,6 +18,7 @@ use hivemesh_world::{Socket, World};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
+use crate::card::SimCard;
 use crate::limits::POLL_EVERY;
 use crate::stand_in::MadeUpWords;
 
@@ -133,6 +134,10 @@ impl Life {
             train: trains,
             start_paused: true,
             steps: TrainConfig { step_tokens_max },
+            accelerator: scenario
+                .swarm
+                .card_speed
+                .map(|speed| Arc::new(SimCard::new(&self.world, speed)) as _),
             batches: Some(batches),
             allowance: Allowance { cpu_cores, disk_bytes, memory_bytes, ..Allowance::default() },
             ..NodeConfig::new(Identity::from_seed(self.member.key), self.invite.clone())

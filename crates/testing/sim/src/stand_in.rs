@@ -32,6 +32,9 @@ impl StandIn {
         if comparable != *timed {
             return Err("the measurements are of another model than the scenario's; leave out --bench".into());
         }
+        if scenario.swarm.card_speed.is_some() && costs.card_speedup.is_none() {
+            return Err("swarm.card_speed needs --bench, from a machine whose graphics card was timed".into());
+        }
         Ok(Self { toy, scale, costs: Costs { model, ..costs.clone() } })
     }
 

@@ -37,7 +37,13 @@ fn costs(model: ModelSpec, row_s: f64) -> Costs {
     let owning = [ExpertStep, ShardStep, ShardAccumulate, SaveDiff, SavePatch, SaveMovement];
     let training = [TrunkForward, TrunkLoss, TrunkBackward, ShardPull, ShardCompress];
     let others = owning.into_iter().chain(training).map(|kernel| (kernel, vec![(1, 1e-3)]));
-    Costs { model, shard_len: 1 << 17, kernels: others.chain(calls).collect(), serial_share: None }
+    Costs {
+        model,
+        shard_len: 1 << 17,
+        kernels: others.chain(calls).collect(),
+        serial_share: None,
+        card_speedup: None,
+    }
 }
 
 fn run(row_s: f64) -> Outcome {
@@ -148,6 +154,23 @@ fn a_stage_gains_from_the_cores_that_other_jobs_leave_by_its_measured_serial_sha
         let took = stand_in::with_costs(&spec, &costs, 4, || hivemesh_testbed::run(1, simulate));
         assert!(took.as_millis().abs_diff(ms) < 60, "{serial_share:?} beside {others}: {took:?}");
     }
+}
+
+#[test]
+fn a_card_takes_the_trunk_from_the_processor_and_takes_its_own_measured_time() {
+    let step_s_at = |card_speed| {
+        let scenario = scenario(&[&SMALLER[..], &[card_speed]].concat()).unwrap();
+        let mut costs = costs(scenario.model_spec(), 1e-5);
+        assert!(StandIn::new(&scenario, &costs).is_err_and(|why| why.contains("card was timed")));
+        costs.kernels.insert(Kernel::TrunkLoss, vec![(1, 1000.0)]);
+        costs.card_speedup = Some(2000.0);
+        let outcome = StandIn::new(&scenario, &costs).unwrap().run();
+        assert!(outcome.passed(), "{outcome}");
+        figures(&outcome).step_s.p50.unwrap()
+    };
+    // A step's loss takes the card half a second, or five.
+    let [fast, slow] = ["swarm.card_speed=1", "swarm.card_speed=0.1"].map(step_s_at);
+    assert!(slow > fast + 3.0, "{fast} s, and {slow} s");
 }
 
 #[test]

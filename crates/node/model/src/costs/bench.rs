@@ -80,7 +80,10 @@ impl Bench {
         for (_, seconds) in kernels.entry(Kernel::ShardCompress).or_default() {
             *seconds += gradients_s * shard_len as f64 / spec.trunk_params() as f64;
         }
-        Self::of(Costs { model: spec.clone(), shard_len, kernels, serial_share: None }, gradients_s)
+        Self::of(
+            Costs { model: spec.clone(), shard_len, kernels, serial_share: None, card_speedup: None },
+            gradients_s,
+        )
     }
 
     /// Times the trunk again on a few cores, if the machine has several, and solves Amdahl's law for its serial
@@ -97,6 +100,11 @@ impl Bench {
             ((cores * spread_s / alone_s - 1.0) / (cores - 1.0)).clamp(0.0, 1.0)
         });
         self
+    }
+
+    pub fn add_card(&mut self, card: DeviceSpeed) {
+        self.costs.card_speedup = Some(card.trunk_tokens_per_s * self.ms_per_token.trunk / 1e3);
+        self.devices.push(card);
     }
 
     fn of(costs: Costs, gradients_s: f64) -> Self {

@@ -44,6 +44,8 @@ pub struct Costs {
     pub kernels: BTreeMap<Kernel, Vec<(usize, f64)>>,
     /// The share of the trunk's time that more cores don't shorten. Without it, they are taken to gain nothing.
     pub serial_share: Option<f64>,
+    /// How many times as fast as one core the graphics card ran the trunk, if there was one.
+    pub card_speedup: Option<f64>,
 }
 
 impl Kernel {
@@ -62,6 +64,7 @@ impl Costs {
         let is_whole = self.kernels.len() == Kernel::COUNT && self.shard_len > 0;
         (is_whole
             && self.serial_share.is_none_or(|share| (0.0..=1.0).contains(&share))
+            && self.card_speedup.is_none_or(|speedup| speedup >= 1e-3)
             && self.kernels.values().all(is_sound))
         .then_some(())
         .ok_or("a measurement is missing or absurd")
@@ -86,7 +89,8 @@ impl Costs {
 #[test]
 fn a_time_is_interpolated_between_counts_and_in_proportion_beyond_them() {
     let kernels = [(Kernel::ExpertForward, vec![(2, 4.0), (10, 8.0)])].into();
-    let costs = Costs { model: ModelSpec::tiny(), shard_len: 1, kernels, serial_share: None };
+    let costs =
+        Costs { model: ModelSpec::tiny(), shard_len: 1, kernels, serial_share: None, card_speedup: None };
     let seconds = [0.0, 1.0, 2.0, 6.0, 10.0, 20.0].map(|rows| costs.seconds(Kernel::ExpertForward, rows));
     assert_eq!(seconds, [0.0, 2.0, 4.0, 6.0, 8.0, 16.0].map(Some));
     assert_eq!(costs.seconds(Kernel::ExpertStep, 1.0), None);

@@ -7,6 +7,7 @@
 use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hivemesh_ids::{PartId, Version};
 
@@ -193,6 +194,10 @@ pub trait Accelerator: std::fmt::Debug + Send + Sync {
 pub trait Lease: Send + Sync {
     /// Runs a job that uses the pass or its gradients. Hardware may hang, so that must not be a thread that others need.
     fn run(&self, job: Box<dyn FnOnce() + Send>);
+    /// How long the last job would still run. Only simulated hardware, which does a job at once, needs to say.
+    fn time_left(&self) -> Duration {
+        Duration::ZERO
+    }
     /// Whether anything that the pass has given may be wrong. Nothing of it may be sent after that.
     fn has_failed(&self) -> bool;
 }

@@ -30,7 +30,7 @@ pub fn main(args: Args) -> Result<()> {
     let mut bench = Bench::run(&ModelSpec::loom_nemotron_h(), || ProcessTime::now().as_duration())
         .with_serial_share(|| began.elapsed());
     let card = time_card(&bench.costs.model);
-    bench.devices.extend(card.iter().map(|(_, speed)| speed.clone()));
+    card.iter().for_each(|(_, speed)| bench.add_card(speed.clone()));
     let of_card = match card {
         Ok((name, DeviceSpeed { trunk_tokens_per_s: rate, gradient_error, .. })) => format!(
             "{name} takes {rate:.0} tokens a second through the trunk, where one core takes {:.0}.\n\

@@ -59,6 +59,11 @@ impl Scenario {
         require(self.swarm.nodes >= 3, || "swarm.nodes must be at least 3, as a save needs 3 peers".into())?;
         within("swarm.train_share", self.swarm.train_share, SHARE)?;
         if_given("swarm.cores_per_node", self.swarm.cores_per_node, [0.001, 1024.0])?;
+        if_given("swarm.card_speed", self.swarm.card_speed, [0.001, 1000.0])?;
+        let is_stand_in = self.model.contains_key("ballast") || self.stands_for.is_some();
+        require(is_stand_in || self.swarm.card_speed.is_none(), || {
+            "swarm.card_speed needs model.ballast".into()
+        })?;
         if_given("swarm.disk_mb", self.swarm.disk_mb, [0.1, 1e9])?;
         if_given("swarm.memory_mb", self.swarm.memory_mb, [10.0, 1e9])?;
         if_given("swarm.councils", self.swarm.councils.map(f64::from), [1.0, 32.0])?;

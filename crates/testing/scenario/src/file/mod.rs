@@ -62,6 +62,8 @@ pub struct SwarmTable {
     #[serde(default = "one")]
     pub train_share: f64,
     pub cores_per_node: Option<f64>,
+    /// In a stand-in, gives every node a graphics card with this share of the measured one's speed.
+    pub card_speed: Option<f64>,
     pub disk_mb: Option<f64>,
     pub memory_mb: Option<f64>,
     /// As in a run file.
