@@ -40,6 +40,8 @@ pub fn main(args: Args) -> ExitCode {
     let status = Control::find(&args.home).and_then(|control| control.get::<Status>("status")).ok();
     let mut checks = vec![node(status.as_ref()), disk(&args.home)];
     checks.extend(status.iter().flat_map(|status| &status.arithmetic).map(|what| Check::of("runs on", what)));
+    checks
+        .extend(status.iter().flat_map(|status| &status.limited_by).map(|what| Check::of("slowed by", what)));
     match status.as_ref().and_then(|status| Some((status, status.node.as_ref()?))) {
         Some((status, node)) if node.peers > 0 => {
             checks.push(Check::of("swarm", format!("in touch with {}", words::plural(node.peers, "peer"))));

@@ -105,6 +105,8 @@ pub struct Status {
     pub memory_limit_bytes: u64,
     /// What does the arithmetic, and why, once the run's model is known.
     pub arithmetic: Option<String>,
+    /// What keeps the node from doing more, while it is in the swarm.
+    pub limited_by: Option<String>,
     /// Until the next day's share of a monthly limit on traffic.
     pub next_share_in_s: u64,
     /// `None` while the node is not in the swarm.
@@ -387,6 +389,7 @@ impl fmt::Display for Status {
             words::bytes(month_bytes)
         )?;
         self.arithmetic.iter().try_for_each(|what| writeln!(f, "runs on   {what}"))?;
+        self.limited_by.iter().try_for_each(|what| writeln!(f, "slowed by {what}"))?;
         if let Some(node) = &self.node {
             writeln!(f, "founding  {}", node.founding)?;
             writeln!(f, "network   {}", reach_in_words(node))?;

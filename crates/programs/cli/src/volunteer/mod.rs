@@ -3,6 +3,7 @@
 //! Resting is leaving. The node hands everything over and its thread ends, so a paused volunteer gives
 //! nothing at all; only this supervisor and the page stay, ready to start the node's next life.
 
+mod bottleneck;
 mod card;
 mod contention;
 mod control_group;
@@ -46,6 +47,7 @@ pub use supervisor::{NodePlan, supervise};
 pub use swarm_view::SwarmView;
 pub use usage::UsageTotals;
 
+use bottleneck::{RecentUse, Room};
 use card::CardDemand;
 use contention::Contention;
 use memory::MemoryGuard;
@@ -74,6 +76,7 @@ struct VolunteerState {
     memory: MemoryGuard,
     contention: Contention,
     card_demand: CardDemand,
+    recent_use: RecentUse,
     phase: Phase,
     /// From when a life has joined until it ends.
     node: Option<Node>,
@@ -141,6 +144,7 @@ impl Volunteer {
             memory: MemoryGuard::new(Instant::now(), settings.limits.memory_bytes()),
             contention: Contention::default(),
             card_demand: CardDemand::default(),
+            recent_use: RecentUse::default(),
             usage: UsageTracker::open(home.usage_file(), calendar(&settings, id)),
             settings,
             phase: Phase::Joining { since: Instant::now() },
@@ -218,6 +222,7 @@ impl Volunteer {
             memory_limit_bytes: state.settings.limits.memory_bytes(),
             next_share_in_s: state.usage.until_tomorrow_s(OffsetDateTime::now_utc()),
             arithmetic: state.node.as_ref().map(|_| state.arithmetic_in_words(&self.card)),
+            limited_by: state.node.as_ref().map(|node| state.recent_use.bottleneck_in_words(Room::of(node))),
             troubles: state.usage.troubles(),
             node: state.node.as_ref().map(Node::status),
             ..Status::default()

@@ -341,6 +341,7 @@ impl Volunteer {
 
         let Some(node) = &state.node else { return };
         state.yielded_to = node.net().duplicate().filter(|other| other.has_yielded);
+        state.recent_use.note(online, node.net().world().process_time(), change);
         state.usage.save_if_due();
         node.set_profile(state.usage.profile(&state.settings.name, wall));
         if state.phase == Phase::Running {

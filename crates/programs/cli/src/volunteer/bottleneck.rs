@@ -1,0 +1,107 @@
+//! Says what keeps a node from doing more.
+
+use std::time::Duration;
+
+use hivemesh_node::Node;
+use hivemesh_train::Activity;
+use hivemesh_world::Readings;
+
+/// Rates are averaged over about this long, which covers a step.
+const WINDOW: Duration = Duration::from_secs(30);
+/// A node leaves a tenth of its cores and a fifth of its link for bursts. So it is held back from about this share on.
+const FULL_SHARE: f64 = 0.6;
+
+/// Sums over the recent past, in which older moments weigh less.
+#[derive(Default)]
+pub struct RecentUse {
+    seconds: f64,
+    processor_s: f64,
+    bytes_sent: f64,
+    bytes_received: f64,
+    /// The last reading.
+    process_time: Option<Duration>,
+}
+
+/// What the node has to use.
+#[derive(Clone, Copy, Default)]
+pub struct Room {
+    cores: f64,
+    upload_bytes_per_s: f64,
+    download_bytes_per_s: f64,
+    is_short_of_memory: bool,
+    /// Its work waits long for a core, though it may be far from its limit.
+    is_crowded_out: bool,
+}
+
+impl Room {
+    pub fn of(node: &Node) -> Self {
+        let status = node.status();
+        Self {
+            cores: node.net().world().cores().into(),
+            upload_bytes_per_s: status.uplink_bytes_per_s as f64,
+            download_bytes_per_s: status.downlink_bytes_per_s as f64,
+            is_short_of_memory: status.short_of_memory,
+            is_crowded_out: status.train.is_some_and(|train| train.activity == Activity::WaitingForProcessor),
+        }
+    }
+}
+
+impl RecentUse {
+    /// `change` is what the node's meter has counted in the `elapsed` time.
+    pub fn note(&mut self, elapsed: Duration, process_time: Duration, change: &Readings) {
+        let spent =
+            process_time.saturating_sub(self.process_time.replace(process_time).unwrap_or(process_time));
+        let kept = (-elapsed.div_duration_f64(WINDOW)).exp();
+        self.seconds = kept * self.seconds + elapsed.as_secs_f64();
+        self.processor_s = kept * self.processor_s + spent.as_secs_f64();
+        self.bytes_sent = kept * self.bytes_sent + change.total("bytes_sent") as f64;
+        self.bytes_received = kept * self.bytes_received + change.total("bytes_received") as f64;
+    }
+
+    pub fn bottleneck_in_words(&self, room: Room) -> String {
+        let share = |used: f64, per_s: f64| (used / (per_s * self.seconds).max(1e-9)).min(1.0);
+        let processor = share(self.processor_s, room.cores);
+        let upload = share(self.bytes_sent, room.upload_bytes_per_s);
+        let download = share(self.bytes_received, room.download_bytes_per_s);
+        let fullest = processor.max(upload).max(download).max(FULL_SHARE);
+        let causes = [
+            (room.is_short_of_memory, "its memory limit, which has no room for training"),
+            (room.is_crowded_out, "other programs, which have the processor"),
+            (processor == fullest, "its share of the processor"),
+            (upload == fullest, "its upload"),
+            (download == fullest, "its download"),
+        ];
+        let cause =
+            causes.iter().find(|(holds, _)| *holds).map_or("nothing on this computer", |(_, cause)| cause);
+        let [processor, upload, download] = [processor, upload, download].map(|share| 100.0 * share);
+        let cores = room.cores as f32;
+        format!(
+            "{cause} (it uses {processor:.0}% of {cores} cores, {upload:.0}% of its upload and {download:.0}% of its download)"
+        )
+    }
+}
+
+#[test]
+fn the_bottleneck_is_whatever_has_lately_been_fullest_if_anything_is_full() {
+    let room = Room { cores: 3.0, upload_bytes_per_s: 100.0, download_bytes_per_s: 200.0, ..Room::default() };
+    let (mut recent, mut process_time) = (RecentUse::default(), Duration::ZERO);
+    let mut after = |cores: f64, sent, received, room| {
+        let meter = hivemesh_world::Meter::default();
+        meter.count("bytes_sent", "calls", sent);
+        meter.count("bytes_received", "calls", received);
+        for _ in 0..300 {
+            process_time += Duration::from_secs_f64(cores);
+            recent.note(Duration::from_secs(1), process_time, &meter.readings());
+        }
+        recent.bottleneck_in_words(room)
+    };
+    assert_eq!(
+        after(2.7, 70, 20, room),
+        "its share of the processor (it uses 90% of 3 cores, 70% of its upload and 10% of its download)"
+    );
+    assert!(after(1.0, 70, 70, room).starts_with("its upload"));
+    assert!(after(1.0, 70, 160, room).starts_with("its download"));
+    assert!(after(1.0, 30, 70, room).starts_with("nothing"));
+    assert!(after(0.1, 3, 3, Room { is_crowded_out: true, ..room }).starts_with("other programs"));
+    assert!(after(0.1, 3, 3, Room { is_short_of_memory: true, ..room }).starts_with("its memory limit"));
+}
