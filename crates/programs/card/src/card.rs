@@ -259,9 +259,6 @@ impl Accelerator for Card {
         open.leases.push(Arc::downgrade(&lease));
         let pass = if is_checked {
             pass.on(open.check.insert((Checked::new(gpu), Arc::downgrade(&lease))).0.clone())
-        } else if std::env::var_os("HIVEMESH_CONTROL").is_some() {
-            // The step takes the driver's time, and gives the processor's results.
-            pass.on(Checked::new(gpu))
         } else {
             pass.on(gpu)
         };
