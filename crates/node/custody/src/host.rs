@@ -110,8 +110,21 @@ pub trait PartHost: Send + Sync + 'static {
     /// The share of this node's capacity that the part uses.
     fn load(&self, part: PartId) -> f32;
 
-    /// How much of an even share of the experts this node can serve in time, from 0 to 1.
-    fn expert_share(&self) -> f32 {
-        1.0
+    fn throughput(&self) -> Throughput;
+
+    /// A shard's traffic, relative to the other shards'.
+    fn weight(&self, _shard: PartId) -> u32 {
+        1
     }
+}
+
+/// How well a host keeps up with its experts' calls.
+#[derive(Clone, Copy, Debug)]
+pub struct Throughput {
+    /// The link whose calls its processor could just keep up with.
+    pub processor_bytes_per_s: u64,
+    /// From 0 (idle) to 1 (refusing work).
+    pub pressure: f32,
+    /// The share of its rows that training goes without. `None` while no trainer reports any.
+    pub dropped_share: Option<f32>,
 }

@@ -52,7 +52,7 @@ pub use checkpoint_store::{DISK_BYTES_DEFAULT, read_checkpoint};
 pub use config::{CustodyConfig, council_of};
 pub use custody::{Custody, RecoverError, StartError};
 pub use gathering::{Gathering, ROOM_SLACK};
-pub use host::{InstallError, PartHost, PartState, Training};
+pub use host::{InstallError, PartHost, PartState, Throughput, Training};
 pub use import::{IMPORTED, Import};
 pub use limits::{COPIES, COUNCILS_MAX};
 pub use member::LeftBehind;

@@ -7,7 +7,7 @@ use hivemesh_ids::stand_in::scale;
 use crate::limits::RATING_MAX;
 
 /// A link under this, 2.4 Mbps, is rated 0: the trunk's exchange alone takes half of it.
-const SLOW_BYTES_PER_S: u64 = LINK_RESERVED_BYTES_PER_S / 2;
+pub const SLOW_BYTES_PER_S: u64 = LINK_RESERVED_BYTES_PER_S / 2;
 /// An estimate may dip for a few seconds, as when the processor stalls. A guess.
 const SLOW_FOR: Duration = Duration::from_secs(8);
 /// How often a link is rated. Its estimate starts at a guess, and has found its level after some tens of seconds of work.
@@ -17,8 +17,8 @@ const LINK_RESERVED_BYTES_PER_S: u64 = 600_000;
 /// A rating changes only by this factor or more, since estimates of a steady link wander by about 15% (journal/pacer.md).
 const RATING_CHANGE_MIN: f32 = 1.3;
 
-/// How many shards the link could carry in a second, beyond the traffic that every node has. Parts move when the rating
-/// changes, so it follows only large changes, and seldom.
+/// How many shards the link could carry in a second, beyond the traffic that every node has. Copies change holders with
+/// the rating, so it follows only large changes, and seldom.
 pub struct LinkRating {
     shards_per_s: u8,
     reviewed: Option<Instant>,

@@ -125,6 +125,11 @@ impl CpuScheduler {
         self.account.lock().cores = f64::from(cores).max(0.01);
     }
 
+    /// How many cores hosting may use.
+    pub fn cores(&self) -> f64 {
+        self.account.lock().cores
+    }
+
     pub fn time_for(&self, lane: Lane, flops: f64) -> Duration {
         self.account.lock().lane(lane).time_for(flops)
     }

@@ -7,6 +7,7 @@ mod admission;
 #[cfg(feature = "hostile")]
 mod attack;
 mod batcher;
+mod capacity;
 mod cpu;
 mod delta_log;
 mod delta_rate;

@@ -176,8 +176,12 @@ impl PartHost for Host {
         (bytes_per_s / self.net.uplink_bytes_per_s() as f64) as f32
     }
 
-    fn expert_share(&self) -> f32 {
-        self.dropped_rows.lock().expert_share()
+    fn throughput(&self) -> hivemesh_custody::Throughput {
+        self.measure_throughput()
+    }
+
+    fn weight(&self, shard: PartId) -> u32 {
+        self.shard_weight(shard)
     }
 }
 

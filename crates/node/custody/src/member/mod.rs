@@ -7,7 +7,7 @@
 mod leave;
 mod other_copies;
 mod polls;
-
+mod report;
 mod room;
 mod serve;
 mod starvation;

@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_ids::PeerId;
-use hivemesh_net::Reachability;
 use hivemesh_trust::LeaderCertificate;
 
 use super::Member;
 use crate::limits::{COPIES, MEMBERS_MAX};
 use crate::membership::{CouncilMembership, LeaderRank, ReplicaNews};
-use crate::scheduler::{Assignment, MemberReport};
+use crate::scheduler::Assignment;
 use crate::wire::{Poll, PollReply};
 
 impl Member {
@@ -37,7 +36,7 @@ impl Member {
             self.owner.extend_lease(council, reported);
         }
         self.owner.refresh(council);
-        Some(PollReply::MemberReport(self.report(membership, rank)))
+        Some(PollReply::MemberReport(self.report(membership, membership.revision_from(rank).unwrap_or(0))))
     }
 
     /// `None` if the caller is the newest leader that this node knows of. Otherwise it is told of the newer one, or is
@@ -94,47 +93,5 @@ impl Member {
             .filter(|&&peer| peer != context.id())
             .for_each(|&peer| context.directory.net.warm(peer));
         membership.set_assignment(rank, revision, assignment);
-    }
-
-    fn report(&self, membership: &CouncilMembership, rank: LeaderRank) -> MemberReport {
-        let (context, net, council) = (&self.context, &self.context.directory.net, membership.council);
-        let leads =
-            |membership: &CouncilMembership| membership.replica().is_some_and(|replica| replica.leads());
-        let led = self
-            .memberships
-            .iter()
-            .filter(|other| leads(other) && !(leads(membership) && other.council > council));
-        let others = self.memberships.iter().filter(|other| other.council != council);
-        let parts_elsewhere: usize = others.map(|other| self.owner.parts(other.council).len()).sum();
-        let super::Preferences { parts_max, councils, .. } = *self.preferences.lock();
-        let address = net.contact().address().map(|address| address.ip().to_string()).unwrap_or_default();
-        let site = blake3::hash(address.as_bytes());
-        let link_bytes_per_s = net.uplink_bytes_per_s().min(net.downlink_bytes_per_s());
-        MemberReport {
-            life: context.life,
-            clock_ms: context.uptime().as_millis() as u64,
-            revision: membership.revision_from(rank).unwrap_or(0),
-            running: self.owner.running(council),
-            has_unsaved: self.owner.unsaved_since().is_some(),
-            leaving: self.wants_to_serve(council) == Some(false),
-            writable: context.store.is_writable(),
-            has_room: context.store.has_room(),
-            has_copies: self.holder.holds_anything(council),
-            open: net.reachability() == Reachability::Open,
-            site: u16::from_le_bytes([site.as_bytes()[0], site.as_bytes()[1]]),
-            councils_served: councils.unwrap_or(0),
-            councils_led: led.count() as u16,
-            load: self.owner.load(),
-            parts_max: parts_max.map(|most| most.saturating_sub(parts_elsewhere as u32)),
-            room: self.room_for(council),
-            uplink_bytes_per_s: net.uplink_bytes_per_s(),
-            rating: context.link.lock().review(
-                self.world().now(),
-                link_bytes_per_s,
-                context.config.checkpoint_bytes.1,
-            ),
-            is_starved: self.starvation.lock().is_starved(self.world().now()),
-            experts_declined: (256.0 * (1.0 - context.host.expert_share())) as u8,
-        }
     }
 }

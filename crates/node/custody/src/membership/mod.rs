@@ -167,6 +167,10 @@ impl CouncilMembership {
         leader.assignment.lacks_voters || (is_new && leader.assignment.voters.len() >= COPIES_MIN)
     }
 
+    pub fn shares(&self) -> Option<crate::scheduler::Shares> {
+        self.leader.lock().assignment.shares
+    }
+
     pub fn notices(&self) -> Notices {
         let assignment = &self.leader.lock().assignment;
         if assignment.released { Notices::default() } else { assignment.notices.clone() }

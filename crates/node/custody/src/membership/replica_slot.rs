@@ -258,7 +258,8 @@ impl CouncilMembership {
         state: PersistentState<CouncilState>,
         file_lock: OwnedMutexGuard<()>,
     ) -> RunningReplica {
-        Replica::take(self.context.directory.clone(), self.context.layout, self.council, state, file_lock)
+        let parts = (self.context.layout, &*self.context.host);
+        Replica::take(self.context.directory.clone(), parts, self.council, state, file_lock)
     }
 
     /// News that removes a replica needs the other replicas' word. A leader could otherwise make every voter throw its log away.

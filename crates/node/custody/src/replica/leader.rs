@@ -147,6 +147,7 @@ impl Replica {
                 parts.map(|&part| (part, last_saves.unsaved_for(council_state, part, now))).collect();
             *leader_state = Some(LeaderState {
                 scheduler: Scheduler::new(self.layout, self.council, me, council_state.salt)
+                    .weighing(self.shard_weights.clone())
                     .having_seen(&unsaved)
                     .having_missed(former_leaders.missed(configuration, now))
                     .succeeding(predecessors.clone()),

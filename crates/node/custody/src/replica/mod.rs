@@ -87,6 +87,7 @@ pub struct Replica {
     pub id: ReplicaId,
     scope: Scope,
     layout: Layout,
+    shard_weights: crate::scheduler::ShardWeights,
     directory: Directory,
     state: Mutex<ReplicaState>,
     has_writes: Notify,
@@ -170,7 +171,7 @@ impl Replica {
     /// Starts a replica. `file_lock` is held for as long as it may write, so that two never share the council's file.
     pub fn take(
         directory: Directory,
-        layout: Layout,
+        (layout, host): (Layout, &dyn crate::PartHost),
         council: u16,
         persistent_state: PersistentState<CouncilState>,
         file_lock: tokio::sync::OwnedMutexGuard<()>,
@@ -198,12 +199,14 @@ impl Replica {
         });
         let (has_writes, has_unmarked, stopped, discarded) = Default::default();
         let scope = layout.scope(council, generation);
+        let shards = layout.parts_of(council).filter(|&part| layout.is_shard(part));
         let replica = Arc::new(Self {
             council,
             generation,
             id,
             scope,
             layout,
+            shard_weights: Arc::new(shards.map(|shard| (shard, host.weight(shard))).collect()),
             directory,
             state,
             has_writes,

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId};
 use serde::{Deserialize, Serialize};
 
+use super::Shares;
 use crate::checkpoint::Digest;
 use crate::consensus::ReplicaId;
 use crate::limits::RATING_MAX;
+use crate::link_rating::SLOW_BYTES_PER_S;
 use crate::state_machine::Copies;
 use crate::{AbandonedCopy, Gathering, WaitingPart};
 
@@ -35,6 +38,7 @@ pub struct Assignment {
     /// member finds out for itself.
     pub released: bool,
     pub notices: Notices,
+    pub shares: Option<Shares>,
     /// Only to a replica: the members that have been silent, and for how long at least. If it comes to lead, it goes on
     /// counting from there.
     pub silences: Vec<(PeerId, Duration)>,
@@ -111,24 +115,42 @@ pub struct MemberReport {
     pub open: bool,
     /// The same for nodes at one IP address, which are likely to fail together.
     pub site: u16,
+    /// The same for one block of addresses, which is usually one provider's.
+    pub block: u16,
     /// How many councils it serves. Zero until one of them has said how many it should.
     pub councils_served: u16,
     /// How many councils it leads, counting only those up to this one. So it keeps the first and gives away the
     /// others. Otherwise two leaderships could move together for ever.
     pub councils_led: u16,
-    pub load: f32,
     /// The most parts that it will run for this council.
     pub parts_max: Option<u32>,
     /// `None` if it has no limit.
     pub room: Option<Room>,
     pub uplink_bytes_per_s: u64,
-    /// The speed of its link, in shards a second. It is given shards and copies in proportion. Zero says that the
-    /// link is too slow for any shard.
+    /// To its median peer.
+    pub round_trip_ms: u16,
+    /// The speed of its link, in shards a second. It holds copies in proportion. Zero says that the link is very slow.
     pub rating: u8,
     /// It has lately been too short of processor to answer calls in time.
     pub is_starved: bool,
-    /// How much of its share of experts it can't serve in time for trainers' rounds, in 256ths.
-    pub experts_declined: u8,
+    pub capacity: Capacity,
+    /// Those of its last assignment, from any leader.
+    pub shares: Option<Shares>,
+}
+
+/// What a member has measured of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    /// In the narrower direction.
+    pub link_bytes_per_s: u64,
+    /// The link whose calls to experts its processor could just keep up with.
+    pub processor_bytes_per_s: u64,
+    /// Its link or its processor has much to do.
+    pub is_busy: bool,
+    /// It is using only a part of its link just now, for the sake of its household.
+    pub is_backing_off: bool,
+    /// How many of its experts' rows training goes without, in 255ths. `None` while no trainer reports any.
+    pub dropped: Option<u8>,
 }
 
 /// The memory that a member's parts may take.
@@ -144,12 +166,31 @@ pub struct Room {
     pub can_displace: bool,
 }
 
-impl MemberReport {
-    pub fn expert_share(&self) -> f32 {
-        1.0 - f32::from(self.experts_declined) / 256.0
+impl Capacity {
+    /// A little under the 10 Mbps at which a link's estimate starts.
+    const UNTESTED_BYTES_PER_S: f64 = 1_200_000.0;
+
+    /// What it has for parts of a kind, beyond the trunk's exchange. A shard takes next to no processor.
+    pub fn bytes_per_s(self, is_shard: bool) -> f32 {
+        let link = self.link_bytes_per_s as f64;
+        let spare = (link - scaled(SLOW_BYTES_PER_S as f64)).max(link / 1000.0);
+        if is_shard { spare } else { spare.min(self.processor_bytes_per_s as f64) }.max(1.0) as f32
     }
 
-    pub fn capacity(&self) -> f32 {
-        self.rating.clamp(1, RATING_MAX).into()
+    /// Whether it is known to have no more. A link's estimate rises only under demand.
+    pub fn is_upper_bound(self, is_shard: bool) -> bool {
+        self.is_busy
+            || (self.link_bytes_per_s as f64) < scaled(Self::UNTESTED_BYTES_PER_S)
+            || self.bytes_per_s(is_shard) < self.bytes_per_s(true)
+    }
+
+    pub fn dropped_share(self) -> Option<f32> {
+        self.dropped.map(|dropped| f32::from(dropped) / 255.0)
+    }
+}
+
+impl MemberReport {
+    pub fn link_rating(&self) -> u8 {
+        self.rating.clamp(1, RATING_MAX)
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::complaints::Complaints;
+use super::shares::Standing;
 use super::spares::Spares;
 use super::{Assignment, MemberReport};
 use crate::config::Layout;
@@ -17,17 +18,6 @@ use crate::limits::{
 use crate::state_machine::Owner;
 use crate::{Gathering, ROOM_SLACK};
 
-/// A host is overloaded above this share of its capacity. A guess.
-const LOAD_HIGH: f32 = 0.85;
-/// It has room below this one. A guess.
-const LOAD_LOW: f32 = 0.4;
-/// How long overload must last before a host's weight is lowered.
-const STRAIN_TIME: Duration = Duration::from_secs(20);
-/// How long its load must be low before its weight is raised again.
-const EASE_TIME: Duration = Duration::from_secs(120);
-/// The factor by which the weight falls each time. A guess.
-const WEIGHT_STEP: f32 = 0.7;
-const WEIGHT_MIN: f32 = 0.1;
 /// Replicas are told of so many silent members at most: 4 KB.
 pub const SILENCES_MAX: usize = 128;
 
@@ -37,6 +27,7 @@ pub struct MemberTable {
     pub now: Duration,
     pub all: BTreeMap<PeerId, MemberInfo>,
     pub last_arrival: Duration,
+    pub shares_reviewed: Duration,
     /// Named suspects. They are treated as leaving, so they lose their replicas and stop counting as holders. Their
     /// parts are reassigned at once.
     pub distrusted: BTreeSet<PeerId>,
@@ -60,10 +51,8 @@ pub struct MemberInfo {
     pub revision: u64,
     /// The copies that it keeps, by its last audit, of versions that their parts went on without.
     pub abandoned: Vec<(PartId, Version)>,
-    /// Its share of an even load. It is lowered while the member stays overloaded.
-    pub weight: f32,
-    /// When its load last crossed `LOAD_HIGH`, or its weight last changed.
-    steady_since: Duration,
+    /// `None` until it has reported.
+    pub standing: Option<Standing>,
 }
 
 impl MemberTable {
@@ -79,8 +68,7 @@ impl MemberTable {
             assignment: None,
             revision: 0,
             abandoned: Vec::new(),
-            weight: 1.0,
-            steady_since: now,
+            standing: None,
         });
     }
 
@@ -128,15 +116,11 @@ impl MemberTable {
         if last.is_some_and(|last| last.life == report.life && last.clock_ms > report.clock_ms) {
             return;
         }
-        if last.is_some_and(|last| (last.load > LOAD_HIGH) != (report.load > LOAD_HIGH)) {
-            member.steady_since = self.now;
-        }
         if last.is_none_or(|last| last.life != report.life) {
             member.began_ms = (self.now.as_millis() as i64).saturating_sub_unsigned(report.clock_ms);
         }
-        // A new rating postpones rebalancing as an arrival does. Nodes that began together are rated at about the
-        // same time, and the first of them must not get all the shards.
-        if arrives || last.is_some_and(|last| last.rating != report.rating) {
+        // One that has learned how many councils to serve is about to arrive at the others, as their members are here.
+        if arrives || last.is_some_and(|last| last.councils_served.max(1) != report.councils_served.max(1)) {
             self.last_arrival = self.now;
         }
         (member.heard, member.report) = (self.now, Some(report));
@@ -249,26 +233,6 @@ impl MemberTable {
             room_bytes: room_bytes as u64,
             wanted_bytes: wanted_bytes as u64,
         })
-    }
-
-    /// Lowers the weight of a host that stays overloaded while most have room, and raises it again once its load has
-    /// been low for a while.
-    pub fn adjust_weights(&mut self) {
-        let eased = self.available().filter(|(_, report)| report.load < LOAD_LOW).count();
-        let others_have_room = 2 * eased > self.available().count();
-        for member in self.all.values_mut() {
-            let load = member.report.as_ref().map_or(0.0, |report| report.load);
-            let lasted = self.now - member.steady_since;
-            let factor = if load > LOAD_HIGH && others_have_room && lasted >= STRAIN_TIME {
-                WEIGHT_STEP
-            } else if load < LOAD_LOW && lasted >= EASE_TIME {
-                1.0 / WEIGHT_STEP
-            } else {
-                continue;
-            };
-            (member.weight, member.steady_since) =
-                ((member.weight * factor).clamp(WEIGHT_MIN, 1.0), self.now);
-        }
     }
 
     /// Returns the members whose poll is due, and notes them as polled.

@@ -3,6 +3,7 @@
 //! - `members.rs` is the failure detector.
 //! - `cut_off.rs` says which silent owners keep their parts.
 //! - `owners.rs` gives parts to owners and rebalances them, by the rule in `placement.rs`.
+//! - `shares.rs` says how much of the work each member should have.
 //! - `partners.rs` chooses the holders of each owner's copies.
 //! - `spares.rs` has more copies made of a save that its owner is not repairing.
 //! - `complaints.rs` takes shards from an owner that answers no pulls.
@@ -23,6 +24,7 @@ mod past_owners;
 mod placement;
 
 mod salvage;
+mod shares;
 mod spares;
 mod stagnation;
 #[cfg(test)]
@@ -36,9 +38,11 @@ use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
-pub use assignment::{Assignment, MemberReport, Notices, PartTask, Room, TaskKind};
+pub use assignment::{Assignment, Capacity, MemberReport, Notices, PartTask, Room, TaskKind};
 pub use members::SILENCES_MAX;
+pub use placement::ShardWeights;
 pub use salvage::SearchResults;
+pub use shares::Shares;
 pub use spares::DueSpare;
 pub use voter_planner::VoterPlan;
 
@@ -140,6 +144,11 @@ impl Scheduler {
     /// The same, for one that has reason to think these members gone.
     pub fn having_missed(mut self, missed: BTreeMap<PeerId, Duration>) -> Self {
         self.members.missed = missed;
+        self
+    }
+
+    pub fn weighing(mut self, shard_weights: ShardWeights) -> Self {
+        self.owners.shard_weights = shard_weights;
         self
     }
 
@@ -255,7 +264,7 @@ impl Scheduler {
             .extend(holders.copied().chain(owners).chain(configuration.replicas().map(|(_, peer, _)| peer)));
         needed.extend(council_state.witnesses.electorate().members());
         self.members.keep(&needed);
-        self.members.adjust_weights();
+        self.members.review_shares(self.layout, council_state);
         self.cut_off.observe(council_state, &mut self.members);
         self.owners.observe(council_state, &self.members);
         self.is_barred_from_hosting =
@@ -529,6 +538,7 @@ impl Scheduler {
                 is_witness,
                 councils_each: self.councils_each,
                 notices: notices.clone(),
+                shares: member.standing.as_ref().map(|standing| standing.shares),
                 silences: replica.map(|_| silences.clone()).unwrap_or_default(),
             };
             if member.assignment.as_ref() != Some(&assignment) {

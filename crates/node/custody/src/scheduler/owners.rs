@@ -9,7 +9,7 @@ use hivemesh_ids::{PartId, PeerId};
 
 use super::members::MemberTable;
 use super::past_owners::PastOwners;
-use super::placement::{HostLoad, HostTable, lottery_number};
+use super::placement::{HostLoad, HostTable, Rank, ShardWeights, expert_mb, lottery_number};
 use super::stagnation::Stagnation;
 use crate::config::Layout;
 use crate::limits::{COPIES_MIN, MEMBER_DOUBTED};
@@ -17,21 +17,28 @@ use crate::state_machine::{Command, CouncilState, Owner, PartRecord};
 
 /// Parts are rebalanced once no newcomer has arrived for this long...
 const ARRIVALS_QUIET: Duration = Duration::from_secs(2);
-/// ...or, while they keep coming, this often.
-const SPREAD_EVERY: Duration = Duration::from_secs(12);
+/// ...and this much longer for each MB of an expert, since even an untrained one takes a while to make...
+const QUIET_PER_MB: Duration = Duration::from_secs(2);
+/// ...or, while they keep coming, after this many times as long.
+const SPREAD_AFTER_QUIETS: u32 = 6;
 /// New parts that a node is given at a time, so that a founder isn't handed them all just before others come.
 const INTAKE_MAX: usize = 32;
 /// The share of a council's parts that may be out of service for handovers at once. A guess.
 const MOVING_SHARE_MAX: f32 = 0.1;
 /// A small council may move this many all the same.
 const MOVING_MIN: usize = 4;
-/// A part is taken from an owner that has not started it in this time. A full-size fetch takes 5 to 25 s.
+/// A part is taken from an owner that has started no part in this time. A full-size fetch takes 5 to 25 s.
 const OWNER_PATIENCE: Duration = Duration::from_secs(45);
 /// A handover that has not ended in this time is planned afresh.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(120);
-/// The capacity of a link that is too slow for shards. It is so small that the host gets one only if nobody else has
-/// room.
-const CAPACITY_SLOW: f32 = 1e-6;
+/// The experts that a host is to fetch at once, from all its councils. It is what transfers get of a busy link of 10
+/// Mbps within `OWNER_PATIENCE`.
+const FETCHING_MB_MAX: f32 = 14.0;
+/// The share of shards for a host behind a router. It is over a half, so that one shard there is preferred to a
+/// second on an open host.
+const SHARD_SHARE_BEHIND_NAT: f32 = 0.6;
+/// The share of shards for a host that answers no pulls. It is so small that it gets one only if nobody else has room.
+const SHARD_SHARE_SHUNNED: f32 = 1e-6;
 /// The same for any part, and an owner that has stopped saving.
 const SHARE_AVOIDED: f32 = 1e-9;
 /// The same, for a host that has too little processor to answer calls.
@@ -43,6 +50,7 @@ const MOVE_FOR_SPEED_EVERY: Duration = Duration::from_secs(10);
 pub struct OwnerPlanner {
     layout: Layout,
     me: PeerId,
+    pub shard_weights: ShardWeights,
     /// The handovers that are under way, with their heirs. A part that its owner has no room for may have no heir.
     handovers: BTreeMap<PartId, Wait<Option<PeerId>>>,
     /// Parts whose owners have not yet said that they run.
@@ -74,6 +82,7 @@ impl OwnerPlanner {
         Self {
             layout,
             me,
+            shard_weights: ShardWeights::default(),
             handovers: BTreeMap::new(),
             starting: BTreeMap::new(),
             past: PastOwners::default(),
@@ -112,14 +121,22 @@ impl OwnerPlanner {
             let current = council_state.records.get(part).is_some_and(|record| record.epoch == *epoch);
             current && heir.is_none_or(|heir| members.stays(heir)) && now - *since < HANDOVER_PATIENCE
         });
+        let mut progressing = Vec::new();
         for (&part, record) in &council_state.records {
             let report = record
                 .owner
                 .and_then(|owner| members.live(owner.peer).filter(|report| report.life == owner.life));
             if report.is_some_and(|report| report.running.binary_search(&(part, record.epoch)).is_ok()) {
-                self.starting.remove(&part);
+                progressing.extend(self.starting.remove(&part).and(record.owner));
             } else if self.starting.get(&part).is_none_or(|wait| wait.epoch != record.epoch) {
                 self.starting.insert(part, Wait { epoch: record.epoch, since: now, on: () });
+            }
+        }
+        // An owner with many parts to fetch is not stuck while it keeps starting them.
+        for (part, wait) in &mut self.starting {
+            let owner = council_state.records.get(part).and_then(|record| record.owner);
+            if owner.is_some_and(|owner| progressing.contains(&owner)) {
+                wait.since = now;
             }
         }
         self.stagnation
@@ -143,12 +160,16 @@ impl OwnerPlanner {
         self.past.note(owned, members.now);
         let mut hosts = self.hosts(council_state, members);
         let mut grants = Grants::default();
-        let calm = members.now - members.last_arrival >= ARRIVALS_QUIET;
-        let spreading = calm || members.now - self.last_spread >= SPREAD_EVERY;
-        let mut intake = INTAKE_MAX.div_ceil(self.layout.councils().into()) * hosts.0.len();
+        let quiet = ARRIVALS_QUIET + QUIET_PER_MB * expert_mb(self.layout).round() as u32;
+        // Until members know how many councils to serve, each is only at its first, so most have yet to arrive.
+        let unsure = members.available().filter(|(_, report)| report.councils_served == 0).count();
+        let have_come = self.layout.councils() == 1 || 2 * unsure <= members.available().count();
+        let calm = have_come && members.now - members.last_arrival >= quiet;
+        let spreading = calm || members.now - self.last_spread >= quiet * SPREAD_AFTER_QUIETS;
+        let mut intake = INTAKE_MAX.div_ceil(self.layout.councils().into()) * hosts.all.len();
         let mut imports = self.room_for_imports(council_state, members);
 
-        // Shards come first, so that they get the best hosts. Parts whose holders are all away come last.
+        // Shards come first, heaviest first, to get the best hosts. Parts whose holders are all away come last.
         let mut records: Vec<_> = council_state
             .records
             .iter()
@@ -156,7 +177,8 @@ impl OwnerPlanner {
             .filter(|(part, record)| !record.in_census && !awaited.contains(part))
             .collect();
         records.sort_by_cached_key(|&(&part, record)| {
-            !self.layout.is_shard(part) && is_out_of_reach(part, record, members)
+            let is_last = !self.layout.is_shard(part) && is_out_of_reach(part, record, members);
+            (is_last, Reverse(self.shard_weights.get(&part)))
         });
         let mut unplaced = 0;
         for (&part, record) in records {
@@ -166,8 +188,8 @@ impl OwnerPlanner {
             // only an owner can repair it.
             let mut place = || {
                 let is_urgent =
-                    is_shard || (needs_repair(part, record, members) && hosts.0.len() >= COPIES_MIN);
-                let host = hosts.choose(part, is_shard, holders, |_| true);
+                    is_shard || (needs_repair(part, record, members) && hosts.all.len() >= COPIES_MIN);
+                let host = hosts.choose(part, holders, |_| true);
                 let host = host.or_else(|| is_urgent.then(|| hosts.displace(is_shard))?);
                 unplaced += u32::from(host.is_none());
                 host
@@ -190,19 +212,18 @@ impl OwnerPlanner {
                     self.heir(part).filter(|&heir| hosts.has_room(heir, is_shard)).or_else(place)
                 }
                 Some(owner) if members.withholds(owner.peer, part, record.epoch) => {
-                    hosts.choose(part, is_shard, holders, |peer| !members.is_shunned(peer))
+                    hosts.choose(part, holders, |peer| !members.is_shunned(peer))
                 }
                 Some(owner) if self.stagnation.has(part) && !is_out_of_reach(part, record, members) => {
-                    hosts.choose(part, is_shard, holders, |peer| peer != owner.peer)
+                    hosts.choose(part, holders, |peer| peer != owner.peer)
                 }
                 Some(owner) if self.is_stuck(part, record, members) => {
                     let other = |peer| peer != owner.peer;
-                    let holder =
-                        hosts.choose(part, is_shard, holders, |peer| other(peer) && holders.contains(&peer));
-                    let heir = holder.or_else(|| hosts.choose(part, is_shard, holders, other));
+                    let holder = hosts.choose(part, holders, |peer| other(peer) && holders.contains(&peer));
+                    let heir = holder.or_else(|| hosts.choose(part, holders, other));
                     // It is waiting for memory that its owner doesn't have.
                     if heir.is_none() && hosts.is_overfull(owner.peer, is_shard) {
-                        hosts.count(owner.peer, is_shard, -1);
+                        hosts.count(owner.peer, part, -1);
                         grants.vacated.push((part, record.epoch));
                     }
                     heir
@@ -218,7 +239,7 @@ impl OwnerPlanner {
                     Some(_) => "withheld or stagnant",
                 };
                 hosts.log_move(part, record.owner.map(|owner| owner.peer), Some(peer), why);
-                hosts.count(peer, is_shard, 1);
+                hosts.count(peer, part, 1);
                 grants.add(members, peer, part, record);
             }
         }
@@ -247,12 +268,12 @@ impl OwnerPlanner {
         for &(part, epoch) in released {
             let Some(record) = council_state.owned(part, from, epoch) else { continue };
             let peer = self.heir(part).or_else(|| {
-                let (is_shard, may_stay) = (self.layout.is_shard(part), !self.is_moving(part));
-                hosts.count(from.peer, is_shard, -i32::from(may_stay));
+                let may_stay = !self.is_moving(part);
+                hosts.count(from.peer, part, -i32::from(may_stay));
                 // An owner that gives a part back unasked may be unable to save it.
                 let is_fit = |peer| !may_stay || peer != from.peer;
-                let peer = hosts.choose(part, is_shard, &[], is_fit).or(may_stay.then_some(from.peer))?;
-                hosts.count(peer, is_shard, 1);
+                let peer = hosts.choose(part, &[], is_fit).or(may_stay.then_some(from.peer))?;
+                hosts.count(peer, part, 1);
                 Some(peer)
             });
             if !self.is_moving(part) {
@@ -333,8 +354,7 @@ impl OwnerPlanner {
             };
             let next = parts.last().and_then(|&(part, record)| {
                 let holders = record.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
-                let heir =
-                    hosts.choose(part, is_shard, holders, |peer| peer != from && next_for(peer).is_some());
+                let heir = hosts.choose(part, holders, |peer| peer != from && next_for(peer).is_some());
                 Some((heir.map_or(Some(parts.len() - 1), next_for)?, heir))
             });
             let planned = next.and_then(|(place, heir)| {
@@ -344,7 +364,7 @@ impl OwnerPlanner {
                 };
                 let is_rationed = is_shard && record.saved.is_some() && hosts.is_for_speed(from, heir);
                 let must_wait = is_rationed && members.now < self.next_move_for_speed;
-                (hosts.is_gain(from, heir, is_shard) && !must_wait).then_some((
+                (hosts.is_gain(from, heir, part) && !must_wait).then_some((
                     part,
                     record,
                     Some(heir),
@@ -353,7 +373,11 @@ impl OwnerPlanner {
             });
             even &= planned.is_none();
             let must_go = !members.stays(from) || hosts.is_overfull(from, is_shard);
-            match planned.filter(|(_, record, ..)| record.saved.is_none() || out < out_max || must_go) {
+            let may_begin = |&(part, record, heir, _): &(_, &PartRecord, Option<PeerId>, _)| {
+                let can_fetch = heir.is_none_or(|heir| hosts.can_fetch(heir, part));
+                must_go || (can_fetch && (record.saved.is_none() || out < out_max))
+            };
+            match planned.filter(may_begin) {
                 // A part that is short of copies keeps its owner, since nobody would repair it otherwise. Another
                 // part goes in its place.
                 Some((part, record, None, _)) if needs_repair(part, record, members) => {}
@@ -364,8 +388,9 @@ impl OwnerPlanner {
                     }
                     hosts.log_move(part, Some(from), heir, if must_go { "must go" } else { "rebalanced" });
                     out += usize::from(record.saved.is_some());
-                    hosts.count(from, is_shard, -1);
-                    heir.into_iter().for_each(|heir| hosts.count(heir, is_shard, 1));
+                    hosts.count(from, part, -1);
+                    heir.into_iter().for_each(|heir| hosts.count(heir, part, 1));
+                    heir.inspect(|&heir| hosts.count_fetch(heir, part));
                     self.handovers.insert(part, Wait { epoch: record.epoch, since: members.now, on: heir });
                 }
                 None => drop(movable.remove(&(from, is_shard))),
@@ -375,46 +400,61 @@ impl OwnerPlanner {
     }
 
     fn hosts(&self, council_state: &CouncilState, members: &MemberTable) -> HostTable {
-        // Slow links are spared parts only while they are at most half of all. Otherwise the few others would have
+        // Starved hosts are spared parts only while they are at most half of all. Otherwise the few others would have
         // to take them all.
-        let slow = members.available().filter(|(_, report)| report.rating == 0).count();
-        let spares_slow = 2 * slow <= members.available().count();
-        // The same goes for sparing starved hosts any part.
         let starved = members.available().filter(|(_, report)| report.is_starved).count();
         let spares_starved = 2 * starved <= members.available().count();
-        // The soundest quarter of the hosts keep their full share. Fewer couldn't serve the whole swarm, and liars
-        // who blame all the others could otherwise draw every expert to their own hosts.
-        let mut expert_shares = Vec::from_iter(members.available().map(|(_, report)| report.expert_share()));
-        expert_shares.sort_by(f32::total_cmp);
-        let usual_share = expert_shares.get(expert_shares.len() * 3 / 4).copied().unwrap_or(1.0);
-        let host = |(peer, report): (PeerId, &super::MemberReport)| HostLoad {
-            peer,
-            share: members.all.get(&peer).map_or(1.0, |member| member.weight)
-                * if self.stagnation.avoids(peer) { SHARE_AVOIDED } else { 1.0 }
-                * if report.is_starved && spares_starved { SHARE_STARVED } else { 1.0 }
-                / f32::from(report.councils_served.max(1)),
-            capacity: match (report.rating == 0 && spares_slow) || members.is_shunned(peer) {
-                true => CAPACITY_SLOW,
-                false => report.capacity(),
-            },
-            expert_share: relative_share(report.expert_share(), usual_share),
-            is_slow: report.rating == 0 && spares_slow,
-            parts_max: report.parts_max.unwrap_or(u32::MAX),
-            room: report.room,
-            part_bytes: self.layout.memory_bytes.into(),
-            open: report.open,
+        let mut served = Vec::from_iter(members.available().map(|(_, report)| report.councils_served));
+        served.sort_unstable();
+        let usually_served = f32::from(served.get(served.len() / 2).map_or(1, |&served| served.max(1)));
+        let council = council_state.records.keys().next().map_or(0, |&part| self.layout.council_of(part));
+        let host = |(peer, report): (PeerId, &super::MemberReport)| {
+            let (shares, capacity) = (members.shares(peer), report.capacity);
+            // One that doesn't know yet will soon serve as many as the others. No honest one serves under half as many.
+            let served = match report.councils_served {
+                0 => usually_served,
+                served => f32::from(served).max(usually_served / 2.0),
+            };
+            let fitness = if self.stagnation.avoids(peer) { SHARE_AVOIDED } else { 1.0 }
+                * if report.is_starved && spares_starved { SHARE_STARVED } else { 1.0 };
+            let for_shards = if report.open { 1.0 } else { SHARD_SHARE_BEHIND_NAT }
+                * if members.is_shunned(peer) { SHARD_SHARE_SHUNNED } else { 1.0 };
+            let is_home = self.layout.preference(peer, council) == 0;
+            let rank = Rank { is_home, link_rating: report.link_rating(), ..Rank::default() };
             // The leader's uplink is busy with polls, so it loses ties for shards.
-            connection: if peer == self.me { 0 } else { report.uplink_bytes_per_s.max(1).ilog2() + 1 },
-            counts: [0; 2],
+            let uplink_log2 = if peer == self.me { 0 } else { report.uplink_bytes_per_s.max(1).ilog2() + 1 };
+            let fetches = FETCHING_MB_MAX * shares.get(true) / expert_mb(self.layout) / served;
+            HostLoad {
+                peer,
+                shares: [shares.get(false), shares.get(true) * for_shards]
+                    .map(|share| share * fitness * usually_served / served),
+                // Handing them over would fill its link. That is no gain if nobody calls them, or if it is soon fast again.
+                keeps_experts: fitness == 1.0
+                    && shares.get(false) < 1.0
+                    && (capacity.dropped.is_none() || capacity.is_backing_off),
+                experts_max: shares.experts_max.unwrap_or(u32::MAX),
+                parts_max: report.parts_max.unwrap_or(u32::MAX),
+                room: report.room,
+                part_bytes: self.layout.memory_bytes.into(),
+                ranks: [rank, Rank { uplink_log2, nearness: Reverse(report.round_trip_ms), ..rank }],
+                counts: [0; 2],
+                weights: [0; 2],
+                fetches_left: fetches.max(1.0) as i32,
+            }
         };
-        let mut hosts = HostTable(members.available().map(host).collect());
+        let (all, shard_weights) = (members.available().map(host).collect(), self.shard_weights.clone());
+        let mut hosts = HostTable { all, layout: self.layout, shard_weights };
         for (&part, record) in &council_state.records {
-            if let Some(owner) = record.owner.filter(|&owner| !members.has_ended(owner)) {
-                let host = self.handovers.get(&part).map_or(Some(owner.peer), |handover| handover.on);
-                host.into_iter().for_each(|host| hosts.count(host, self.layout.is_shard(part), 1));
+            let owner = record.owner.filter(|&owner| !members.has_ended(owner));
+            let host =
+                owner.and_then(|owner| self.handovers.get(&part).map_or(Some(owner.peer), |wait| wait.on));
+            let Some(host) = host else { continue };
+            hosts.count(host, part, 1);
+            if (self.is_moving(part) || !self.is_running(part)) && copies(record, members) != Some(0) {
+                hosts.count_fetch(host, part);
             }
         }
-        if let Some(own) = hosts.0.iter_mut().find(|host| host.peer == self.me) {
+        if let Some(own) = hosts.all.iter_mut().find(|host| host.peer == self.me) {
             let is_mine = |owner: Owner| owner.peer == self.me && !members.has_ended(owner);
             let kept = council_state
                 .records
@@ -434,12 +474,6 @@ impl OwnerPlanner {
     fn self_grant_quota(&self, council_state: &CouncilState) -> u32 {
         council_state.authority.self_grant_quota(self.me, council_state.records.len())
     }
-}
-
-/// A host's share of the experts, where a sound host has the `usual` one. When all are overloaded, they all cut their
-/// shares, at different moments. So the lower the usual share, the further below it a host must be to lose experts.
-fn relative_share(share: f32, usual: f32) -> f32 {
-    (share / (usual * usual * usual)).min(1.0)
 }
 
 /// How many holders of the part's save are not known to be dead, if it has a save.
@@ -475,13 +509,4 @@ impl Grants {
         let vacate = (!self.vacated.is_empty()).then_some(Command::Unassign { parts: self.vacated });
         self.given.into_iter().map(|(to, parts)| Command::Assign { by, to, parts }).chain(vacate).collect()
     }
-}
-
-#[test]
-fn hosts_that_are_all_overloaded_keep_their_experts_though_some_have_cut_their_shares_more_often() {
-    assert_eq!([1.0, 0.5, 0.25].map(|share| relative_share(share, 1.0)), [1.0, 0.5, 0.25]);
-    assert_eq!(
-        [0.5, 0.25, 0.125, 1.0 / 64.0].map(|share| relative_share(share, 0.5)),
-        [1.0, 1.0, 1.0, 0.125]
-    );
 }

@@ -38,7 +38,7 @@ impl Ring {
         let member = |(peer, report): (_, &MemberReport)| RingMember {
             peer,
             site: report.site,
-            capacity: report.capacity(),
+            capacity: report.link_rating().into(),
             began_ms: members.all[&peer].began_ms,
         };
         let ring: Vec<RingMember> = able.map(member).collect();

@@ -3,51 +3,72 @@
 //! Experts and shards are balanced separately.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use hivemesh_ids::stand_in::scale;
 use hivemesh_ids::{PartId, PeerId};
 
 use super::Room;
+use crate::config::Layout;
 
-/// The share of shards for a host behind a router. It is over a half, so that one shard there is preferred to a
-/// second on an open host.
-const SHARD_SHARE_BEHIND_NAT: f32 = 0.6;
-/// A shard moves to a faster link only for this much gain, since every trainer loses a gradient by it.
-const RATED_GAIN_MIN: f32 = 1.5;
-/// The share of new experts for a link that is far slower than most. It gets one only if the others have no room.
-const NEW_EXPERT_SHARE_SLOW: f32 = 1e-4;
+/// The share for experts beyond a host's limit. It gets one only if the others have no room.
+const SHARE_BEYOND_LIMIT: f32 = 1e-4;
+/// Under this share of shards, every trainer waits for the host.
+const SHARD_SHARE_SLOW: f32 = 0.005;
 
+/// Each shard's traffic, relative to the others'. Any other part weighs 1.
+pub type ShardWeights = Arc<BTreeMap<PartId, u32>>;
+
+/// Whatever is a pair here is for experts and for shards.
 #[derive(Clone, Debug)]
 pub struct HostLoad {
     pub peer: PeerId,
-    /// Its fair load, relative to the other hosts'.
-    pub share: f32,
-    /// Multiplies its share of shards. It follows the link's speed, because a shard's host can't turn calls away as
-    /// an expert's can.
-    pub capacity: f32,
-    /// Multiplies its share of experts. It is below 1 once trainers have dropped too many of its answers.
-    pub expert_share: f32,
-    /// It is given no experts that others can take, but keeps those that it has for as long as it serves them in time.
-    pub is_slow: bool,
+    /// Its fair load, relative to the usual host's.
+    pub shares: [f32; 2],
+    /// A small share brings it few new experts, but takes none away.
+    pub keeps_experts: bool,
+    pub experts_max: u32,
     pub parts_max: u32,
     pub room: Option<Room>,
-    /// The memory that an expert takes, and a shard.
+    /// The memory that a part takes.
     pub part_bytes: [u64; 2],
-    pub open: bool,
-    /// Among equally loaded hosts, a shard goes to the best connected.
-    pub connection: u32,
-    /// How many experts and how many shards it has, including those on their way to it.
+    /// Among equally loaded hosts, a part goes to the one with the highest rank.
+    pub ranks: [Rank; 2],
+    /// How many parts it has, including those on their way to it, and their weight.
     pub counts: [u32; 2],
+    pub weights: [u32; 2],
+    /// How many more experts it could fetch in time, beside those on their way.
+    pub fetches_left: i32,
 }
 
-pub struct HostTable(pub Vec<HostLoad>);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    /// This is its first council. Councils decide without each other, and would otherwise all pick the same best host.
+    pub is_home: bool,
+    pub link_rating: u8,
+    pub uplink_log2: u32,
+    pub nearness: Reverse<u16>,
+}
+
+pub struct HostTable {
+    /// In order of id.
+    pub all: Vec<HostLoad>,
+    pub layout: Layout,
+    pub shard_weights: ShardWeights,
+}
 
 impl HostLoad {
+    /// Its load for its share, with a further part of weight `more` if that is not 0.
     fn relative_load(&self, is_shard: bool, more: u32) -> f32 {
-        let for_shards = self.capacity * if self.open { 1.0 } else { SHARD_SHARE_BEHIND_NAT };
-        let for_experts =
-            self.expert_share * if self.is_slow && more > 0 { NEW_EXPERT_SHARE_SLOW } else { 1.0 };
-        let share = self.share * if is_shard { for_shards } else { for_experts };
-        (self.counts[usize::from(is_shard)] + more) as f32 / share
+        let kind = usize::from(is_shard);
+        let share = match self.shares[kind] {
+            share if is_shard => share,
+            share if self.counts[0] + more > self.experts_max => share * SHARE_BEYOND_LIMIT,
+            share if self.keeps_experts && more == 0 => share.max(1.0),
+            share => share,
+        };
+        (self.weights[kind] + more) as f32 / share
     }
 
     fn parts(&self) -> u32 {
@@ -81,22 +102,39 @@ impl HostLoad {
 
 impl HostTable {
     fn get(&self, peer: PeerId) -> Option<&HostLoad> {
-        self.0.binary_search_by_key(&peer, |host| host.peer).ok().map(|place| &self.0[place])
+        self.all.binary_search_by_key(&peer, |host| host.peer).ok().map(|place| &self.all[place])
     }
 
-    /// Notes that `peer` gains or loses a part. Hosts are in order of id.
-    pub fn count(&mut self, peer: PeerId, is_shard: bool, change: i32) {
-        if let Ok(place) = self.0.binary_search_by_key(&peer, |host| host.peer) {
-            let count = &mut self.0[place].counts[usize::from(is_shard)];
-            *count = count.saturating_add_signed(change);
+    fn weight(&self, part: PartId) -> u32 {
+        self.shard_weights.get(&part).map_or(1, |&weight| weight.max(1))
+    }
+
+    /// Notes that `peer` gains or loses a part.
+    pub fn count(&mut self, peer: PeerId, part: PartId, change: i32) {
+        let (kind, weight) = (usize::from(self.layout.is_shard(part)), self.weight(part) as i32);
+        if let Ok(place) = self.all.binary_search_by_key(&peer, |host| host.peer) {
+            let HostLoad { counts, weights, .. } = &mut self.all[place];
+            counts[kind] = counts[kind].saturating_add_signed(change);
+            weights[kind] = weights[kind].saturating_add_signed(change * weight);
         }
+    }
+
+    /// Notes that `peer` has yet to fetch the part's save.
+    pub fn count_fetch(&mut self, peer: PeerId, part: PartId) {
+        if let Ok(place) = self.all.binary_search_by_key(&peer, |host| host.peer) {
+            self.all[place].fetches_left -= i32::from(!self.layout.is_shard(part));
+        }
+    }
+
+    pub fn can_fetch(&self, peer: PeerId, part: PartId) -> bool {
+        self.layout.is_shard(part) || self.get(peer).is_some_and(|host| host.fetches_left > 0)
     }
 
     /// Logs why a part is to change owner, with both hosts' loads and shares.
     pub fn log_move(&self, part: PartId, from: Option<PeerId>, to: Option<PeerId>, why: &str) {
         let load = |peer: Option<PeerId>| {
             let host = peer.and_then(|peer| self.get(peer));
-            (peer, host.map(|host| (host.counts, host.share, host.capacity)))
+            (peer, host.map(|host| (host.counts, host.shares)))
         };
         tracing::debug!(part = part.0, why, from = ?load(from), to = ?load(to), "a part moves");
     }
@@ -116,28 +154,26 @@ impl HostTable {
 
     /// A host that would have room if it gave up an expert. Preferably one that must do so anyway.
     pub fn displace(&self, is_shard: bool) -> Option<PeerId> {
-        let available = self.0.iter().filter(|host| host.room.is_some_and(|room| room.can_displace));
+        let available = self.all.iter().filter(|host| host.room.is_some_and(|room| room.can_displace));
         let able = available.filter(|host| host.has_room(is_shard, host.part_bytes[0]));
         able.max_by_key(|host| (host.excess_bytes(), host.counts[0])).map(|host| host.peer)
     }
 
-    /// The host whose relative load would be least with the part. A tie goes to a faster link, and then to a holder.
+    /// The host whose relative load would be least with the part. A tie goes by rank, and then to a holder.
     pub fn choose(
         &self,
         part: PartId,
-        is_shard: bool,
         holders: &[PeerId],
         allowed: impl Fn(PeerId) -> bool,
     ) -> Option<PeerId> {
-        let able = self.0.iter().filter(|host| host.has_room(is_shard, 0) && allowed(host.peer));
+        let (is_shard, weight) = (self.layout.is_shard(part), self.weight(part));
+        let able = self.all.iter().filter(|host| host.has_room(is_shard, 0) && allowed(host.peer));
         // Positive floats are in the same order as their bits.
         let best = able.min_by_key(|host| {
-            let connection = Reverse(if is_shard { host.connection } else { 0 });
             let others = host.counts[usize::from(!is_shard)];
             (
-                host.relative_load(is_shard, 1).to_bits(),
-                Reverse(host.capacity.to_bits()),
-                connection,
+                host.relative_load(is_shard, weight).to_bits(),
+                Reverse(host.ranks[usize::from(is_shard)]),
                 others,
                 !holders.contains(&host.peer),
                 lottery_number(host.peer, part.0),
@@ -156,18 +192,21 @@ impl HostTable {
     /// Whether a shard would move only because `to` has the faster link, while `from` could well keep it.
     pub fn is_for_speed(&self, from: PeerId, to: PeerId) -> bool {
         let (Some(from), Some(to)) = (self.get(from), self.get(to)) else { return false };
-        let may_keep =
-            from.capacity >= 1.0 && self.relative_load(from.peer, true).is_finite() && from.share >= to.share;
-        may_keep && from.capacity < to.capacity
+        (SHARD_SHARE_SLOW..to.shares[1]).contains(&from.shares[1])
+            && self.relative_load(from.peer, true).is_finite()
+            && to.weights[1] > 0
     }
 
     /// Whether moving a part would leave its new host less loaded than its old one was.
-    pub fn is_gain(&self, from: PeerId, to: PeerId, is_shard: bool) -> bool {
-        let Some(to) = self.get(to) else { return false };
-        let by_rating = is_shard && self.get(from).is_some_and(|from| from.capacity < to.capacity);
-        to.relative_load(is_shard, 1) * if by_rating { RATED_GAIN_MIN } else { 1.01 }
-            < self.relative_load(from, is_shard)
+    pub fn is_gain(&self, from: PeerId, to: PeerId, part: PartId) -> bool {
+        let (is_shard, Some(to)) = (self.layout.is_shard(part), self.get(to)) else { return false };
+        to.relative_load(is_shard, self.weight(part)) * 1.01 < self.relative_load(from, is_shard)
     }
+}
+
+/// The size of an expert's checkpoint, which decides what a move costs.
+pub fn expert_mb(layout: Layout) -> f32 {
+    layout.expert_bytes as f32 * scale() as f32 / 1e6
 }
 
 /// A hash of the peer, for breaking ties evenly and in the same way every time.

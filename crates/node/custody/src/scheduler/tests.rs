@@ -1,3 +1,5 @@
+mod capacity;
+
 use hivemesh_net::Identity;
 use hivemesh_trust::FoundingKey;
 
@@ -189,7 +191,16 @@ fn nodes_serve_fewer_councils_as_the_swarm_grows_whatever_they_serve_now() {
 
 impl Harness {
     fn rate(&mut self, ratings: &[u8]) {
-        self.reports.values_mut().zip(ratings).for_each(|(report, &rating)| report.rating = rating);
+        for (report, &rating) in self.reports.values_mut().zip(ratings) {
+            let link_bytes_per_s = if rating == 0 { 250_000 } else { 600_000 + 136_000 * u64::from(rating) };
+            report.rating = rating;
+            report.capacity = Capacity {
+                link_bytes_per_s,
+                processor_bytes_per_s: u64::MAX,
+                is_busy: true,
+                ..report.capacity
+            };
+        }
     }
 }
 
@@ -297,25 +308,8 @@ fn starved_hosts_hand_their_parts_over_unless_most_are_starved() {
 }
 
 #[test]
-fn a_host_whose_answers_are_dropped_has_fewer_experts_unless_over_three_quarters_are_like_it() {
-    for (late, declined, expected) in [
-        (1, 255, vec![8, 8, 8, 0]),
-        (1, 128, vec![7, 7, 7, 3]),
-        (6, 255, vec![12, 12, 0, 0, 0, 0, 0, 0]),
-        (7, 255, vec![3; 8]),
-    ] {
-        let mut harness = Harness::of(expected.len() as _, 24, 0);
-        harness.run(A_WHILE);
-        harness.reports.values_mut().rev().take(late).for_each(|report| report.experts_declined = declined);
-        harness.run(3 * A_WHILE);
-        assert_eq!(harness.counts(false), expected);
-    }
-}
-
-#[test]
 fn a_slow_link_keeps_its_experts_but_is_given_only_those_that_nobody_else_has_room_for() {
-    let rate =
-        |harness: &mut Harness| harness.reports.values_mut().take(3).for_each(|report| report.rating = 4);
+    let rate = |harness: &mut Harness| harness.rate(&[4, 4, 4, 0]);
     for (parts_max, expected) in [(None, [4, 4, 4, 0]), (Some(3), [3; 4])] {
         let mut harness = Harness::of(4, 12, 0);
         rate(&mut harness);
@@ -344,8 +338,7 @@ fn a_latecomer_gets_experts_of_every_layer() {
 
 /// It takes 3 s to fetch each, as a full-size expert does at 8 Mbps. See `journal/why-parts-move.md`.
 #[test]
-#[should_panic(expected = "was taken from the newcomer")]
-fn known_bug_a_newcomer_is_given_no_more_experts_than_it_can_fetch_in_time() {
+fn a_newcomer_is_given_no_more_experts_than_it_can_fetch_in_time() {
     let (mut swarm, newcomer) = (Harness::of(25, 512, 0), peer(26));
     swarm.run(Duration::from_secs(120));
     swarm.reports.insert(newcomer, MemberReport { site: 26, ..swarm.reports[&peer(1)].clone() });

@@ -47,10 +47,8 @@ fn slow_hosts_give_up_the_experts_that_they_cannot_serve() {
     assert_eq!(rows.iter().filter(|&&(sent, _)| sent > 100_000).count(), 3, "{rows:?}");
 }
 
-/// See `journal/bug-hosts-near-the-limit.md`.
 #[test]
-#[should_panic(expected = "learn from too few of their rows")]
-fn known_bug_slow_hosts_give_up_their_experts_though_most_hosts_are_slow() {
+fn slow_hosts_give_up_their_experts_though_most_hosts_are_slow() {
     let three_of_five = r#"links.classes=[
         { name = "fast", share = 0.4, up_mbps = [50, 50], down_mbps = [50, 50] },
         { name = "slow", share = 0.6, up_mbps = [0.5, 0.5], down_mbps = [50, 50] },

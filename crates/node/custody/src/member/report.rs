@@ -1,0 +1,90 @@
+//! What a member tells its leader in answer to a poll.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use hivemesh_net::{Net, Reachability};
+
+use super::Member;
+use crate::membership::CouncilMembership;
+use crate::scheduler::{Capacity, MemberReport};
+
+/// A node is busy above this pressure on its host, or this share of its link in use beside its own training. Calls come
+/// in bursts, which then fill the link often enough to measure it.
+const BUSY_PRESSURE: f32 = 0.1;
+const BUSY_LINK_USED: f64 = 0.2;
+/// Ids are random, so the first few peers are a fair sample.
+const ROUND_TRIPS_SAMPLED: usize = 15;
+
+impl Member {
+    pub(super) fn report(&self, membership: &CouncilMembership, revision: u64) -> MemberReport {
+        let (context, net, council) = (&self.context, &self.context.directory.net, membership.council);
+        let leads =
+            |membership: &CouncilMembership| membership.replica().is_some_and(|replica| replica.leads());
+        let led = self
+            .memberships
+            .iter()
+            .filter(|other| leads(other) && !(leads(membership) && other.council > council));
+        let others = self.memberships.iter().filter(|other| other.council != council);
+        let parts_elsewhere: usize = others.map(|other| self.owner.parts(other.council).len()).sum();
+        let super::Preferences { parts_max, councils, .. } = *self.preferences.lock();
+        let address = net.contact().address().map(|address| address.ip());
+        let capacity = self.capacity();
+        MemberReport {
+            life: context.life,
+            clock_ms: context.uptime().as_millis() as u64,
+            revision,
+            running: self.owner.running(council),
+            has_unsaved: self.owner.unsaved_since().is_some(),
+            leaving: self.wants_to_serve(council) == Some(false),
+            writable: context.store.is_writable(),
+            has_room: context.store.has_room(),
+            has_copies: self.holder.holds_anything(council),
+            open: net.reachability() == Reachability::Open,
+            site: prefix_hash(address, 4, 16),
+            block: prefix_hash(address, 2, 4),
+            councils_served: councils.unwrap_or(0),
+            councils_led: led.count() as u16,
+            parts_max: parts_max.map(|most| most.saturating_sub(parts_elsewhere as u32)),
+            room: self.room_for(council),
+            uplink_bytes_per_s: net.uplink_bytes_per_s(),
+            round_trip_ms: usual_round_trip(net).as_millis().try_into().unwrap_or(u16::MAX),
+            rating: context.link.lock().review(
+                self.world().now(),
+                capacity.link_bytes_per_s,
+                context.config.checkpoint_bytes.1,
+            ),
+            is_starved: self.starvation.lock().is_starved(self.world().now()),
+            capacity,
+            shares: membership.shares(),
+        }
+    }
+
+    fn capacity(&self) -> Capacity {
+        let (net, host) = (&self.context.directory.net, self.context.host.throughput());
+        Capacity {
+            link_bytes_per_s: net.uplink_bytes_per_s().min(net.downlink_bytes_per_s()),
+            processor_bytes_per_s: host.processor_bytes_per_s,
+            is_busy: host.pressure > BUSY_PRESSURE || net.link_used() > BUSY_LINK_USED,
+            is_backing_off: net.is_backing_off(),
+            dropped: host.dropped_share.map(|share| (share * 255.0) as u8),
+        }
+    }
+}
+
+fn usual_round_trip(net: &Net) -> Duration {
+    let known = net.peers().into_iter().filter_map(|peer| net.round_trip(peer));
+    let mut sample = Vec::from_iter(known.take(ROUND_TRIPS_SAMPLED));
+    sample.sort();
+    sample.get(sample.len() / 2).copied().unwrap_or_default()
+}
+
+/// A hash of the first bytes of an address.
+fn prefix_hash(address: Option<IpAddr>, v4_bytes: usize, v6_bytes: usize) -> u16 {
+    let hash = match address {
+        Some(IpAddr::V4(address)) => blake3::hash(&address.octets()[..v4_bytes]),
+        Some(IpAddr::V6(address)) => blake3::hash(&address.octets()[..v6_bytes]),
+        None => blake3::hash(&[]),
+    };
+    u16::from_le_bytes([hash.as_bytes()[0], hash.as_bytes()[1]])
+}

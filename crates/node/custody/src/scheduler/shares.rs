@@ -1,0 +1,204 @@
+//! How much work each member should have (`docs/placement.md`). No clock and no I/O.
+//!
+//! A member's share of the experts, and of the shards, is its measured capacity over the usual member's. Measurements
+//! wander and moves are dear, so a share follows only a difference that is large or has lasted. No measurement sees
+//! every cause of lateness, so a host that loses far more of its rows than others do also gets a limit on its experts.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::members::MemberTable;
+use super::{Capacity, MemberReport};
+use crate::config::Layout;
+use crate::state_machine::CouncilState;
+
+/// Routing biases even out the differences between these shares with no move. They span links of 10 to 50 Mbps.
+const ORDINARY: (f32, f32) = (0.25, 3.0);
+/// The most that a member gets, however fast it is or claims to be.
+const SHARE_MAX: f32 = 3.0;
+/// A share is kept while it is within this factor of the right one.
+const TOLERATED: f32 = 1.5;
+/// A difference that is not large must last this long. A shard's move takes about half of it to pay for itself.
+const SMALL_DIFFERENCE_BORNE: Duration = Duration::from_secs(1200);
+/// An estimate may dip for a few seconds, as when the processor stalls.
+const DIP_BORNE: Duration = Duration::from_secs(8);
+/// What a difference must last for each MB of an expert, so that it has cost about as much as the moves would.
+const BORNE_PER_MB: Duration = Duration::from_secs(20);
+/// A host may lose this share of its rows, and `USUAL_LOSS_FACTOR` times what sound hosts lose. Experts must learn from
+/// three quarters of their rows, and the count misses gradients that never arrive.
+const LOSS_ALLOWED: f32 = 0.1;
+const USUAL_LOSS_FACTOR: f32 = 1.5;
+/// A pause or a burst of losses is over by then.
+const LOSS_BORNE: Duration = Duration::from_secs(20);
+/// Only rows show that a host is in time again, so its limit doubles this often.
+const LIMIT_DOUBLES_IN: Duration = Duration::from_secs(600);
+
+/// What a leader has decided of a member. The member shows it to the next leader, so that an election moves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shares {
+    /// Of the experts and of the shards, as eighths of a doubling from the usual member's.
+    steps: [i8; 2],
+    /// It is given more experts only if nobody else has room.
+    pub experts_max: Option<u32>,
+}
+
+impl Shares {
+    pub const EVEN: Self = Self { steps: [0; 2], experts_max: None };
+
+    pub fn get(self, is_shard: bool) -> f32 {
+        (f32::from(self.steps[usize::from(is_shard)]) / 8.0).exp2().min(SHARE_MAX)
+    }
+
+    fn set(&mut self, is_shard: bool, share: f32) {
+        self.steps[usize::from(is_shard)] = (8.0 * share.log2()).round() as i8;
+    }
+}
+
+/// A member's shares, and the evidence against them.
+pub struct Standing {
+    pub shares: Shares,
+    /// How much of the time that a difference is borne for has passed, for experts and for shards.
+    borne: [f32; 2],
+    /// For how long it has lost more rows than it may, and how many more, in seconds' worth of its rows.
+    losing_for: Duration,
+    lost_s: f32,
+    limited_for: Duration,
+}
+
+/// What a member is compared with.
+#[derive(Debug)]
+struct Usual {
+    bytes_per_s: [f32; 2],
+    dropped_share: f32,
+    /// A quarter of the members are busy. Otherwise nobody would gain by the faster ones' taking more.
+    is_busy: bool,
+    borne: Duration,
+}
+
+impl MemberTable {
+    /// Brings the available members' shares up to date.
+    pub fn review_shares(&mut self, layout: Layout, council_state: &CouncilState) {
+        let elapsed = self.now - std::mem::replace(&mut self.shares_reviewed, self.now);
+        let (usual, peers) = (self.usual(layout), Vec::from_iter(self.available().map(|(peer, _)| peer)));
+        let mut owned = vec![[0; 2]; peers.len()];
+        for (&part, record) in &council_state.records {
+            if let Some(place) = record.owner.and_then(|owner| peers.binary_search(&owner.peer).ok()) {
+                owned[place][usize::from(layout.is_shard(part))] += 1;
+            }
+        }
+        for (peer, owned) in peers.into_iter().zip(owned) {
+            let Some(member) = self.all.get_mut(&peer) else { continue };
+            let Some(report) = &member.report else { continue };
+            let standing = member.standing.get_or_insert_with(|| Standing::resumed(report));
+            for is_shard in [false, true] {
+                standing.follow(report.capacity, is_shard, owned == [0; 2], &usual, elapsed);
+            }
+            if self.now.as_millis().is_multiple_of(10_000) {
+                let (capacity, shares) = (report.capacity, standing.shares);
+                tracing::debug!(%peer, ?owned, ?capacity, ?shares, ?usual, "a member's standing");
+            }
+            standing.limit(report.capacity.dropped_share(), owned[0], &usual, elapsed);
+        }
+    }
+
+    pub fn shares(&self, peer: hivemesh_ids::PeerId) -> Shares {
+        self.all.get(&peer).and_then(|member| member.standing.as_ref()).map_or(Shares::EVEN, |one| one.shares)
+    }
+
+    /// It goes by quartiles, which a fifth of the members can't set by lying.
+    fn usual(&self, layout: Layout) -> Usual {
+        let capacities = || self.available().map(|(_, report)| report.capacity);
+        let bytes_per_s = [false, true].map(|is_shard| {
+            let all = sorted(capacities().map(|capacity| capacity.bytes_per_s(is_shard)));
+            let at = |place: usize| all.get(place).copied().unwrap_or(1.0);
+            // Where many are fast, the bound on a share would otherwise leave too much to the slow.
+            at(all.len() / 2).max(at(all.len().saturating_sub(1) * 3 / 4) / (SHARE_MAX * TOLERATED.sqrt()))
+        });
+        // A host that has a limit counts as one of the worst, so that limiting it doesn't raise the bar for the rest.
+        let dropped = sorted(self.available().filter_map(|(peer, report)| {
+            self.shares(peer).experts_max.map_or(report.capacity.dropped_share(), |_| Some(1.0))
+        }));
+        Usual {
+            bytes_per_s,
+            dropped_share: dropped.get(dropped.len().saturating_sub(1) / 4).copied().unwrap_or(0.0),
+            is_busy: 4 * capacities().filter(|capacity| capacity.is_busy).count() >= capacities().count(),
+            borne: BORNE_PER_MB.mul_f32(super::placement::expert_mb(layout)),
+        }
+    }
+}
+
+fn sorted(numbers: impl Iterator<Item = f32>) -> Vec<f32> {
+    let mut numbers = Vec::from_iter(numbers);
+    numbers.sort_by(f32::total_cmp);
+    numbers
+}
+
+impl Standing {
+    fn resumed(report: &MemberReport) -> Self {
+        let (borne, losing_for, lost_s, limited_for) = Default::default();
+        Self { shares: report.shares.unwrap_or(Shares::EVEN), borne, losing_for, lost_s, limited_for }
+    }
+
+    /// Sets one of the shares by the member's capacity, once the two have differed for long enough.
+    fn follow(
+        &mut self,
+        capacity: Capacity,
+        is_shard: bool,
+        is_empty: bool,
+        usual: &Usual,
+        elapsed: Duration,
+    ) {
+        let (kind, share) = (usize::from(is_shard), self.shares.get(is_shard));
+        let least = if capacity.is_upper_bound(is_shard) { 0.0 } else { share.min(1.0) };
+        let most = if usual.is_busy { f32::MAX } else { share.max(1.0) };
+        let measured = (capacity.bytes_per_s(is_shard) / usual.bytes_per_s[kind]).clamp(least, most);
+
+        let is_ordinary = |ratio: f32| (ORDINARY.0..ORDINARY.1).contains(&ratio);
+        // A shard's host can't turn calls away, as an expert's can.
+        let right = if is_ordinary(measured) && !is_shard { 1.0 } else { measured.min(SHARE_MAX) };
+        let off = measured / share;
+        // A processor that serves no calls may only seem fast.
+        let is_a_trial = !is_shard && off > 1.0 && capacity.dropped.is_none();
+        let borne = match is_ordinary(off) || is_a_trial {
+            true => SMALL_DIFFERENCE_BORNE,
+            false => usual.borne.mul_f32((off / ORDINARY.0).min(ORDINARY.1 / off)).max(DIP_BORNE),
+        };
+        if (right / share).max(share / right) <= TOLERATED {
+            self.borne[kind] =
+                (self.borne[kind] - elapsed.div_duration_f32(usual.borne.max(DIP_BORNE))).max(0.0);
+            return;
+        }
+        self.borne[kind] += elapsed.div_duration_f32(borne);
+        // A slow member that has no parts yet is spared them at once.
+        if self.borne[kind] >= 1.0 || (is_empty && off < ORDINARY.0) {
+            self.borne[kind] = 0.0;
+            self.shares.set(is_shard, right);
+        }
+    }
+
+    /// Cuts the experts of a host that has lost too many rows by half or more, and later lets it try more again.
+    fn limit(&mut self, dropped_share: Option<f32>, experts: u32, usual: &Usual, elapsed: Duration) {
+        let experts_max = &mut self.shares.experts_max;
+        self.limited_for += elapsed;
+        if self.limited_for >= LIMIT_DOUBLES_IN {
+            self.limited_for = Duration::ZERO;
+            *experts_max = experts_max.filter(|&most| experts >= most).map(|most| 2 * most + 1);
+        }
+        // Until the last cut has taken effect, losses say nothing new.
+        let has_settled = experts > 0 && experts_max.is_none_or(|most| experts <= most);
+        let dropped_share = dropped_share.filter(|_| has_settled).unwrap_or(0.0);
+        let excess = dropped_share - LOSS_ALLOWED - USUAL_LOSS_FACTOR * usual.dropped_share;
+        self.lost_s = (self.lost_s + excess * elapsed.as_secs_f32()).max(0.0);
+        // A host that has asked for fewer rows has good moments, which mustn't wipe out the bad ones.
+        self.losing_for = if excess > 0.0 {
+            self.losing_for + elapsed
+        } else {
+            self.losing_for.saturating_sub(elapsed / 2)
+        };
+        if self.losing_for >= LOSS_BORNE && self.lost_s >= usual.borne.as_secs_f32() / 2.0 {
+            (self.losing_for, self.lost_s, self.limited_for) = Default::default();
+            *experts_max = Some((experts as f32 * (1.0 - dropped_share).min(0.5)) as u32);
+        }
+    }
+}
