@@ -530,7 +530,7 @@ impl Scheduler {
                     && !self.members.distrusted.contains(&peer)
                     && is_done,
                 tasks,
-                partners: ring.partners(peer, report.site, member.began_ms),
+                partners: ring.partners(peer, report, member.began_ms),
                 voters: voters.clone(),
                 lacks_voters,
                 replica,

@@ -1,8 +1,11 @@
 //! Chooses each member's partners: the members that hold its copies.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hivemesh_ids::PeerId;
+use hivemesh_ids::stand_in::scaled;
 
 use super::MemberReport;
 use super::members::MemberTable;
@@ -12,7 +15,11 @@ use crate::limits::{COPIES, PARTNERS};
 const SITES_SOUGHT_WITHIN: usize = 2 * PARTNERS;
 /// Nodes that began this close together may be one person's, or one room's. A guess.
 const CROWD_WITHIN: Duration = Duration::from_secs(30);
-/// Copies seek out members outside the crowd only if those are this share of all. Each of them then holds about 40%
+/// A link above this, 100 Mbps, is on fibre or in a rack.
+const FAST_BYTES_PER_S: usize = 12_500_000;
+/// Under this share of shards, a link is too slow to be sought out.
+const SOUGHT_SHARE_MIN: f32 = 0.1;
+/// Copies seek out members of another kind than their owner only if those are this share of all. Each of them then holds about 40%
 /// more than its share.
 const OUTSIDERS_SHARE_MIN: f32 = 0.25;
 
@@ -22,6 +29,23 @@ pub struct Ring {
     ring: Vec<RingMember>,
     /// When each member's process began, sorted.
     beginnings_ms: Vec<i64>,
+    /// How many are of each kind.
+    kinds: BTreeMap<Kind, usize>,
+}
+
+/// Something that members have in common, and that may make them fail together.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Fast(bool),
+    Open(bool),
+    Block(u16),
+}
+
+impl Kind {
+    fn all_of(report: &MemberReport) -> [Self; 3] {
+        let is_fast = report.capacity.link_bytes_per_s > scaled(FAST_BYTES_PER_S) as u64;
+        [Self::Fast(is_fast), Self::Open(report.open), Self::Block(report.block)]
+    }
 }
 
 struct RingMember {
@@ -29,6 +53,8 @@ struct RingMember {
     site: u16,
     capacity: f32,
     began_ms: i64,
+    kinds: [Kind; 3],
+    is_slow: bool,
 }
 
 impl Ring {
@@ -40,11 +66,15 @@ impl Ring {
             site: report.site,
             capacity: report.link_rating().into(),
             began_ms: members.all[&peer].began_ms,
+            kinds: Kind::all_of(report),
+            is_slow: members.shares(peer).get(true) < SOUGHT_SHARE_MIN,
         };
         let ring: Vec<RingMember> = able.map(member).collect();
         let mut beginnings_ms: Vec<i64> = ring.iter().map(|member| member.began_ms).collect();
         beginnings_ms.sort_unstable();
-        Self { ring, beginnings_ms }
+        let mut kinds = BTreeMap::new();
+        ring.iter().flat_map(|member| member.kinds).for_each(|kind| *kinds.entry(kind).or_default() += 1);
+        Self { ring, beginnings_ms, kinds }
     }
 
     pub fn len(&self) -> usize {
@@ -53,13 +83,13 @@ impl Ring {
 
     /// The owner's partners, best first. Those at an IP address of their own are preferred. A link that is twice as
     /// fast counts as half as far along the ring, so each member holds copies about in proportion to its link.
-    pub fn partners(&self, owner: PeerId, site: u16, began_ms: i64) -> Vec<PeerId> {
+    pub fn partners(&self, owner: PeerId, report: &MemberReport, began_ms: i64) -> Vec<PeerId> {
         let (before, after) = self.ring.split_at(self.ring.partition_point(|member| member.peer <= owner));
         let following = after.iter().chain(before).filter(|member| member.peer != owner);
         let mut following: Vec<(u8, &RingMember)> = (1..).zip(following.take(SITES_SOUGHT_WITHIN)).collect();
         // Positive floats are in the same order as their bits.
         following.sort_by_key(|&(distance, member)| (f32::from(distance) / member.capacity).to_bits());
-        let (mut sites, mut apart, mut together) = (vec![site], Vec::new(), Vec::new());
+        let (mut sites, mut apart, mut together) = (vec![report.site], Vec::new(), Vec::new());
         for (_, member) in following {
             if sites.contains(&member.site) {
                 together.push(member);
@@ -70,26 +100,37 @@ impl Ring {
         }
         let eligible = if apart.len() < COPIES - 1 { PARTNERS } else { apart.len().min(PARTNERS) };
         let mut partners: Vec<&RingMember> = apart.into_iter().chain(together).take(PARTNERS).collect();
-        // The outsider goes second, since in a handover the heir takes the third partner's copy.
-        if let Some(place @ 2..) = self.first_outsider(partners.iter().take(eligible).copied(), began_ms) {
-            partners[1..=place].rotate_right(1);
-        }
+        let eligible = eligible.min(partners.len());
+        self.bring_outsiders_forward(&mut partners[..eligible], Kind::all_of(report), began_ms);
         partners.into_iter().map(|member| member.peer).collect()
     }
 
-    /// The first partner that started well apart from the owner. Machines that came together may leave together, so
-    /// one copy should be outside the owner's crowd. `None` if few members are outside it, since each of those would
-    /// then hold a copy of nearly everything.
-    fn first_outsider<'a>(
-        &self,
-        mut partners: impl Iterator<Item = &'a RingMember>,
-        began_ms: i64,
-    ) -> Option<usize> {
+    /// Orders the partners so that, for each of the owner's kinds and for the crowd that it started with, one copy is
+    /// outside it. The second place is filled first, since in a handover the heir takes the third partner's copy.
+    fn bring_outsiders_forward(&self, partners: &mut [&RingMember], kinds: [Kind; 3], began_ms: i64) {
         let within_ms = CROWD_WITHIN.as_millis() as i64;
         let crowd = began_ms.saturating_sub(within_ms)..began_ms.saturating_add(within_ms);
         let before = |end: i64| self.beginnings_ms.partition_point(|&began_ms| began_ms < end);
-        let outsiders = self.len() - (before(crowd.end) - before(crowd.start));
-        let are_enough = outsiders as f32 >= self.len() as f32 * OUTSIDERS_SHARE_MIN;
-        partners.position(|member| !crowd.contains(&member.began_ms)).filter(|_| are_enough)
+        // `None` is the crowd.
+        let is_outside = |member: &RingMember, group: &Option<Kind>| {
+            group.map_or(!crowd.contains(&member.began_ms), |kind| !member.kinds.contains(&kind))
+        };
+        // Where few are outside a group, each of them would hold a copy of nearly everything.
+        let has_outsiders = |group: &Option<Kind>| {
+            let inside = match group {
+                Some(kind) => self.kinds.get(kind).copied().unwrap_or(0),
+                None => before(crowd.end) - before(crowd.start),
+            };
+            (self.len() - inside) as f32 >= self.len() as f32 * OUTSIDERS_SHARE_MIN
+        };
+        let mut groups = Vec::from_iter(kinds.map(Some).into_iter().chain([None]).filter(has_outsiders));
+        for place in 1..partners.len().min(COPIES - 1) {
+            groups.retain(|group| !is_outside(partners[place - 1], group));
+            let left =
+                |&other: &usize| groups.iter().filter(|group| is_outside(partners[other], group)).count();
+            let sought = (place..partners.len()).filter(|&other| other == place || !partners[other].is_slow);
+            let best = sought.min_by_key(|other| Reverse(left(other))).unwrap_or(place);
+            partners[place..=best].rotate_right(1);
+        }
     }
 }

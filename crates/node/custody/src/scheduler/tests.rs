@@ -84,7 +84,7 @@ impl Harness {
 
     fn partners_of_first(&self) -> Vec<PeerId> {
         let members = &self.scheduler.members;
-        Ring::of(members).partners(peer(1), 1, members.all[&peer(1)].began_ms)
+        Ring::of(members).partners(peer(1), &self.reports[&peer(1)], members.all[&peer(1)].began_ms)
     }
 
     /// Each member's experts, or its shards.
@@ -164,6 +164,17 @@ fn one_copy_leaves_its_owners_crowd_unless_hardly_anyone_is_outside_it_or_it_wou
     assert_eq!(partners(&[6, 8], 1), [2, 8, 3, 4, 5, 7, 6].map(peer));
     assert_eq!(partners(&[3, 8], 6), [2, 3, 4, 5, 6, 7, 8].map(peer));
     assert_eq!(partners(&[6], 6), [2, 3, 4, 5, 6, 7, 8].map(peer));
+}
+
+#[test]
+fn a_parts_copies_are_not_all_on_fast_links_nor_behind_routers_nor_in_one_block() {
+    let mut harness = Harness::of(8, 8, 0);
+    for (number, report) in (1..).zip(harness.reports.values_mut()) {
+        report.capacity.link_bytes_per_s = if [5, 6].contains(&number) { 3_000_000 } else { 60_000_000 };
+        (report.open, report.block) = (number >= 7, (number >= 7).into());
+    }
+    harness.run(A_WHILE);
+    assert_eq!(harness.partners_of_first(), [2, 7, 5, 3, 4, 6, 8].map(peer));
 }
 
 #[test]
