@@ -3,9 +3,9 @@
 use hivemesh_custody::Throughput;
 use hivemesh_ids::PartId;
 use hivemesh_protocol::trunk::is_sent_whole;
+use hivemesh_world::Lane;
 
 use crate::Host;
-use crate::cpu::Lane;
 
 /// A row's arithmetic for each of its expert's weights, there and back, with its share of reading them.
 const FLOPS_PER_WEIGHT: f64 = 14.0;
@@ -18,9 +18,11 @@ const WEIGHT_USUAL: f64 = 16.0;
 
 impl Host {
     pub(crate) fn measure_throughput(&self) -> Throughput {
-        let row_time =
-            self.cpu.time_for(Lane::Calls, 1000.0 * FLOPS_PER_WEIGHT * self.spec.expert_params() as f64);
-        let rows_per_s = 1000.0 * self.cpu.cores() / row_time.as_secs_f64();
+        let owned =
+            self.parts.lock().range(..PartId(self.spec.experts())).next().map(|(_, one)| one.part.len);
+        let weights = owned.unwrap_or(self.spec.expert_params()) as f64;
+        let thousand_rows = self.cpu.time_for(Lane::Calls, 1000.0 * FLOPS_PER_WEIGHT * weights);
+        let rows_per_s = 1000.0 * self.cpu.cores() / thousand_rows.as_secs_f64();
         let row_bytes = BYTES_PER_NUMBER * self.spec.expert_width as f64;
         Throughput {
             processor_bytes_per_s: (rows_per_s * row_bytes / HOSTING_LINK_SHARE) as u64,

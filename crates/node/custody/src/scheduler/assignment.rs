@@ -167,8 +167,8 @@ pub struct Room {
 }
 
 impl Capacity {
-    /// A little under the 10 Mbps at which a link's estimate starts.
-    const UNTESTED_BYTES_PER_S: f64 = 1_200_000.0;
+    /// Under 5 Mbps. An estimate starts at 10, and doubtful evidence may have halved it.
+    const SURELY_SLOW_BYTES_PER_S: f64 = 600_000.0;
 
     /// What it has for parts of a kind, beyond the trunk's exchange. A shard takes next to no processor.
     pub fn bytes_per_s(self, is_shard: bool) -> f32 {
@@ -180,7 +180,7 @@ impl Capacity {
     /// Whether it is known to have no more. A link's estimate rises only under demand.
     pub fn is_upper_bound(self, is_shard: bool) -> bool {
         self.is_busy
-            || (self.link_bytes_per_s as f64) < scaled(Self::UNTESTED_BYTES_PER_S)
+            || (self.link_bytes_per_s as f64) < scaled(Self::SURELY_SLOW_BYTES_PER_S)
             || self.bytes_per_s(is_shard) < self.bytes_per_s(true)
     }
 

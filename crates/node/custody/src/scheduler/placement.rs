@@ -200,7 +200,10 @@ impl HostTable {
     /// Whether moving a part would leave its new host less loaded than its old one was.
     pub fn is_gain(&self, from: PeerId, to: PeerId, part: PartId) -> bool {
         let (is_shard, Some(to)) = (self.layout.is_shard(part), self.get(to)) else { return false };
-        to.relative_load(is_shard, self.weight(part)) * 1.01 < self.relative_load(from, is_shard)
+        // A light shard counts as an average one, or every move would set off several small corrections.
+        let average = self.shard_weights.values().sum::<u32>().checked_div(self.shard_weights.len() as u32);
+        let weight = self.weight(part).max(average.filter(|_| is_shard).unwrap_or(0));
+        to.relative_load(is_shard, weight) * 1.01 < self.relative_load(from, is_shard)
     }
 }
 
