@@ -31,6 +31,9 @@ const LOSS_ALLOWED: f32 = 0.1;
 const USUAL_LOSS_FACTOR: f32 = 1.5;
 /// A pause or a burst of losses is over by then.
 const LOSS_BORNE: Duration = Duration::from_secs(20);
+/// For this long after a cut, half of that loss for half of that time takes the rest of its experts: load was not the
+/// cause. So no host is left hovering at the limit.
+const PROBATION: Duration = Duration::from_secs(45);
 /// Only rows show that a host is in time again, so its limit doubles this often.
 const LIMIT_DOUBLES_IN: Duration = Duration::from_secs(600);
 
@@ -64,6 +67,7 @@ pub struct Standing {
     losing_for: Duration,
     lost_s: f32,
     limited_for: Duration,
+    probation_left: Duration,
 }
 
 /// What a member is compared with.
@@ -136,8 +140,15 @@ fn sorted(numbers: impl Iterator<Item = f32>) -> Vec<f32> {
 
 impl Standing {
     fn resumed(report: &MemberReport) -> Self {
-        let (borne, losing_for, lost_s, limited_for) = Default::default();
-        Self { shares: report.shares.unwrap_or(Shares::EVEN), borne, losing_for, lost_s, limited_for }
+        let (borne, losing_for, lost_s, limited_for, probation_left) = Default::default();
+        Self {
+            shares: report.shares.unwrap_or(Shares::EVEN),
+            borne,
+            losing_for,
+            lost_s,
+            limited_for,
+            probation_left,
+        }
     }
 
     /// Sets one of the shares by the member's capacity, once the two have differed for long enough.
@@ -181,6 +192,7 @@ impl Standing {
     fn limit(&mut self, dropped_share: Option<f32>, experts: u32, usual: &Usual, elapsed: Duration) {
         let experts_max = &mut self.shares.experts_max;
         self.limited_for += elapsed;
+        self.probation_left = self.probation_left.saturating_sub(elapsed);
         if self.limited_for >= LIMIT_DOUBLES_IN {
             self.limited_for = Duration::ZERO;
             *experts_max = experts_max.filter(|&most| experts >= most).map(|most| 2 * most + 1);
@@ -188,7 +200,9 @@ impl Standing {
         // Until the last cut has taken effect, losses say nothing new.
         let has_settled = experts > 0 && experts_max.is_none_or(|most| experts <= most);
         let dropped_share = dropped_share.filter(|_| has_settled).unwrap_or(0.0);
-        let excess = dropped_share - LOSS_ALLOWED - USUAL_LOSS_FACTOR * usual.dropped_share;
+        let is_on_probation = !self.probation_left.is_zero();
+        let leniency = if is_on_probation { 0.5 } else { 1.0 };
+        let excess = dropped_share - leniency * LOSS_ALLOWED - USUAL_LOSS_FACTOR * usual.dropped_share;
         self.lost_s = (self.lost_s + excess * elapsed.as_secs_f32()).max(0.0);
         // A host that has asked for fewer rows has good moments, which mustn't wipe out the bad ones.
         self.losing_for = if excess > 0.0 {
@@ -196,9 +210,10 @@ impl Standing {
         } else {
             self.losing_for.saturating_sub(elapsed / 2)
         };
-        if self.losing_for >= LOSS_BORNE && self.lost_s >= usual.borne.as_secs_f32() / 2.0 {
+        if self.losing_for >= LOSS_BORNE.mul_f32(leniency) && self.lost_s >= usual.borne.as_secs_f32() / 2.0 {
             (self.losing_for, self.lost_s, self.limited_for) = Default::default();
-            *experts_max = Some((experts as f32 * (1.0 - dropped_share).min(0.5)) as u32);
+            let kept = if is_on_probation { 0.0 } else { (1.0 - dropped_share).min(0.5) };
+            (*experts_max, self.probation_left) = (Some((experts as f32 * kept) as u32), PROBATION);
         }
     }
 }

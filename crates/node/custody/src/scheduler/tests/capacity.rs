@@ -3,6 +3,7 @@
 use super::*;
 
 const MINUTE: Duration = Duration::from_secs(60);
+const ONE_CUT: Duration = Duration::from_secs(25);
 const FIBRE: f64 = 500.0;
 const UNLIMITED: f64 = 1e6;
 
@@ -113,7 +114,7 @@ fn a_host_whose_answers_are_dropped_has_fewer_experts_unless_three_quarters_are_
     ] {
         let mut harness = Harness::formed(expected.len() as _, 24, 0, 2000);
         harness.drop_percent(percents);
-        harness.run(3 * A_WHILE);
+        harness.run(ONE_CUT);
         assert_eq!(harness.counts(false), expected);
     }
 }
@@ -127,8 +128,18 @@ fn a_burst_of_losses_costs_no_expert_and_a_host_that_is_in_time_again_gets_its_s
         harness.counts(false)[3]
     };
     let story =
-        [(100, A_WHILE), (0, MINUTE), (70, 3 * A_WHILE), (0, 9 * MINUTE), (0, 2 * MINUTE), (0, 10 * MINUTE)];
+        [(100, A_WHILE), (0, MINUTE), (70, ONE_CUT), (0, 9 * MINUTE), (0, 2 * MINUTE), (0, 10 * MINUTE)];
     assert_eq!(story.map(|(percent, time)| experts_after(percent, time)), [6, 6, 1, 1, 3, 6]);
+}
+
+#[test]
+fn a_host_that_is_still_near_the_limit_with_fewer_experts_loses_the_rest() {
+    let mut harness = Harness::formed(4, 24, 0, 2000);
+    for (percent, experts) in [(20, 3), (8, 0)] {
+        harness.drop_percent([0, 0, 0, percent]);
+        harness.run(ONE_CUT);
+        assert_eq!(harness.counts(false)[3], experts);
+    }
 }
 
 #[test]
