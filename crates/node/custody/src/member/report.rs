@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use hivemesh_net::{Net, Reachability};
+use hivemesh_net::{Net, Reachability, network_of};
 
 use super::Member;
 use crate::membership::CouncilMembership;
@@ -28,7 +28,7 @@ impl Member {
         let others = self.memberships.iter().filter(|other| other.council != council);
         let parts_elsewhere: usize = others.map(|other| self.owner.parts(other.council).len()).sum();
         let super::Preferences { parts_max, councils, .. } = *self.preferences.lock();
-        let address = net.contact().address().map(|address| address.ip());
+        let address = net.contact().address().map(|address| network_of(address.ip()));
         let capacity = self.capacity();
         MemberReport {
             life: context.life,
