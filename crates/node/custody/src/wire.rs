@@ -263,6 +263,8 @@ pub struct Poll {
     pub echo: Option<(u64, u64)>,
     /// The leader's witnesses have long confirmed nothing.
     pub is_stalled: bool,
+    /// The last mark that they have confirmed.
+    pub confirmed: Option<EraPlace>,
     /// With its revision. Left out once the member has it.
     pub assignment: Option<(u64, Assignment)>,
     /// For the peers that the assignment names.
@@ -386,7 +388,7 @@ pub struct Audit {
     pub signature: Option<Signature>,
     /// What the caller keeps of versions that their parts went on without.
     pub abandoned: Vec<(PartId, Version)>,
-    /// The last marks that it has signed as a witness.
+    /// The last marks that it has signed as a witness, or has heard to be confirmed.
     pub marks: Vec<EraPlace>,
     /// The copies that it has from a [`KeepSpare`].
     pub spares: Vec<(PartId, Digest)>,

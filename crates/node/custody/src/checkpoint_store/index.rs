@@ -46,7 +46,7 @@ struct IndexedCopy {
 
 impl IndexedCopy {
     /// Whether it was an attempt to save that a restart of the council cut short. That is what it must be if it follows a save in
-    /// the lineage, the part has lost none, and the restart passed over no mark that this node has signed. Such a mark may
+    /// the lineage, the part has lost none, and the restart passed over no mark that this node knows of. Such a mark may
     /// have been confirmed, with witnesses that have since forgotten it.
     fn was_cut_short(&self, status: &SaveStatus) -> bool {
         let version = self.label.version;

@@ -16,6 +16,7 @@ use crate::checkpoint_store::{ObsoleteCopy, StoreMark};
 use crate::limits::{AUDIT_EVERY, LEADER_MISSED};
 use crate::state_machine::Command;
 use crate::wire::{AskSaveStatus, Audit, SaveStatus};
+use crate::witness::Ballot;
 
 #[derive(Default)]
 pub struct AuditState {
@@ -99,7 +100,7 @@ impl CopyHolder {
     /// The leader's reply shows what is missing here, so it is asked again until there is nothing more to report.
     async fn compare_with_leader(self: &Arc<Self>, council: u16) -> Option<()> {
         let (context, mut missing) = (&self.context, Vec::new());
-        let generation = context.directory.generation(council);
+        let ballot @ Ballot { generation, .. } = context.directory.ballot(council);
         let membership = &self.memberships[usize::from(council)];
         let remembered = membership.saves_before(generation);
         loop {
@@ -129,7 +130,7 @@ impl CopyHolder {
                 return None;
             }
             if statuses.first().is_some_and(|status| status.doubtful_restart.is_none()) {
-                membership.clear_marks(&audit.marks);
+                membership.clear_marks(&audit.marks, ballot);
             }
             missing = context.store.missing(&statuses, generation);
             missing.retain(|&(part, digest)| !self.snapshots.has(part, digest));

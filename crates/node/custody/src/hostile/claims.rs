@@ -222,6 +222,7 @@ fn a_member_cannot_pose_as_a_leader_or_a_voter() {
                 leader_certificate,
                 echo: None,
                 is_stalled: false,
+                confirmed: None,
                 assignment,
                 contacts: Vec::new(),
             };

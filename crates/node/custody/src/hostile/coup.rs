@@ -527,6 +527,7 @@ fn known_bug_two_replicas_together_cannot_erase_a_councils_parts() {
             leader_certificate: Some(certificate),
             echo: None,
             is_stalled: false,
+            confirmed: None,
             assignment: None,
             contacts: Vec::new(),
         };

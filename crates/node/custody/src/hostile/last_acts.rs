@@ -63,6 +63,7 @@ fn a_leader_cannot_have_an_honest_owner_vouch_for_a_rollback_that_was_never_orde
             leader_certificate: None,
             echo: None,
             is_stalled: false,
+            confirmed: None,
             assignment,
             contacts: Vec::new(),
         };
@@ -304,6 +305,7 @@ fn a_leader_cannot_have_an_honest_owner_label_its_saves_as_from_before_a_rollbac
             leader_certificate: None,
             echo: None,
             is_stalled: false,
+            confirmed: None,
             assignment,
             contacts: Vec::new(),
         };

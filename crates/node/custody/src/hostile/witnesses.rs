@@ -10,7 +10,7 @@ use crate::codec::{decode, encode};
 use crate::consensus::AppliedState;
 use crate::read_checkpoint;
 use crate::state_machine::CouncilState;
-use crate::wire::{AskStance, BeginEra, Promise, Witness};
+use crate::wire::{AskStance, BeginEra, Confirm, Promise, Witness};
 use crate::witness::{Ballot, Mark, Offer, OfferedState, Place, SignedMark, Stance};
 
 fn signed_alone(swarm: &Swarm, liar: usize, chain: &Chain, mark: Mark) -> SignedMark {
@@ -194,11 +194,19 @@ fn a_signer_cannot_restart_a_council_that_works() {
     });
 }
 
+#[test]
+fn a_forgotten_save_is_kept_by_a_holder_that_never_signed_its_mark() {
+    forget_a_save_that_a_holder_never_signed(false);
+}
+
+#[test]
+fn a_forgotten_save_is_kept_by_a_holder_that_was_only_polled() {
+    forget_a_save_that_a_holder_never_signed(true);
+}
+
 /// Seven of nine go back by one save. One of the other two holds it but has signed no mark for it, like any member that
 /// is not on the list of witnesses. See `journal/forgotten-saves.md`.
-#[test]
-#[should_panic(expected = "a confirmed save has been deleted")]
-fn known_bug_a_forgotten_save_is_kept_by_a_holder_that_never_signed_its_mark() {
+fn forget_a_save_that_a_holder_never_signed(is_only_polled: bool) {
     run(647, async |bed| {
         let mut swarm = Swarm::training(bed, 9, 18).await;
         swarm.rest().await;
@@ -206,9 +214,15 @@ fn known_bug_a_forgotten_save_is_kept_by_a_holder_that_never_signed_its_mark() {
         let (holder, forgetful) = (voters[1], &voters[2..]);
         let disks = Vec::from_iter(forgetful.iter().map(|&node| swarm.machine(node).disk().snapshot()));
         swarm.life(holder).net.serve(|_, _: Witness| std::future::ready(None));
+        if is_only_polled {
+            swarm.life(holder).net.serve(|_, _: Confirm| std::future::ready(true));
+        }
         swarm.train(true);
         swarm.wait(1).await;
         swarm.rest().await;
+        if is_only_polled {
+            swarm.wait(1).await;
+        }
         let mut held = Vec::from_iter(swarm.parts().map(|part| (part, swarm.saved(part).unwrap())));
         held.retain(|&(part, saved)| {
             Some(saved) > before[&part].saved && swarm.holders(part).contains(&holder)
@@ -232,5 +246,6 @@ fn known_bug_a_forgotten_save_is_kept_by_a_holder_that_never_signed_its_mark() {
             let copy = read_checkpoint(swarm.machine(holder).disk(), part, saved).await;
             assert!(copy.is_some(), "a confirmed save has been deleted: {part:?} {saved}");
         }
+        assert!(!swarm.life(holder).custody.status().abandoned.is_empty());
     });
 }

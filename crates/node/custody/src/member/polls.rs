@@ -14,12 +14,14 @@ use crate::wire::{Poll, PollReply};
 
 impl Member {
     pub(super) fn answer_poll(&self, from: PeerId, poll: Poll) -> Option<PollReply> {
-        let Poll { council, rank, leader_certificate, echo, is_stalled, assignment, contacts } = poll;
+        let Poll { council, rank, leader_certificate, echo, is_stalled, confirmed, assignment, contacts } =
+            poll;
         let (membership, context) = (self.membership(council)?, &self.context);
         if let Some(objection) = self.check_leader(council, from, rank, leader_certificate) {
             return Some(objection);
         }
         membership.note_poll(is_stalled);
+        confirmed.inspect(|&mark| membership.hear_of_confirmed(mark));
         contacts.into_iter().take(MEMBERS_MAX).for_each(|contact| _ = context.directory.net.learn(contact));
         if let Some((revision, assignment)) = assignment
             && assignment.life == context.life

@@ -112,6 +112,10 @@ impl Member {
         });
         self.on(|member, from, Confirm { council, confirmation }| async move {
             let Some(replica) = member.replica(council) else { return false };
+            let mark = confirmation.signed.mark.era_place();
+            let is_witnessed =
+                !confirmation.signatures.is_empty() && member.context.directory.leader(council) == Some(from);
+            member.membership(council).filter(|_| is_witnessed).inspect(|one| one.hear_of_confirmed(mark));
             replica.confirm(from, confirmation).await
         });
         self.on(|member, from, asked: AskSaveStatus| async move {

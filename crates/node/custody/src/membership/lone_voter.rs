@@ -9,7 +9,7 @@ use super::CouncilMembership;
 
 impl CouncilMembership {
     fn is_alone(&self) -> bool {
-        self.replica().is_some_and(|replica| replica.rests_on_this_disk(!self.last_marks().is_empty()))
+        self.replica().is_some_and(|replica| replica.rests_on_this_disk(self.has_signed_any()))
     }
 
     pub(super) fn is_confirmed_alone(&self) -> bool {

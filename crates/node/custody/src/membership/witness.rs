@@ -18,12 +18,14 @@ use crate::codec::decode;
 use crate::consensus::{frame, take_frame};
 use crate::limits::LEADER_MISSED;
 use crate::wire::{AskStance, Promise, Witness};
-use crate::witness::{EraPlace, Stance, WitnessRecord};
+use crate::witness::{Ballot, EraPlace, Stance, WitnessRecord};
 
 /// After its first line the file has a frame for each record, of which the last sound one counts.
 const RECORDS: Format<WitnessRecord> = Format::new("witness", 3);
 /// An append takes one sync and a rewrite takes two. The file stays under 40 KB.
 const APPENDS_MAX: usize = 100;
+/// Audits leave one or two, unless a leader makes eras up.
+const ERAS_HEARD_OF_MAX: usize = 32;
 
 /// Having promised one candidate, it refuses the others for long enough that the new era can elect a leader.
 const PROMISE_KEPT_FOR: Duration = Duration::from_secs(15);
@@ -74,15 +76,31 @@ impl CouncilMembership {
         Some(signed.mark.as_witness(|statement| self.sign(generation, statement)))
     }
 
-    /// This node's last mark in each era that an audit has yet to clear.
-    pub fn last_marks(&self) -> Vec<EraPlace> {
-        let WitnessRecord { earlier, mark, .. } = &*self.witness.record.lock();
-        earlier.iter().copied().chain(mark.iter().map(|signed| signed.mark.era_place())).collect()
+    /// A holder that has not signed a mark must know of it all the same. Otherwise, if the witnesses forgot the mark, it would take
+    /// its copies of those saves for attempts that a restart had cut short. The leader's word is enough, since a false one only
+    /// makes it keep more.
+    pub fn hear_of_confirmed(self: &Arc<Self>, mark: EraPlace) {
+        let record = &mut *self.witness.record.lock();
+        if record.unaudited.len() < ERAS_HEARD_OF_MAX && record.remember(mark) {
+            let membership = self.clone();
+            self.world().spawn(async move { _ = membership.sync_record().await });
+        }
     }
 
-    /// The council's history has these marks. The disk learns that with the next one.
-    pub fn clear_marks(&self, marks: &[EraPlace]) {
-        self.witness.record.lock().earlier.retain(|mark| !marks.contains(mark));
+    pub(super) fn has_signed_any(&self) -> bool {
+        self.witness.record.lock().mark.is_some()
+    }
+
+    /// The last mark that this node knows of in each era that an audit has yet to clear.
+    pub fn last_marks(&self) -> Vec<EraPlace> {
+        self.witness.record.lock().last_marks().collect()
+    }
+
+    /// The council's history has these marks. Those of the era in which it was `asked` stay, since the next restart may yet pass
+    /// over them. The disk learns of this with the next mark.
+    pub fn clear_marks(&self, marks: &[EraPlace], asked: Ballot) {
+        let stays = |mark: &EraPlace| !marks.contains(mark) || mark.place.ballot() >= asked;
+        self.witness.record.lock().unaudited.retain(stays);
     }
 
     /// It binds this node to nothing.

@@ -23,6 +23,7 @@ use crate::receipt::{ReceiptCheck, Voucher};
 use crate::scheduler::{Assignment, DuePoll, Scheduler, SearchResults, TaskKind};
 use crate::state_machine::{Command, Copies, CouncilState, Effect, PartRecord, SignedCommand};
 use crate::wire::{FirstCouncil, Poll, PollReply, Search};
+use crate::witness::EraPlace;
 
 /// Commands gather for this long, so that a voter syncs its disk at most twice a second.
 const ENTRY_TICKS: u64 = 2;
@@ -248,7 +249,7 @@ impl Replica {
         if leader_state.ticks.is_multiple_of(slowdown.into()) {
             leader_state.scheduler.tick(slowdown);
             self.change_witnesses(raft, leader_state);
-            self.poll_members(configuration, council_state, leader_state);
+            self.poll_members(configuration, council_state, self.last_witnessed(raft), leader_state);
         }
         if leader_state.is_due(POLL_EVERY) && self.layout.councils() > 1 {
             let gathering = leader_state.scheduler.gathering();
@@ -287,6 +288,7 @@ impl Replica {
         self: &Arc<Self>,
         configuration: &Configuration,
         council_state: &CouncilState,
+        confirmed: Option<EraPlace>,
         leader_state: &mut LeaderState,
     ) {
         let net = &self.directory.net;
@@ -303,12 +305,19 @@ impl Replica {
         leader_state.scheduler.update_assignments(configuration, council_state);
         for due_poll in leader_state.scheduler.take_due_polls() {
             let leader_certificate = leader_state.leader_certificate_for(&due_poll);
-            self.world().spawn(self.clone().poll(
-                leader_state.leader_certificate.precedence(),
+            let DuePoll { peer, echo, assignment, .. } = due_poll;
+            let named = assignment.iter().flat_map(|(_, assignment)| peers_named(assignment));
+            let poll = Poll {
+                council: self.council,
+                rank: leader_state.leader_certificate.rank(),
                 leader_certificate,
-                self.is_stalled(&leader_state.marking),
-                due_poll,
-            ));
+                echo,
+                is_stalled: self.is_stalled(&leader_state.marking),
+                confirmed,
+                contacts: self.directory.contacts(named),
+                assignment,
+            };
+            self.world().spawn(self.clone().poll(leader_state.leader_certificate.precedence(), peer, poll));
         }
     }
 
@@ -361,25 +370,8 @@ impl Replica {
             .map(act)
     }
 
-    async fn poll(
-        self: Arc<Self>,
-        precedence: Precedence,
-        leader_certificate: Option<LeaderCertificate>,
-        is_stalled: bool,
-        due_poll: DuePoll,
-    ) {
-        let (DuePoll { peer, echo, assignment, .. }, (generation, _, term)) = (due_poll, precedence);
-        let poll = Poll {
-            council: self.council,
-            rank: (generation, term),
-            leader_certificate,
-            echo,
-            is_stalled,
-            contacts: self
-                .directory
-                .contacts(assignment.iter().flat_map(|(_, assignment)| peers_named(assignment))),
-            assignment,
-        };
+    async fn poll(self: Arc<Self>, precedence: Precedence, peer: PeerId, poll: Poll) {
+        let (_, term) = poll.rank;
         match self.directory.call(peer, &poll, CALL_TIME).await {
             Ok(Some(PollReply::MemberReport(report)))
                 if report.running.len() <= self.layout.parts as usize =>

@@ -16,11 +16,11 @@ use hivemesh_trust::{Chain, Endorsement};
 use hivemesh_world::Task;
 
 use super::{Replica, ReplicaState};
-use crate::consensus::{AppliedState, Base, RaftMessage, ReplicaId};
+use crate::consensus::{AppliedState, Base, RaftMessage, RaftNode, ReplicaId};
 use crate::limits::{CALL_TIME, HEDGE_AFTER, TICK};
 use crate::state_machine::{CouncilState, Effect};
 use crate::wire::{Confirm, Cosign, Witness};
-use crate::witness::{Basis, Confirmation, Electorate, Mark, Place, SignedMark};
+use crate::witness::{Basis, Confirmation, Electorate, EraPlace, Mark, Place, SignedMark};
 
 /// A leader whose mark has waited for this long is stalled. It tells its members so, and changes no owner and no voter.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
@@ -59,6 +59,14 @@ impl Replica {
         marking
             .began
             .is_some_and(|began| self.world().since(began) >= STALLED_AFTER * self.directory.slowdown())
+    }
+
+    /// The last mark that witnesses have confirmed in this era.
+    pub(super) fn last_witnessed(&self, raft: &RaftNode<CouncilState>) -> Option<EraPlace> {
+        let Basis::Confirmed(Confirmation { signed, signatures }) = &raft.base()?.1.basis else {
+            return None;
+        };
+        (!signatures.is_empty()).then(|| signed.mark.era_place())
     }
 
     async fn keep_marking(self: Arc<Self>) {

@@ -16,8 +16,9 @@ pub struct WitnessRecord {
     offer: Option<[u8; 32]>,
     /// The latest that it has signed.
     pub mark: Option<SignedMark>,
-    /// Its last marks of earlier eras, until an audit has shown that no restart passed over them.
-    pub earlier: Vec<EraPlace>,
+    /// The last marks that it signed in earlier eras, or only heard to be confirmed, until an audit has shown that no restart
+    /// passed over them. They bind it to nothing.
+    pub unaudited: Vec<EraPlace>,
 }
 
 impl WitnessRecord {
@@ -32,10 +33,24 @@ impl WitnessRecord {
         let may_sign = place.ballot() >= self.promised && (place > self.place() || is_repeat);
         if may_sign {
             let last = self.mark.replace(signed.clone()).map(|last| last.mark.era_place());
-            self.earlier.extend(last.filter(|last| !last.is_in_era_of(signed.mark.era_place())));
+            last.map(|last| self.remember(last));
             (self.promised, self.offer) = (place.ballot(), None);
         }
         may_sign
+    }
+
+    /// Notes that an era has come this far. Returns whether that is news.
+    pub fn remember(&mut self, mark: EraPlace) -> bool {
+        let is_news = !self.last_marks().any(|known| known.is_in_era_of(mark) && known.place >= mark.place);
+        if is_news {
+            self.unaudited.retain(|known| !known.is_in_era_of(mark));
+            self.unaudited.push(mark);
+        }
+        is_news
+    }
+
+    pub fn last_marks(&self) -> impl Iterator<Item = EraPlace> {
+        self.unaudited.iter().copied().chain(self.mark.iter().map(|signed| signed.mark.era_place()))
     }
 
     /// Whether it may promise to follow the offer: only if that has the highest era, and passes over no mark that it has signed.
