@@ -96,7 +96,7 @@ impl Swarm {
 }
 
 #[test]
-fn a_snapshot_of_a_resting_swarm_costs_one_copy_more_than_its_saves() {
+fn a_snapshot_of_a_resting_swarm_sends_two_copies_to_members_that_lack_the_save() {
     run(130, async |bed| {
         let mut swarm = Swarm::new(bed, 18);
         swarm.config.checkpoint_bytes = (400_000, 400_000);
@@ -108,8 +108,12 @@ fn a_snapshot_of_a_resting_swarm_costs_one_copy_more_than_its_saves() {
         let id = swarm.order_snapshot().await;
         swarm.fill_snapshot(id, 20).await;
         assert_eq!(swarm.snapshot_files(id), 18 * 5);
-        // The shards' saves have six holders already.
-        assert!(sent(&swarm) - before < 16 * 400_000 * 3 / 2, "{}", sent(&swarm) - before);
+        for part in swarm.parts() {
+            let mut others = swarm.snapshot_holders(id, part);
+            others.retain(|node| !swarm.holders(part).contains(node));
+            assert_eq!(others.len(), 2, "{part:?}");
+        }
+        assert!(sent(&swarm) - before < (18 * 2 + 8) * 400_000, "{}", sent(&swarm) - before);
     });
 }
 

@@ -1,12 +1,14 @@
-//! Which members are asked to keep which parts of a snapshot: first the holders of each save, then others until there
-//! are five copies.
+//! Which members are asked to keep which parts of a snapshot: first three holders of each save, which need send nothing,
+//! and then two other members. So a snapshot outlasts the loss of all the save's holders, which is when it is needed.
 
 use std::collections::BTreeMap;
 
 use hivemesh_ids::{PartId, PeerId};
 
 use super::{Planner, SnapshotHolder, View};
-use crate::limits::{AUDIT_EVERY, BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX, SAVE_BATCH_PARTS_MAX, SAVE_RETRY};
+use crate::limits::{
+    AUDIT_EVERY, BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX, COPIES_MIN, SAVE_BATCH_PARTS_MAX, SAVE_RETRY,
+};
 use crate::snapshots::wire::Keep;
 use crate::snapshots::{Item, SNAPSHOT_COPIES};
 
@@ -150,7 +152,7 @@ impl Planner {
                 if !holders.iter().any(|&peer| view.may_witness(peer)) {
                     continue;
                 }
-                for peer in holders.into_iter().take(SNAPSHOT_COPIES) {
+                for peer in holders.into_iter().take(COPIES_MIN) {
                     plan.add(peer, item, sources.clone()).fetches += sources.len().min(1);
                     self.asked.insert((id, part), saved.label);
                 }
@@ -199,30 +201,35 @@ impl Planner {
         }
     }
 
-    /// Prefers a member that has the checkpoint as a save, then one at a new address, and then whoever holds least.
+    /// For the first three copies it prefers a member that has the checkpoint as a save. Otherwise it prefers one that doesn't
+    /// hold the part's last save, then one at a new address, and then whoever holds least.
     fn choose(&self, view: &View<'_>, plan: &CallPlan, item: &Item, taken: &[PeerId]) -> Option<PeerId> {
-        let saved = view
-            .council_state
-            .records
-            .get(&item.part)?
-            .saved
-            .as_ref()
-            .filter(|saved| saved.label == item.label);
+        let saved = view.council_state.records.get(&item.part)?.saved.as_ref();
         let sites: Vec<u16> =
             taken.iter().filter_map(|peer| Some(self.members.get(peer)?.status.site)).collect();
         let is_able = |&(&peer, holder): &(&PeerId, &SnapshotHolder)| {
-            plan.may_ask(peer, holder)
-                && plan.may_fetch(peer)
+            holder.has_room
+                && !holder.status.leaving
                 && holder.is_past_backoff(view.time_as_leader)
                 && holder.holdings.is_some()
                 && self.is_reliable(peer)
                 && !taken.contains(&peer)
         };
+        let unsuitability = |peer: &PeerId| {
+            let held = saved.filter(|saved| saved.holders.contains(peer));
+            let is_at_hand = taken.len() < COPIES_MIN && held.is_some_and(|saved| saved.label == item.label);
+            (!is_at_hand, held.is_some())
+        };
         let cost = |&(peer, holder): &(&PeerId, &SnapshotHolder)| {
             let asked = plan.requests.get(peer).map_or(0, |request| request.items.len());
-            let must_fetch = saved.is_none_or(|saved| !saved.holders.contains(peer));
-            (must_fetch, sites.contains(&holder.status.site), holder.items().len() + asked)
+            (unsuitability(peer), sites.contains(&holder.status.site), holder.items().len() + asked)
         };
-        self.members.iter().filter(is_able).min_by_key(cost).map(|(&peer, _)| peer)
+        let able = || self.members.iter().filter(is_able);
+        let free = able().filter(|&(&peer, holder)| plan.may_ask(peer, holder) && plan.may_fetch(peer));
+        let (chosen, _) = free.min_by_key(cost)?;
+        // With three copies there is time to wait for a better member that is busy.
+        let may_wait =
+            taken.len() >= COPIES_MIN && able().any(|(peer, _)| unsuitability(peer) < unsuitability(chosen));
+        (!may_wait).then_some(*chosen)
     }
 }
