@@ -38,16 +38,25 @@ impl FormerLeaders {
         self.silences = Some((bounded.collect(), now));
     }
 
-    /// How long members have already been awaited. While leaders don't last, so have those whose successors have taken
+    /// How long members have already been awaited. The `last` leader has been, since it was last heard from. While leaders don't last, so have those whose successors have taken
     /// their replicas away.
-    pub fn missed(&self, configuration: &Configuration, now: Instant) -> BTreeMap<PeerId, Duration> {
+    pub fn missed(
+        &self,
+        configuration: &Configuration,
+        last: Option<(PeerId, Instant)>,
+        now: Instant,
+    ) -> BTreeMap<PeerId, Duration> {
         let within =
             |time| self.leaders.iter().filter(move |&&(_, until)| now < until + time).map(|&(peer, _)| peer);
         let is_hurried = within(SHORT_TERMS_WITHIN).count() >= SHORT_TERMS_MIN;
         let removed = within(REMEMBERED)
             .filter(|&peer| is_hurried && configuration.replicas().all(|(_, one, _)| one != peer));
         let told = self.silences.iter().filter(|&&(_, when)| now < when + SILENCES_BELIEVED_FOR);
+        // After a longer silence than an election takes, a partition may just have healed.
+        let last =
+            last.map(|(peer, heard)| (peer, now - heard)).filter(|&(_, silence)| silence < MEMBER_AWAITED);
         told.flat_map(|(silences, _)| silences.iter().copied())
+            .chain(last)
             .chain(removed.map(|peer| (peer, MEMBER_AWAITED)))
             .collect()
     }

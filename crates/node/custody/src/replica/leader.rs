@@ -117,6 +117,7 @@ impl Replica {
 
     /// Creates or drops the leader state as Raft's role changes.
     pub(super) fn track_leadership(self: &Arc<Self>, state: &mut ReplicaState) {
+        let last_leader = state.leader.map(|(_, peer)| peer).zip(state.last_led);
         let ReplicaState { raft, leader_state, candidacy, last_saves, former_leaders, predecessors, .. } =
             state;
         let term = raft.established_term();
@@ -150,7 +151,7 @@ impl Replica {
                 scheduler: Scheduler::new(self.layout, self.council, me, council_state.salt)
                     .weighing(self.shard_weights.clone())
                     .having_seen(&unsaved)
-                    .having_missed(former_leaders.missed(configuration, now))
+                    .having_missed(former_leaders.missed(configuration, last_leader, now))
                     .succeeding(predecessors.clone()),
                 leader_certificate,
                 certifying: false,

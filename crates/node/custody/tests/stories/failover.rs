@@ -268,3 +268,22 @@ fn a_save_is_repaired_though_no_leader_lasts_for_ten_seconds() {
         assert!(swarm.live_copies(part) >= 3, "nobody has repaired the save");
     });
 }
+
+/// The leader may be the dead owner's heir, whose part is then out of service for 12 s and this long.
+#[test]
+fn the_election_counts_toward_the_wait_for_a_dead_leader() {
+    let failover = |seed| {
+        run(seed, async |bed| {
+            let mut swarm = Swarm::training(bed, 7, 14).await;
+            let leader = swarm.voters()[0];
+            swarm.kill(&[swarm.ordinary_part().1]);
+            swarm.grow(1).await;
+            swarm.wait(12).await;
+            swarm.kill(&[leader]);
+            swarm.grow(1).await;
+            swarm.serve_all(25).await
+        })
+    };
+    let mean = (670..678).map(failover).sum::<std::time::Duration>() / 8;
+    assert!(mean < seconds(18), "{mean:?}");
+}
