@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hivemesh_ids::PeerId;
+use hivemesh_ids::stand_in::scaled;
 
 use super::members::MemberTable;
 use super::placement::lottery_number;
@@ -37,6 +38,8 @@ const LEADER_TENURE_MIN: Duration = Duration::from_secs(6);
 const BACKLOG_BORNE: Duration = Duration::from_secs(8);
 /// With more starved voters than this, the lead itself may be too much for anyone, and would only go round.
 const STARVED_OTHERS_MAX: usize = 1;
+/// The uplink that a leader should have for each member. One of 500 sends 2.4 to 4.6 Mbps at rest (journal/ordinary-absences.md).
+const LEAD_BYTES_PER_S_AND_MEMBER: usize = 1500;
 
 const _: () =
     assert!(2 * (VOTERS_OF_SEVERAL + SPARE_LEARNERS) < REPLICAS_MAX, "a joint configuration must fit");
@@ -304,8 +307,8 @@ impl VoterPlanner {
         better.take(SPARE_LEARNERS).map(|rank| rank.peer).collect()
     }
 
-    /// The voter to take over from a leader with a backlog, which takes up to a minute to find a member dead. It must have
-    /// no reason to give the lead back.
+    /// The voter to take over from a leader with a backlog, which takes up to a minute to find a member dead, or from one whose
+    /// uplink is too thin for its members. It must have no reason to give the lead back.
     fn relief(
         &self,
         configuration: &Configuration,
@@ -315,11 +318,13 @@ impl VoterPlanner {
         let others = configuration.voters().filter(|&(_, peer)| peer != self.me);
         let others = others.filter_map(|(replica, peer)| Some((replica, peer, members.live(peer)?)));
         let (starved, fit): (Vec<_>, Vec<_>) = others.partition(|(.., report)| report.is_starved);
-        if self.behind_for < BACKLOG_BORNE || starved.len() > STARVED_OTHERS_MAX {
-            return None;
-        }
+        let has_backlog = self.behind_for >= BACKLOG_BORNE && starved.len() <= STARVED_OTHERS_MAX;
+        let needed = scaled(LEAD_BYTES_PER_S_AND_MEMBER * members.all.len()) as u64;
+        let uplink = members.live(self.me).map(|mine| mine.uplink_bytes_per_s);
+        let thin_uplink = uplink.filter(|&uplink| uplink < needed && self.tenure >= LEADER_TENURE_MIN);
         let able = fit.into_iter().filter(|&(replica, peer, report)| {
-            is_caught_up(replica)
+            (has_backlog || thin_uplink.is_some_and(|uplink| report.uplink_bytes_per_s > 2 * uplink))
+                && is_caught_up(replica)
                 && members.silence(peer) < MEMBER_LATE
                 && !self.unseated.contains(&peer)
                 && (report.open || !members.is_open(self.me))
@@ -351,4 +356,28 @@ impl VoterPlanner {
         let better = (!theirs.open, theirs.councils_led.saturating_add(1)) < (!mine.open, mine.councils_led);
         (mine.leaving || (better && self.tenure >= LEADER_TENURE_MIN)).then_some(replica)
     }
+}
+
+#[test]
+fn a_leader_whose_uplink_is_too_thin_for_its_members_passes_the_lead_to_a_much_faster_voter() {
+    let peer = |number: usize| PeerId(blake3::hash(&number.to_le_bytes()).into());
+    let successor = |count: usize, mbps: [u64; 3]| {
+        let mut members = MemberTable::default();
+        for number in 0..count {
+            let uplink_bytes_per_s = mbps[number.min(2)] * 125_000;
+            members.enrol(peer(number));
+            members.on_report(
+                peer(number),
+                super::MemberReport { uplink_bytes_per_s, writable: true, ..Default::default() },
+            );
+        }
+        let configuration = Configuration::of_era(1, &[0, 1, 2].map(peer))?;
+        let planner = VoterPlanner { tenure: LEADER_TENURE_MIN, ..VoterPlanner::new(0, 3, peer(0)) };
+        configuration.peer(planner.relief(&configuration, &members, |_| true)?)
+    };
+    assert_eq!(successor(500, [3, 5, 10]), Some(peer(2)));
+    assert_eq!(
+        [successor(500, [3, 5, 5]), successor(500, [10, 50, 50]), successor(64, [3, 50, 50])],
+        [None; 3]
+    );
 }
