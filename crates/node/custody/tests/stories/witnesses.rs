@@ -214,3 +214,19 @@ fn one_witness_that_knows_better_vetoes_a_restart_from_old_disks() {
         swarm.serve_all(120).await;
     });
 }
+
+#[test]
+fn saving_goes_on_when_three_quarters_of_the_members_go_off_in_two_minutes() {
+    run(611, async |bed| {
+        let swarm = Swarm::training(bed, 40, 42).await;
+        let mut order = swarm.up();
+        order.shuffle(&mut swarm.bed.rng());
+        for &node in &order[..30] {
+            swarm.kill(&[node]);
+            swarm.wait(4).await;
+        }
+        swarm.wait(10).await;
+        save_those_with_holders(&swarm, 60).await;
+        assert_eq!(swarm.losses(), 0);
+    });
+}
