@@ -1,7 +1,7 @@
 //! What a replica does while it leads. On each tick it polls the members, asks the scheduler for decisions, and
 //! proposes the commands that have gathered as one entry.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,21 +9,21 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{HANDLERS_MAX, Identity};
-use hivemesh_trust::{LeaderCertificate, Precedence};
+use hivemesh_trust::LeaderCertificate;
 use hivemesh_world::history::Event;
 
 use super::marking::Marking;
+use super::polling::Polling;
 use super::snapshots::Snapshots;
 use super::{Replica, ReplicaState};
 use crate::Gathering;
 use crate::codec::encode;
 use crate::consensus::{Configuration, RaftNode};
-use crate::limits::{CALL_TIME, COPIES_MIN, MEMBERS_MAX, POLL_EVERY, SEARCH_EVERY, SLOW_CALL_TIME, TICK};
+use crate::limits::{COPIES_MIN, MEMBERS_MAX, POLL_EVERY, SEARCH_EVERY, SLOW_CALL_TIME, TICK};
 use crate::receipt::{ReceiptCheck, Voucher};
-use crate::scheduler::{Assignment, DuePoll, Scheduler, SearchResults, TaskKind};
+use crate::scheduler::{Scheduler, SearchResults};
 use crate::state_machine::{Command, Copies, CouncilState, Effect, PartRecord, SignedCommand};
-use crate::wire::{FirstCouncil, Poll, PollReply, Search};
-use crate::witness::EraPlace;
+use crate::wire::{FirstCouncil, Search};
 
 /// Commands gather for this long, so that a voter syncs its disk at most twice a second.
 const ENTRY_TICKS: u64 = 2;
@@ -50,9 +50,7 @@ pub struct LeaderState {
     /// Since when the voters have been counted, for a change of configuration that would give up a vote.
     pub roll_call: Option<Instant>,
     identity: Identity,
-    /// The members that have the present leader certificate, and those that must be sent it with its whole chain.
-    shown: BTreeSet<PeerId>,
-    behind: BTreeSet<PeerId>,
+    pub(super) polling: Polling,
     ticks: u64,
     /// The commands of the next entry. `entry_waiters` are told when it has been confirmed.
     next_entry: Vec<SignedCommand>,
@@ -96,25 +94,12 @@ impl LeaderState {
         receiver
     }
 
-    fn leader_certificate_for(
-        &self,
-        &DuePoll { peer, acquainted, .. }: &DuePoll,
-    ) -> Option<LeaderCertificate> {
-        let known = self.leader_certificate.chain.bookmark().filter(|_| !self.behind.contains(&peer));
-        (!(acquainted && self.shown.contains(&peer))).then(|| self.leader_certificate.abridged(known))
-    }
-
     fn is_due(&self, every: Duration) -> bool {
         self.ticks % (every.as_millis() / TICK.as_millis()) as u64 == 1
     }
 }
 
 impl Replica {
-    #[cfg(test)]
-    pub fn has_shown_certificate_to(&self, peer: PeerId) -> bool {
-        self.state.lock().leader_state.as_ref().is_some_and(|leader_state| leader_state.shown.contains(&peer))
-    }
-
     /// Creates or drops the leader state as Raft's role changes.
     pub(super) fn track_leadership(self: &Arc<Self>, state: &mut ReplicaState) {
         let last_leader = state.leader.map(|(_, peer)| peer).zip(state.last_led);
@@ -134,8 +119,8 @@ impl Replica {
         {
             self.directory.learn(renewed.clone());
             self.directory.announce(self.council, Some(renewed));
-            (leader_state.leader_certificate, leader_state.shown, leader_state.behind) =
-                (renewed.clone(), BTreeSet::new(), BTreeSet::new());
+            leader_state.leader_certificate = renewed.clone();
+            leader_state.polling.note_new_certificate();
         }
         if let (None, Some(term), Some((configuration, council_state)), Some(leader_certificate)) =
             (&leader_state, term, raft.state(), &candidacy.leader_certificate)
@@ -159,8 +144,7 @@ impl Replica {
                 witnesses_planned: None,
                 roll_call: None,
                 identity: self.directory.net.identity().clone(),
-                shown: BTreeSet::new(),
-                behind: BTreeSet::new(),
+                polling: Polling::default(),
                 snapshots: Snapshots::default(),
                 announced: None,
                 receipts: ReceiptCheck::new(now, unsaved),
@@ -285,43 +269,6 @@ impl Replica {
         Some(())
     }
 
-    fn poll_members(
-        self: &Arc<Self>,
-        configuration: &Configuration,
-        council_state: &CouncilState,
-        confirmed: Option<EraPlace>,
-        leader_state: &mut LeaderState,
-    ) {
-        let net = &self.directory.net;
-        leader_state.scheduler.note_contact(|peer| net.is_connected(peer) && !net.is_silent(peer));
-        leader_state.scheduler.observe(configuration, council_state);
-        for peers in [&mut leader_state.shown, &mut leader_state.behind] {
-            peers.retain(|&peer| leader_state.scheduler.is_listed(peer));
-        }
-        if leader_state.scheduler.hears_a_majority(configuration) {
-            for due in leader_state.scheduler.plan_spares(council_state) {
-                self.world().spawn(self.clone().ask_for_spare(leader_state.leader_certificate.term, due));
-            }
-        }
-        leader_state.scheduler.update_assignments(configuration, council_state);
-        for due_poll in leader_state.scheduler.take_due_polls() {
-            let leader_certificate = leader_state.leader_certificate_for(&due_poll);
-            let DuePoll { peer, echo, assignment, .. } = due_poll;
-            let named = assignment.iter().flat_map(|(_, assignment)| peers_named(assignment));
-            let poll = Poll {
-                council: self.council,
-                rank: leader_state.leader_certificate.rank(),
-                leader_certificate,
-                echo,
-                is_stalled: self.is_stalled(&leader_state.marking),
-                confirmed,
-                contacts: self.directory.contacts(named),
-                assignment,
-            };
-            self.world().spawn(self.clone().poll(leader_state.leader_certificate.precedence(), peer, poll));
-        }
-    }
-
     fn propose_entry(self: &Arc<Self>, raft: &mut RaftNode<CouncilState>, leader_state: &mut LeaderState) {
         let Some((configuration, council_state)) = raft.state() else { return };
         let is_applied = leader_state.planned_at.take_if(|index| *index <= raft.applied_index()).is_some();
@@ -371,32 +318,6 @@ impl Replica {
             .map(act)
     }
 
-    async fn poll(self: Arc<Self>, precedence: Precedence, peer: PeerId, poll: Poll) {
-        let (_, term) = poll.rank;
-        match self.directory.call(peer, &poll, CALL_TIME).await {
-            Ok(Some(PollReply::MemberReport(report)))
-                if report.running.len() <= self.layout.parts as usize =>
-            {
-                self.with_leader_state(term, |leader_state| {
-                    leader_state.scheduler.on_report(peer, report);
-                    leader_state.behind.remove(&peer);
-                    leader_state
-                        .shown
-                        .extend((leader_state.leader_certificate.precedence() == precedence).then_some(peer));
-                });
-            }
-            Ok(Some(PollReply::ShowLeaderCertificate)) => {
-                self.with_leader_state(term, |leader_state| {
-                    if leader_state.behind.insert(peer) {
-                        leader_state.scheduler.reintroduce(peer);
-                    }
-                });
-            }
-            Ok(Some(PollReply::Superseded(newer))) => _ = self.directory.learn(newer),
-            _ => {}
-        }
-    }
-
     async fn search(
         self: Arc<Self>,
         leader_certificate: LeaderCertificate,
@@ -443,14 +364,4 @@ impl Replica {
             Some(())
         });
     }
-}
-
-/// The peers that a member may have to call because of its assignment.
-fn peers_named(assignment: &Assignment) -> BTreeSet<PeerId> {
-    let of_task = assignment.tasks.iter().flat_map(|task| match &task.kind {
-        TaskKind::Start(Some(copies)) => &copies.holders[..],
-        TaskKind::HandTo(heir) => std::slice::from_ref(heir),
-        _ => &[],
-    });
-    of_task.chain(&assignment.partners).chain(&assignment.voters).copied().collect()
 }

@@ -1,6 +1,6 @@
 //! This node's replica of one council: a [`RaftNode`], with the clock, disk and network that drive it.
 //!
-//! - `leader.rs` is the leader's loop, and `reconfiguration.rs` and `snapshots.rs` are its other work.
+//! - `leader.rs` is the leader's loop, and `polling.rs`, `reconfiguration.rs` and `snapshots.rs` are its other work.
 //! - `commit.rs` is how a save is committed, and `requests.rs` has the leader's other answers.
 //! - `marking.rs` has the witnesses confirm what Raft has committed. Nothing is answered from any other state.
 //! - `validation.rs` checks what other replicas send, and `cross_checks.rs` answers for a
@@ -36,6 +36,7 @@ mod leader;
 
 mod marking;
 mod neglect;
+mod polling;
 mod reconfiguration;
 mod requests;
 
