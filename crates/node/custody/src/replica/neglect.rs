@@ -12,10 +12,10 @@ use hivemesh_ids::{PartId, PeerId};
 use rand::seq::IteratorRandom as _;
 
 use super::{Replica, ReplicaState};
-use crate::limits::{CALL_TIME, LEADER_MISSED, MEMBERS_MAX, TICK};
+use crate::limits::{CALL_TIME, HOLDERS_MAX, LEADER_MISSED, MEMBERS_MAX, TICK};
 use crate::snapshots::SnapshotId;
 use crate::state_machine::{CouncilState, PartRecord};
-use crate::wire::{AskGiven, Unseat};
+use crate::wire::{AskGiven, Ping, Unseat};
 
 /// The pause between two calls of [`Replica::watch_leader`].
 pub const LEADER_WATCHED_EVERY: Duration = Duration::from_secs(15);
@@ -50,8 +50,8 @@ struct Complaints {
 
 struct Look {
     leader: PeerId,
-    /// A part that may be unrun, and its recorded owner.
-    suspected: Option<(PartId, Option<PeerId>)>,
+    /// A part that may be unrun.
+    suspected: Option<(PartId, PartRecord)>,
     /// A shard of which complaints are ignored.
     ignored: Option<PartId>,
 }
@@ -102,11 +102,8 @@ impl Replica {
     pub async fn watch_leader(self: &Arc<Self>, free_bytes: Option<u64>) -> Option<()> {
         let Look { leader, suspected, ignored } = self.look(free_bytes)?;
         let unrun = match suspected {
-            Some((part, Some(owner))) => {
-                let is_given = self.directory.call(owner, &AskGiven { part }, CALL_TIME).await == Ok(true);
-                (!is_given).then_some(part)
-            }
-            suspected => suspected.map(|(part, _)| part),
+            Some((part, record)) => self.is_left_unrun(part, &record).await.then_some(part),
+            None => None,
         };
         let unrun = {
             let neglect = &mut self.state.lock().neglect;
@@ -115,6 +112,16 @@ impl Replica {
             neglect.unrun.filter(|&(_, looks)| looks >= LOOKS_MIN).map(|(part, _)| part)
         };
         self.unseat(leader, &format!("part {}", unrun.or(ignored)?.0)).await
+    }
+
+    /// An honest leader leaves a part with its silent owner while no holder answers either.
+    async fn is_left_unrun(&self, part: PartId, record: &PartRecord) -> bool {
+        let Some(owner) = record.owner else { return true };
+        if self.directory.call(owner.peer, &AskGiven { part }, CALL_TIME).await == Ok(true) {
+            return false;
+        }
+        let Some(saved) = &record.saved else { return true };
+        self.directory.ask_any(saved.holders.clone(), HOLDERS_MAX, &Ping, |_, ()| Some(())).await.is_some()
     }
 
     /// The leader, if this replica is a voter that has just heard from one.
@@ -144,10 +151,11 @@ impl Replica {
         let unsaved = council_state.records.iter().filter(|&(&part, record)| {
             fits(part) && !record.is_imported() && unsaved_for(part) >= UNSAVED_MIN
         });
-        let unsaved = unsaved.map(|(&part, record)| (part, record.owner.map(|owner| owner.peer)));
+        let unsaved = unsaved.map(|(&part, record)| (part, record));
         let suspected = (unsaved.clone().find(|&(part, _)| neglect.unrun.is_some_and(|one| one.0 == part)))
-            .or_else(|| unsaved.clone().find(|(_, owner)| owner.is_none()))
-            .or_else(|| unsaved.choose(&mut self.world().rng()));
+            .or_else(|| unsaved.clone().find(|(_, record)| record.owner.is_none()))
+            .or_else(|| unsaved.choose(&mut self.world().rng()))
+            .map(|(part, record)| (part, record.clone()));
         let ignored = neglect.ignored_shard(council_state, unsaved_for).filter(|&part| fits(part));
         Some(Look { leader, suspected, ignored })
     }

@@ -71,3 +71,17 @@ fn councils_that_share_too_little_room_keep_their_leaders() {
         assert!(swarm.served().len() < 30);
     });
 }
+
+#[test]
+fn a_leader_stays_while_a_part_waits_for_its_owner_and_all_its_holders() {
+    run(945, async |bed| {
+        let swarm = Swarm::training(bed, 12, 12).await;
+        swarm.wait(30).await;
+        swarm.rest().await;
+        let leader = swarm.voters()[0];
+        swarm.kill(
+            &swarm.parts().map(|part| swarm.holders(part)).find(|away| !away.contains(&leader)).unwrap(),
+        );
+        assert_eq!(watch_leaders(&swarm, 400).await, (0, 0));
+    });
+}
