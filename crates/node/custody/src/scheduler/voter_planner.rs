@@ -323,7 +323,7 @@ impl VoterPlanner {
         let uplink = members.live(self.me).map(|mine| mine.uplink_bytes_per_s);
         let thin_uplink = uplink.filter(|&uplink| uplink < needed && self.tenure >= LEADER_TENURE_MIN);
         let able = fit.into_iter().filter(|&(replica, peer, report)| {
-            (has_backlog || thin_uplink.is_some_and(|uplink| report.uplink_bytes_per_s > 2 * uplink))
+            (has_backlog || thin_uplink.is_some_and(|uplink| report.uplink_bytes_per_s > uplink * 3 / 2))
                 && is_caught_up(replica)
                 && members.silence(peer) < MEMBER_LATE
                 && !self.unseated.contains(&peer)
@@ -375,9 +375,9 @@ fn a_leader_whose_uplink_is_too_thin_for_its_members_passes_the_lead_to_a_much_f
         let planner = VoterPlanner { tenure: LEADER_TENURE_MIN, ..VoterPlanner::new(0, 3, peer(0)) };
         configuration.peer(planner.relief(&configuration, &members, |_| true)?)
     };
-    assert_eq!(successor(500, [3, 5, 10]), Some(peer(2)));
+    assert_eq!(successor(500, [3, 4, 10]), Some(peer(2)));
     assert_eq!(
-        [successor(500, [3, 5, 5]), successor(500, [10, 50, 50]), successor(64, [3, 50, 50])],
+        [successor(500, [3, 4, 4]), successor(500, [10, 50, 50]), successor(64, [3, 50, 50])],
         [None; 3]
     );
 }
