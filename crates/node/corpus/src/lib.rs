@@ -19,7 +19,7 @@ mod working_set;
 
 pub use availability::Machine;
 pub use batches::{Batches, FileBatches};
-pub use manifest::{Attachment, Manifest, Source, TooLarge, VolumeStorage};
+pub use manifest::{Attachment, Manifest, SOURCES_MAX, Source, TooLarge, VolumeStorage};
 pub use mix::{Mix, SourceShare};
 pub use piece::{Digest, Piece, is_piece};
 pub use store::{CorpusStatus, CorpusStore, CorpusStoreConfig, Replication};

@@ -17,7 +17,7 @@ use crate::{Digest, Piece};
 const FORMAT: Format<Manifest> = Format::new("manifest", 3).reading_older(from_version_1);
 pub(crate) const INDEX: Format<Vec<Digest>> = Format::new("index", 1);
 /// Each source costs a trainer a working set.
-pub(crate) const SOURCES_MAX: usize = 16;
+pub const SOURCES_MAX: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -32,13 +32,23 @@ pub struct Manifest {
     pub sources: Vec<Source>,
     /// The token that ends each document. Manifests of version 1 didn't say.
     pub end_of_text: Option<u32>,
+    /// Where each source's share of the held-out text ends, in bytes. Empty if that text is not from the sources.
+    pub held_out_ends: Vec<u32>,
 }
 
 fn from_version_1(_: u16, body: &[u8]) -> Option<Manifest> {
     let (token_bytes, piece_bytes, pieces, [tokenizer, text, tokens], sources): (_, _, _, [_; 3], _) =
         postcard::from_bytes(body).ok()?;
     let attachments = [tokenizer, text, tokens, 0..0];
-    Some(Manifest { token_bytes, piece_bytes, pieces, attachments, sources, end_of_text: None })
+    Some(Manifest {
+        token_bytes,
+        piece_bytes,
+        pieces,
+        attachments,
+        sources,
+        end_of_text: None,
+        held_out_ends: Vec::new(),
+    })
 }
 
 /// Who keeps a volume.
@@ -102,6 +112,7 @@ impl Manifest {
             attachments,
             sources,
             end_of_text: None,
+            held_out_ends: Vec::new(),
         }
     }
 
@@ -162,6 +173,7 @@ impl Manifest {
             && manifest.pieces.len() <= PIECES_MAX
             && manifest.attachments.iter().all(is_listed)
             && manifest.sources.len() <= SOURCES_MAX
+            && manifest.held_out_ends.len() <= manifest.sources.len()
             && manifest.sources.iter().all(is_valid);
         if is_valid { Ok(manifest) } else { Err(Unreadable::Damaged) }
     }

@@ -14,7 +14,7 @@ use hivemesh_run::{Invite, OrderSet, RunFile, Schedule};
 use hivemesh_world::{Socket, Task, World};
 
 use crate::order_gossip::OrderGossip;
-use crate::progress::{Progress, ScoreGossip, count, median};
+use crate::progress::{Figures, Point, Progress, ScoreGossip, count, median};
 use crate::{JoinError, Profile, bootstrap};
 
 /// A pure client gives up after two attempts at each address. A node never does.
@@ -113,6 +113,11 @@ impl Guest {
         let curve = self.curve.as_ref()?;
         self.orders.exchange(1).await;
         curve.pull(true).await.then(|| curve.progress(&self.run, &self.orders, None))
+    }
+
+    /// Every point that [`Self::progress`] has fetched, undone or not.
+    pub fn history(&self) -> Vec<(Point, Option<Figures>)> {
+        self.curve.as_deref().map(ScoreGossip::history).unwrap_or_default()
     }
 
     /// The median of a few members' counts of the swarm's tokens. The curve's is minutes old, and stands in if they have none.

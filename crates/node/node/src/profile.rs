@@ -29,9 +29,12 @@ pub struct Profile {
     pub answers: u64,
     pub online_s: u64,
     pub tokens_per_s: f32,
+    /// Whether it has given experts up, because its answers came too late.
+    pub sheds_experts: bool,
+    pub uplink_bytes_per_s: u64,
     /// Its count of the whole swarm's tokens.
     pub swarm_tokens: Option<u64>,
-    /// The parts that it runs, each with the share of its capacity that the part uses.
+    /// The parts that it runs, each with the share of its uplink that the part uses.
     pub loads: Vec<(PartId, f32)>,
     /// Its training loss, oldest first.
     pub curve: Vec<LossPoint>,

@@ -33,6 +33,7 @@ mod page;
 mod passphrase;
 mod portmap;
 mod progress;
+mod stall;
 mod status;
 mod suspects;
 mod tensorboard;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::progress::{loss_in_words, loss_warning, tokens_in_words};
 use crate::suspects;
-use crate::volunteer::{Hours, Limits, UsageTotals};
+use crate::volunteer::{Hours, Limits, RollCall, UsageTotals};
 use crate::waiting::{Abandoned, Lost, Waiting};
 use crate::words::{self, count, plural};
 
@@ -98,6 +98,8 @@ pub struct Status {
     pub shortfalls: Vec<String>,
     /// For the organiser: whether the corpus still needs this machine, in words.
     pub corpus_advice: Option<String>,
+    /// On the organiser's node.
+    pub members: Option<RollCall>,
     pub limits: Limits,
     pub totals: UsageTotals,
     pub memory_bytes: u64,
@@ -374,6 +376,7 @@ impl fmt::Display for Status {
                 .iter()
                 .try_for_each(|loss| writeln!(f, "held out  {loss}"))?;
         }
+        self.members.iter().try_for_each(|members| writeln!(f, "members   {members}"))?;
         writeln!(f, "node      {}", format!("{} {}", self.name, self.id).trim())?;
         writeln!(
             f,

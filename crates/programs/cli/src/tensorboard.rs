@@ -13,7 +13,17 @@ struct Event {
     file_version: Option<String>,
     #[prost(message, optional, tag = "5")]
     summary: Option<Summary>,
+    #[prost(message, optional, tag = "7")]
+    session_log: Option<SessionLog>,
 }
+
+#[derive(Message)]
+struct SessionLog {
+    #[prost(int32, tag = "1")]
+    status: i32,
+}
+
+const SESSION_START: i32 = 1;
 
 #[derive(Message)]
 struct Summary {
@@ -38,10 +48,16 @@ pub fn header(unix_s: u64) -> Vec<u8> {
     })
 }
 
-pub fn scalars<'a>(unix_s: u64, step: u64, scalars: impl Iterator<Item = (&'a str, f32)>) -> Vec<u8> {
-    let values = scalars.map(|(tag, value)| Value { tag: tag.into(), simple_value: Some(value) }).collect();
+/// Has TensorBoard forget all that it has read from this step on.
+pub fn restart(unix_s: u64, step: u64) -> Vec<u8> {
+    let session_log = Some(SessionLog { status: SESSION_START });
+    record(&Event { wall_time: unix_s as f64, step: step as i64, session_log, ..Event::default() })
+}
+
+pub fn scalars(unix_s: u64, step: u64, scalars: impl Iterator<Item = (String, f32)>) -> Vec<u8> {
+    let values = scalars.map(|(tag, value)| Value { tag, simple_value: Some(value) }).collect();
     let summary = Some(Summary { values });
-    record(&Event { wall_time: unix_s as f64, step: step as i64, file_version: None, summary })
+    record(&Event { wall_time: unix_s as f64, step: step as i64, summary, ..Event::default() })
 }
 
 fn record(event: &Event) -> Vec<u8> {

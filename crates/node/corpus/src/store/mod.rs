@@ -267,6 +267,11 @@ impl CorpusStore {
         Token::FORMAT.decode(&file).ok()
     }
 
+    /// See [`Manifest::held_out_ends`](crate::Manifest::held_out_ends).
+    pub fn held_out_ends(&self) -> Vec<u32> {
+        self.inner.corpus().map(|corpus| corpus.manifest.held_out_ends.clone()).unwrap_or_default()
+    }
+
     pub fn status(&self) -> CorpusStatus {
         let inner = &self.inner;
         let Some(corpus) = inner.corpus() else {

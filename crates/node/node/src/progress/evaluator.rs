@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hivemesh_corpus::Token;
+use hivemesh_corpus::{CorpusStore, Token};
 use hivemesh_model::Batch;
 use hivemesh_net::Identity;
 use hivemesh_run::OrderSet;
 
-use super::ScoreGossip;
-use super::scores::{Details, HeldOutLoss, SCORERS, Score, distance};
+use super::scores::{Details, HeldOutLoss, SCORERS, Score, distance, is_sane};
+use super::{Figures, ScoreGossip};
 use crate::Node;
 
 /// About a step, so that a batch asks no more of the link or of memory.
@@ -25,6 +25,22 @@ struct EvalSet {
 }
 
 impl EvalSet {
+    /// One for each source whose text ends at one of `ends`, in bytes. They share `tokens` by their lengths.
+    fn of_sources(text: &[Token], ends: &[u32], tokens: usize, context: usize) -> Vec<Option<Self>> {
+        let (mut texts, mut offset) = (vec![Vec::new(); ends.len().max(1)], 0);
+        let last = texts.len() - 1;
+        for &token in text {
+            texts[ends.partition_point(|&end| end <= offset).min(last)].push(token);
+            offset = offset.saturating_add(token.bytes);
+        }
+        let share = |own: &[Token]| tokens.saturating_mul(own.len()).div_ceil(text.len().max(1));
+        texts.iter().map(|own| Self::of(own, share(own), context)).collect()
+    }
+
+    fn tokens(&self) -> f32 {
+        self.batches.iter().map(Batch::tokens).sum::<usize>() as f32
+    }
+
     fn of(text: &[Token], tokens: usize, context: usize) -> Option<Self> {
         let length = context.min(text.len().checked_sub(1).filter(|&length| length > 0)?);
         let count = tokens.div_ceil(length).min((text.len() - 1) / length);
@@ -51,7 +67,7 @@ pub(crate) struct Evaluator {
 impl Evaluator {
     pub async fn run(self) {
         let (world, every_s) = (self.node.net().world(), self.curve.validation.every_s);
-        let (mut eval_set, mut tokens_before) = (None, None);
+        let (mut eval_sets, mut tokens_before) = (Vec::new(), None);
         loop {
             let interval = self.curve.interval() + 1;
             world.sleep(Duration::from_secs(interval * every_s).saturating_sub(self.curve.unix_time())).await;
@@ -68,8 +84,9 @@ impl Evaluator {
             }
             world.meter().count("scores", "", 1);
             let (baseline, was_whole) = (self.node.orders(OrderSet::baseline), self.is_whole());
-            let loss = self.loss(&mut eval_set).await;
-            let details = Some(Details { baseline, is_whole: was_whole && self.is_whole() });
+            let (loss, source_bits) = self.loss(&mut eval_sets).await.unzip();
+            let figures = self.figures(source_bits.filter(|all| all.len() > 1).unwrap_or_default());
+            let details = Some(Details { baseline, is_whole: was_whole && self.is_whole(), figures });
             let tokens = tokens.midpoint(self.node.counted_tokens().unwrap_or(tokens));
             let score =
                 Score { interval, tokens, loss, details }.sign(&self.identity, self.node.net().certificate());
@@ -90,15 +107,39 @@ impl Evaluator {
         client.available_experts().len() as f32 >= WHOLE_SHARE * client.spec().experts() as f32
     }
 
-    async fn loss(&self, eval_set: &mut Option<EvalSet>) -> Option<HeldOutLoss> {
-        let trainer = self.node.trainer().filter(|_| self.node.wants_to_train())?;
-        if eval_set.is_none() {
-            let context = self.node.run().model.context;
-            *eval_set = EvalSet::of(&self.text().await?, self.curve.validation.tokens, context);
+    fn figures(&self, source_bits: Vec<Option<f32>>) -> Figures {
+        let (node, progress) = (&self.node, self.node.progress());
+        let trainer = node.trainer().filter(|_| node.wants_to_train() && !progress.has_stopped());
+        let in_touch = node.dht().peers().into_iter().filter(|&peer| !node.net().is_silent(peer)).count();
+        Figures {
+            training_bits: trainer
+                .and_then(|trainer| trainer.status().bits_per_token)
+                .filter(|&bits| is_sane(bits)),
+            rate: node.orders(OrderSet::rate_scale) * progress.rate,
+            // A routing table has every member of a small swarm, and a trainer calls nearly all of a large one.
+            members: node.client().hosts().max(in_touch + 1) as u32,
+            source_bits,
         }
-        let EvalSet { batches, bytes_per_token } = eval_set.as_ref()?;
-        let bits_per_token = trainer.score(batches).await?;
-        Some(HeldOutLoss { bits_per_token, bits_per_byte: bits_per_token / bytes_per_token })
+    }
+
+    /// The loss on all of the text, and that on each source's.
+    async fn loss(&self, eval_sets: &mut Vec<Option<EvalSet>>) -> Option<(HeldOutLoss, Vec<Option<f32>>)> {
+        let trainer = self.node.trainer().filter(|_| self.node.wants_to_train())?;
+        if eval_sets.is_empty() {
+            let (text, context) = (self.text().await?, self.node.run().model.context);
+            let ends = self.node.corpus().filter(|_| self.held_out.is_none()).map(CorpusStore::held_out_ends);
+            *eval_sets =
+                EvalSet::of_sources(&text, &ends.unwrap_or_default(), self.curve.validation.tokens, context);
+        }
+        let (mut source_bits, mut bits, mut tokens, mut bytes) = (vec![None; eval_sets.len()], 0.0, 0.0, 0.0);
+        for (set, own_bits) in eval_sets.iter().zip(&mut source_bits) {
+            let Some(set) = set else { continue };
+            bits += *own_bits.insert(trainer.score(&set.batches).await?) * set.tokens();
+            (tokens, bytes) = (tokens + set.tokens(), bytes + set.tokens() * set.bytes_per_token);
+        }
+        (tokens > 0.0).then(|| {
+            (HeldOutLoss { bits_per_token: bits / tokens, bits_per_byte: bits / bytes }, source_bits)
+        })
     }
 
     async fn text(&self) -> Option<Arc<[Token]>> {
@@ -119,4 +160,12 @@ fn the_eval_set_spans_the_text_in_batches_of_a_steps_size() {
     assert_eq!(eval_set.bytes_per_token, 4.0);
     assert_eq!(EvalSet::of(&text[..3], 4000, 64).unwrap().batches, [Batch::new(vec![0, 1, 2], 2)]);
     assert!(EvalSet::of(&text[..1], 4000, 64).is_none());
+}
+
+#[test]
+fn each_source_is_scored_on_its_own_text() {
+    let text = [[Token { id: 1, bytes: 2 }; 5], [Token { id: 2, bytes: 3 }; 5]].concat();
+    let sets = EvalSet::of_sources(&text, &[10, 10, 25], 4, 2).into_iter().map(|set| Some(set?.batches));
+    let batch_of = |id| Some(vec![Batch::new(vec![id; 3], 2)]);
+    assert_eq!(Vec::from_iter(sets), [batch_of(1), None, batch_of(2)]);
 }

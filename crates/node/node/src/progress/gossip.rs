@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use super::scores::{INTERVALS_MAX, SCORERS, Scores, SignedScore, from_version_1};
-use super::{Point, Progress, divergence};
+use super::{Figures, Point, Progress, divergence};
 use crate::order_gossip::OrderGossip;
 use crate::state_file::StateFile;
 
@@ -84,6 +84,15 @@ impl ScoreGossip {
     pub fn points(&self) -> Vec<Point> {
         let members = self.dht.peers().len();
         self.scores.lock().points(self.validation.every_s, members)
+    }
+
+    /// Every point, undone or not.
+    pub fn history(&self) -> Vec<(Point, Option<Figures>)> {
+        let (points, scores) = (self.points(), self.scores.lock());
+        points
+            .into_iter()
+            .map(|point| (point, scores.figures(point.unix_s / self.validation.every_s)))
+            .collect()
     }
 
     /// `counted` is this node's own count of the swarm's tokens.

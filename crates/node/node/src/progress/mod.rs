@@ -3,6 +3,7 @@
 pub(crate) mod count;
 mod divergence;
 mod evaluator;
+mod figures;
 mod gossip;
 mod scores;
 
@@ -10,6 +11,7 @@ use hivemesh_run::Schedule;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use evaluator::Evaluator;
+pub use figures::Figures;
 pub(crate) use gossip::ScoreGossip;
 pub use gossip::stored_curve;
 pub(crate) use scores::median;
@@ -57,7 +59,7 @@ impl Progress {
     /// Without a count of the node's own, the curve's last will do.
     pub(crate) fn new(schedule: Schedule, counted: Option<u64>, mut curve: Vec<Point>) -> Self {
         let tokens = counted.or(curve.last().map(|point| point.tokens));
-        drop_undone(&mut curve);
+        take_undone(&mut curve, |point| point.tokens);
         let tokens_per_s = speed(&curve);
         let left = schedule.tokens.zip(tokens).map(|(planned, done)| planned.saturating_sub(done));
         Self {
@@ -95,15 +97,15 @@ impl Progress {
     }
 }
 
-/// A point was undone if a later one has fewer tokens.
-fn drop_undone(curve: &mut Vec<Point>) {
+/// Removes the points that were undone, and returns them. Those are the ones after which another has fewer tokens.
+pub fn take_undone<T>(curve: &mut Vec<T>, tokens: impl Fn(&T) -> u64) -> Vec<T> {
     let mut least = u64::MAX;
-    curve.reverse();
-    curve.retain(|point| {
-        least = least.min(point.tokens);
-        point.tokens == least
+    let (standing, undone): (Vec<_>, Vec<_>) = curve.drain(..).rev().partition(|point| {
+        least = least.min(tokens(point));
+        tokens(point) == least
     });
-    curve.reverse();
+    curve.extend(standing.into_iter().rev());
+    undone.into_iter().rev().collect()
 }
 
 fn speed(curve: &[Point]) -> Option<f64> {

@@ -10,8 +10,8 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::{Certificate, Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
 
-use super::Point;
 use super::divergence::Reading;
+use super::{Figures, Point};
 
 const DOMAIN: &str = "hivemesh score";
 
@@ -36,6 +36,7 @@ pub struct Details {
     pub baseline: u64,
     /// Whether nearly all experts were in reach.
     pub is_whole: bool,
+    pub figures: Figures,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,7 +77,7 @@ impl Score {
 
     fn is_sane(&self) -> bool {
         let mut numbers = self.loss.iter().flat_map(|loss| [loss.bits_per_token, loss.bits_per_byte]);
-        numbers.all(|bits| (0.0..1e6).contains(&bits))
+        numbers.all(is_sane) && self.details.as_ref().is_none_or(|details| details.figures.is_sane())
     }
 }
 
@@ -213,6 +214,12 @@ impl Scores {
         self.0.iter().filter_map(reading).collect()
     }
 
+    /// `None` for an interval that an earlier release scored.
+    pub fn figures(&self, interval: u64) -> Option<Figures> {
+        let details = self.0.get(&interval)?.values().flat_map(|signed| &signed.score.details);
+        Figures::median_of(&Vec::from_iter(details.map(|details| &details.figures)))
+    }
+
     /// The one member that has ever given a loss, if there is no other.
     pub fn only_trainer(&self) -> Option<PeerId> {
         let mut scorers =
@@ -227,6 +234,11 @@ impl Scores {
             scores.len() > 1 || scores.values().any(|signed| signed.scorer == own)
         })
     }
+}
+
+/// Of a loss or a rate.
+pub fn is_sane(number: f32) -> bool {
+    (0.0..1e6).contains(&number)
 }
 
 /// It has a loss only if `loss_quorum` of the scores have one.

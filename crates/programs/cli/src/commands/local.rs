@@ -105,12 +105,21 @@ pub fn members(args: Args) -> Result<()> {
         sleep(TICK);
         view = control.get("swarm")?;
     }
-    let mut table =
-        format!("{:<64}  {:>7} {:>8} {:>5}  protocol  name\n", "id", "tokens", "answers", "parts");
+    let mut table = format!(
+        "{:<64}  {:>7} {:>8} {:>5}  protocol  tokens/s  state     name\n",
+        "id", "tokens", "answers", "parts"
+    );
     for member in &view.members {
         let (tokens, answers) = (words::count(member.tokens as f64), words::count(member.answers as f64));
+        let speed = words::count(member.tokens_per_s.into());
+        let state = match member.online {
+            true if member.too_slow => "too-slow",
+            true => "online",
+            false if member.unasked => "unasked",
+            false => "offline",
+        };
         table += &format!(
-            "{}  {tokens:>7} {answers:>8} {:>5}  {:>8}  {}\n",
+            "{}  {tokens:>7} {answers:>8} {:>5}  {:>8}  {speed:>8}  {state:<8}  {}\n",
             member.id, member.parts, member.protocol, member.name
         );
     }

@@ -15,6 +15,7 @@ mod limits;
 mod machine;
 mod memory;
 mod progress;
+mod roll_call;
 mod signals;
 mod supervisor;
 mod swarm_view;
@@ -42,6 +43,7 @@ pub use life::within;
 pub use limits::{LimitChanges, LimitFlags, Limits};
 pub use machine::machine_id;
 pub use progress::show_progress;
+pub use roll_call::RollCall;
 pub use signals::handle_signals;
 pub use supervisor::{NodePlan, supervise};
 pub use swarm_view::SwarmView;
@@ -57,6 +59,7 @@ use usage::UsageTracker;
 
 use crate::compatibility;
 use crate::home::{Home, Settings};
+use crate::stall::{Stall, idle_warning};
 use crate::status::{Phase, Rest, Status};
 use crate::waiting::{Abandoned, Lost, Waiting};
 
@@ -78,6 +81,8 @@ struct VolunteerState {
     card_demand: CardDemand,
     recent_use: RecentUse,
     phase: Phase,
+    /// Of the whole swarm's count of tokens.
+    stall: Stall,
     /// From when a life has joined until it ends.
     node: Option<Node>,
     refusal: Option<DialError>,
@@ -122,6 +127,17 @@ impl VolunteerState {
             .or_else(|| self.reason_to_wait())
     }
 
+    /// A run without a corpus waits for others' trainers as a matter of course.
+    fn idle_warning(&mut self, status: Option<&NodeStatus>) -> Option<String> {
+        let should_train = |node: &NodeStatus| {
+            !node.run_paused && !node.progress.has_stopped() && node.custody.gathering.is_none()
+        };
+        let tokens = status.and_then(|node| node.progress.tokens).unwrap_or(0);
+        let stalled = self.stall.note(Instant::now(), tokens, !status.is_some_and(should_train));
+        let run = Some(self.node.as_ref()?.run()).filter(|run| run.data.is_some())?;
+        idle_warning(stalled, run.validation()?)
+    }
+
     fn reason_to_wait(&self) -> Option<Rest> {
         let Limits { hours, idle_minutes, .. } = self.settings.limits;
         if let Some(hours) = hours.filter(|hours| !hours.allow_now(self.id)) {
@@ -148,6 +164,7 @@ impl Volunteer {
             usage: UsageTracker::open(home.usage_file(), calendar(&settings, id)),
             settings,
             phase: Phase::Joining { since: Instant::now() },
+            stall: Stall::default(),
             node: None,
             refusal: None,
             yielded_to: None,
@@ -203,7 +220,7 @@ impl Volunteer {
     }
 
     pub fn status(&self) -> Status {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         let mut status = Status {
             version: env!("CARGO_PKG_VERSION").into(),
             run: state.run_name.clone(),
@@ -224,6 +241,7 @@ impl Volunteer {
             arithmetic: state.node.as_ref().map(|_| state.arithmetic_in_words(&self.card)),
             limited_by: state.node.as_ref().map(|node| state.recent_use.bottleneck_in_words(Room::of(node))),
             troubles: state.usage.troubles(),
+            members: state.node.as_ref().and_then(|_| self.watcher.roll_call()),
             node: state.node.as_ref().map(Node::status),
             ..Status::default()
         };
@@ -238,6 +256,7 @@ impl Volunteer {
                 .extend(state.contention.in_words(state.settings.back_off, node.net().is_backing_off()));
         }
         status.explain(state.phase, state.refusal);
+        status.troubles.extend(state.idle_warning(status.node.as_ref()));
         status
             .troubles
             .extend(status.node.iter().flat_map(|node| compatibility::troubles(&node.compatibility)));

@@ -148,7 +148,11 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
         let invite = invite.clone();
         async move { address::resolved(&invite).await.map(|now| now.addresses().to_vec()).unwrap_or_default() }
     }));
-    life.world.spawn(volunteer.watcher.clone().watch(node.clone(), founds));
+    life.world.spawn(volunteer.watcher.clone().watch(
+        node.clone(),
+        founds,
+        volunteer.state.lock().settings.organiser_folder.is_some(),
+    ));
     {
         let mut state = volunteer.state.lock();
         (state.node, state.run_name, state.phase) =

@@ -1,4 +1,5 @@
-//! The whole swarm as the page shows it. All but the credit is gathered only while somebody is looking.
+//! The whole swarm as the page shows it. All but the credit and the organiser's roll call is gathered only while
+//! somebody is looking.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -12,11 +13,14 @@ use hivemesh_node::{CreditCounter, LossPoint, Node, Profile};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::roll_call::{ExpertTraffic, RollCall};
 use crate::limits::TICK;
 
 /// Members are asked for their profiles only while somebody has looked at the page this recently.
 const WATCHED_FOR: Duration = Duration::from_secs(20);
 const PROFILES_EVERY: Duration = Duration::from_secs(2);
+/// The pace on the organiser's node while nobody looks: about a call a second.
+const ROLL_CALL_EVERY: Duration = Duration::from_secs(30);
 const PROFILES_AT_ONCE: usize = 32;
 /// Members' profiles that are kept: twice as many as Open Loom's swarm has.
 const PROFILES_KEPT_MAX: usize = 8192;
@@ -57,6 +61,10 @@ pub struct MemberRow {
     pub has_duplicate: bool,
     pub me: bool,
     pub online: bool,
+    /// It is thought to be running, and has yet to be asked.
+    pub unasked: bool,
+    /// It can't keep up with an even share of the experts' calls.
+    pub too_slow: bool,
     /// This and `answers` are as other members counted them.
     pub tokens: u64,
     pub answers: u64,
@@ -71,7 +79,9 @@ pub struct PartRow {
     pub owner: Option<usize>,
     /// It has an owner, who was not silent when last asked.
     pub running: bool,
+    /// The share of its owner's uplink that its answers take, and their rate.
     pub load: f32,
+    pub bytes_per_s: f32,
     /// The holders of its last save: those that answer, those that don't, and those that have yet to be asked.
     pub copies: usize,
     pub copies_away: usize,
@@ -90,6 +100,7 @@ struct Seen {
     elder_curve: Option<(Instant, Vec<LossPoint>)>,
     survey: Vec<PartSurvey>,
     credit: Weak<CreditCounter>,
+    roll_call: Option<RollCall>,
 }
 
 struct Asked {
@@ -159,10 +170,10 @@ impl Seen {
 }
 
 impl SwarmWatcher {
-    pub async fn watch(self: Arc<Self>, node: Node, founds: bool) {
+    pub async fn watch(self: Arc<Self>, node: Node, founds: bool, is_organisers: bool) {
         let credit = CreditCounter::new(node.clone());
         self.0.lock().credit = Arc::downgrade(&credit);
-        join3(credit.run(founds), self.collect_profiles(&node), self.survey(&node)).await;
+        join3(credit.run(founds), self.collect_profiles(&node, is_organisers), self.survey(&node)).await;
     }
 
     async fn watched(&self) {
@@ -171,9 +182,11 @@ impl SwarmWatcher {
         }
     }
 
-    async fn collect_profiles(&self, node: &Node) {
+    async fn collect_profiles(&self, node: &Node, calls_roll: bool) {
         loop {
-            self.watched().await;
+            if tokio::time::timeout(ROLL_CALL_EVERY, self.watched()).await.is_err() && !calls_roll {
+                continue;
+            }
             let (stalest, longest_member) = {
                 let seen = self.0.lock();
                 let mut members = Vec::from_iter(seen.members(node));
@@ -186,6 +199,8 @@ impl SwarmWatcher {
             };
             let peers: BTreeSet<_> = stalest.chain(longest_member).collect();
             join(join_all(peers.into_iter().map(ask)), tokio::time::sleep(PROFILES_EVERY)).await;
+            let mut seen = self.0.lock();
+            seen.roll_call = calls_roll.then(|| RollCall::of(&SwarmView::of(&seen, node).members));
         }
     }
 
@@ -207,10 +222,19 @@ impl SwarmWatcher {
         self.0.lock().too_old(node)
     }
 
+    pub fn roll_call(&self) -> Option<RollCall> {
+        self.0.lock().roll_call.clone()
+    }
+
     pub fn view(&self, node: Option<&Node>) -> SwarmView {
         let mut seen = self.0.lock();
         seen.watch(Instant::now());
-        let Some(node) = node else { return SwarmView::default() };
+        node.map(|node| SwarmView::of(&seen, node)).unwrap_or_default()
+    }
+}
+
+impl SwarmView {
+    fn of(seen: &Seen, node: &Node) -> Self {
         let (me, own, spec) = (node.net().id(), node.profile(), &node.run().model);
 
         let others = seen
@@ -232,13 +256,19 @@ impl SwarmWatcher {
         });
         let index: BTreeMap<_, _> =
             profiles.iter().enumerate().map(|(index, &(peer, ..))| (peer, index)).collect();
-        let loads: BTreeMap<(PeerId, PartId), f32> = profiles
+        let loads: BTreeMap<(PeerId, PartId), (f32, f32)> = profiles
             .iter()
             .flat_map(|&(peer, profile, _)| {
-                profile.loads.iter().map(move |&(part, load)| ((peer, part), load))
+                profile.loads.iter().map(move |&(part, load)| {
+                    ((peer, part), (load, load * profile.uplink_bytes_per_s as f32))
+                })
             })
             .collect();
 
+        let unasked =
+            BTreeSet::from_iter(seen.members(node).into_iter().filter(|peer| !seen.asked.contains_key(peer)));
+        let online = profiles.iter().filter(|&&(.., online)| online).map(|&(_, profile, _)| profile);
+        let usual = ExpertTraffic::usual(online, spec.experts());
         let member = |&(peer, profile, online): &(PeerId, &Profile, bool)| MemberRow {
             id: peer.to_string(),
             name: profile.name.clone(),
@@ -247,6 +277,8 @@ impl SwarmWatcher {
             has_duplicate: profile.has_duplicate,
             me: peer == me,
             online,
+            unasked: unasked.contains(&peer),
+            too_slow: online && usual.finds_too_slow(profile, spec.experts()),
             tokens: credit.get(&peer).map_or(0, |account| account.tokens_trained),
             answers: credit.get(&peer).map_or(0, |account| account.rows_answered),
             parts: if online { profile.loads.len() } else { 0 },
@@ -258,11 +290,15 @@ impl SwarmWatcher {
                 .filter(|&&peer| answers == if peer == me { Some(true) } else { seen.answers(peer) })
                 .count()
         };
+        let load = |owner: Option<PeerId>, part| {
+            owner.and_then(|owner| loads.get(&(owner, part)).copied()).unwrap_or_default()
+        };
         let part = |&PartSurvey { part, owner, ref saved }: &PartSurvey| PartRow {
             name: spec.part_name(part),
             owner: owner.and_then(|owner| index.get(&owner).copied()),
             running: owner.is_some_and(|owner| seen.asked.get(&owner).is_none_or(|asked| asked.answered)),
-            load: owner.and_then(|owner| loads.get(&(owner, part)).copied()).unwrap_or(0.0),
+            load: load(owner, part).0,
+            bytes_per_s: load(owner, part).1,
             copies: copies(saved, Some(true)),
             copies_away: copies(saved, Some(false)),
             copies_unchecked: copies(saved, None),
@@ -275,8 +311,8 @@ impl SwarmWatcher {
                 .collect()
         };
         let members: Vec<_> = profiles.iter().map(member).collect();
-        SwarmView {
-            unheard: seen.members(node).iter().filter(|peer| !seen.asked.contains_key(peer)).count(),
+        Self {
+            unheard: unasked.len(),
             outdated: seen.outdated(),
             too_old: seen.too_old(node),
             tokens_per_s: members.iter().map(|member| member.tokens_per_s).sum(),

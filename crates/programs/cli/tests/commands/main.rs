@@ -15,6 +15,7 @@ mod keys;
 mod lone_founder;
 mod mistakes;
 mod mix;
+mod monitor;
 mod monthly_cap;
 mod old_folders;
 mod organiser;

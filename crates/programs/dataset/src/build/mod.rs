@@ -185,6 +185,7 @@ impl BuildJob<'_> {
                 let (before, total) = (size(&file_lists[..index]), size(file_lists));
                 let tell = |done| progress(BuildProgress { done: before + done, total, is_first_pass: true });
                 state.held_out.extend(pipeline::find_end(self, files, &tell)?);
+                state.manifest.held_out_ends.push(state.held_out.len() as u32);
             }
         }
         let finished = state.reports.len() - usize::from(state.position.is_some());

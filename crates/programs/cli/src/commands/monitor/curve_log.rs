@@ -1,0 +1,232 @@
+//! The monitor's files. Their rows outlast the swarm's thinning of its curve.
+
+use std::collections::BTreeMap;
+use std::fs::{self, OpenOptions};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use hivemesh_node::{Figures, Point, take_undone};
+
+use crate::{files, tensorboard};
+
+/// The curve as it stands, and the rows that a rollback took out of it.
+const STANDING_FILE: &str = "progress.csv";
+const UNDONE_FILE: &str = "undone.csv";
+
+/// What follows `unix_s` and `tokens`, each with its tag in TensorBoard. Then comes one for each source.
+const COLUMNS: [(&str, Option<&str>); 7] = [
+    ("held_out_bits_per_token", Some("held_out/bits_per_token")),
+    ("held_out_bits_per_byte", Some("held_out/bits_per_byte")),
+    ("scorers", None),
+    ("tokens_per_s", Some("swarm/tokens_per_s")),
+    ("training_bits_per_token", Some("training/bits_per_token")),
+    ("rate", Some("training/rate")),
+    ("members", Some("swarm/members")),
+];
+
+#[derive(Clone, Debug, PartialEq)]
+struct Row {
+    unix_s: u64,
+    tokens: u64,
+    /// By column.
+    values: BTreeMap<usize, f32>,
+}
+
+impl Row {
+    fn new(point: Point, figures: Option<&Figures>, before: Option<&Self>) -> Self {
+        let Point { unix_s, tokens, bits_per_token, bits_per_byte, scorers } = point;
+        let speed =
+            |before: &Self| Some(tokens.checked_sub(before.tokens)? as f32 / (unix_s - before.unix_s) as f32);
+        let mut values = vec![bits_per_token, bits_per_byte, Some(scorers as f32), before.and_then(speed)];
+        if let Some(Figures { training_bits, rate, members, source_bits }) = figures {
+            values.extend([*training_bits, Some(*rate), Some(*members as f32)].iter().chain(source_bits));
+        }
+        Self {
+            unix_s,
+            tokens,
+            values: values
+                .into_iter()
+                .enumerate()
+                .filter_map(|(column, value)| Some((column, value?)))
+                .collect(),
+        }
+    }
+
+    fn parse(line: &str) -> Option<Self> {
+        let mut fields = line.split(',');
+        let (unix_s, tokens) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+        let filled = fields.enumerate().filter(|(_, field)| !field.is_empty());
+        let values =
+            filled.map(|(column, field)| Some((column, field.parse().ok()?))).collect::<Option<_>>()?;
+        Some(Self { unix_s, tokens, values })
+    }
+}
+
+fn header(columns: usize) -> String {
+    let sources = (1..).map(|number| format!("source_{number}_bits_per_token"));
+    let names = COLUMNS.iter().map(|(name, _)| name.to_string()).chain(sources).take(columns);
+    format!("unix_s,tokens,{}", Vec::from_iter(names).join(","))
+}
+
+/// Earlier releases wrote fewer columns.
+fn read_rows(path: &Path) -> Result<Vec<Row>> {
+    let parse = |text: String| {
+        let mut lines = text.trim_start_matches('\u{feff}').lines().filter(|line| !line.is_empty());
+        lines.next().filter(|&first| first == header(first.split(',').count().saturating_sub(2)))?;
+        lines.map(Row::parse).collect()
+    };
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        text => text
+            .ok()
+            .and_then(parse)
+            .with_context(|| format!("{} is not a monitor's; choose another folder", path.display())),
+    }
+}
+
+fn write_rows(path: &Path, rows: &[Row]) -> Result<()> {
+    let columns = rows
+        .iter()
+        .flat_map(|row| row.values.keys())
+        .map(|column| column + 1)
+        .fold(COLUMNS.len(), usize::max);
+    let mut text = header(columns) + "\n";
+    for Row { unix_s, tokens, values } in rows {
+        let fields = Vec::from_iter(
+            (0..columns).map(|column| values.get(&column).map(f32::to_string).unwrap_or_default()),
+        );
+        text += &format!("{unix_s},{tokens},{}\n", fields.join(","));
+    }
+    files::replace(path, text.as_bytes())
+}
+
+pub struct CurveLog {
+    dir: PathBuf,
+    events: PathBuf,
+    standing: Vec<Row>,
+    undone: Vec<Row>,
+}
+
+impl CurveLog {
+    pub fn open(dir: &Path) -> Result<Self> {
+        fs::create_dir_all(dir).map_err(|error| files::unwritable(dir, error))?;
+        let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let events = dir.join(format!("events.out.tfevents.{now_s}.hivemesh"));
+        let (standing, undone) = (read_rows(&dir.join(STANDING_FILE))?, read_rows(&dir.join(UNDONE_FILE))?);
+        write_rows(&dir.join(STANDING_FILE), &standing)?;
+        Ok(Self { dir: dir.into(), events, standing, undone })
+    }
+
+    /// A point is written as soon as it is seen, and again if late scores change it. `sources` are their names.
+    pub fn update(&mut self, history: &[(Point, Option<Figures>)], sources: &[String]) -> Result<()> {
+        let mut rows = BTreeMap::from_iter(
+            self.standing.iter().chain(&self.undone).map(|row| (row.unix_s, row.clone())),
+        );
+        for (point, figures) in history {
+            let before = rows.range(..point.unix_s).next_back().map(|(_, row)| row);
+            rows.insert(point.unix_s, Row::new(*point, figures.as_ref(), before));
+        }
+        let mut standing = Vec::from_iter(rows.into_values());
+        let undone = take_undone(&mut standing, |row| row.tokens);
+        // In this order, a monitor that is killed meanwhile loses no row.
+        if undone != self.undone {
+            write_rows(&self.dir.join(UNDONE_FILE), &undone)?;
+        }
+        if standing != self.standing {
+            self.append_events(&standing, sources)?;
+            write_rows(&self.dir.join(STANDING_FILE), &standing)?;
+        }
+        (self.standing, self.undone) = (standing, undone);
+        Ok(())
+    }
+
+    fn append_events(&self, standing: &[Row], sources: &[String]) -> Result<()> {
+        let same = standing.iter().zip(&self.standing).take_while(|(new, old)| new == old).count();
+        let Some(first) =
+            standing.get(same).into_iter().chain(self.standing.get(same)).min_by_key(|row| row.tokens)
+        else {
+            return Ok(());
+        };
+        let mut events = if self.events.exists() { Vec::new() } else { tensorboard::header(first.unix_s) };
+        if same < self.standing.len() {
+            events.extend(tensorboard::restart(first.unix_s, first.tokens));
+        }
+        let tag = |column: usize| match column.checked_sub(COLUMNS.len()) {
+            None => COLUMNS[column].1.map(String::from),
+            Some(source) => Some(format!(
+                "held_out_by_source/{} {}",
+                source + 1,
+                sources.get(source).map_or("", String::as_str)
+            )),
+        };
+        for Row { unix_s, tokens, values } in &standing[same..] {
+            let scalars = values.iter().filter_map(|(&column, &value)| Some((tag(column)?, value)));
+            events.extend(tensorboard::scalars(*unix_s, *tokens, scalars));
+        }
+        let file = OpenOptions::new().create(true).append(true).open(&self.events);
+        file.and_then(|mut file| file.write_all(&events))
+            .map_err(|error| files::unwritable(&self.events, error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OLD_HEADER: &str =
+        "unix_s,tokens,held_out_bits_per_token,held_out_bits_per_byte,scorers,tokens_per_s";
+
+    fn point(unix_s: u64, tokens: u64, bits: Option<f32>) -> (Point, Option<Figures>) {
+        (Point { unix_s, tokens, bits_per_token: bits, bits_per_byte: bits, scorers: 3 }, None)
+    }
+
+    fn lines(dir: &Path, name: &str) -> Vec<String> {
+        fs::read_to_string(dir.join(name)).unwrap().lines().map(String::from).collect()
+    }
+
+    #[test]
+    fn a_monitor_carries_on_an_earlier_releases_file_with_more_columns() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(STANDING_FILE), format!("{OLD_HEADER}\n10,50,2.5,2.5,3,\n20,100,,,3,5\n"))
+            .unwrap();
+        let figures =
+            Figures { training_bits: Some(1.5), rate: 0.5, members: 9, source_bits: vec![None, Some(4.0)] };
+        let history = [point(20, 100, None), (point(30, 150, Some(2.0)).0, Some(figures))];
+        for _ in 0..2 {
+            CurveLog::open(dir.path()).unwrap().update(&history, &[]).unwrap();
+        }
+        let header = format!(
+            "{OLD_HEADER},training_bits_per_token,rate,members,source_1_bits_per_token,source_2_bits_per_token"
+        );
+        assert_eq!(
+            lines(dir.path(), STANDING_FILE),
+            [&header, "10,50,2.5,2.5,3,,,,,,", "20,100,,,3,5,,,,,", "30,150,2,2,3,5,1.5,0.5,9,,4"]
+        );
+    }
+
+    #[test]
+    fn a_rollback_moves_the_undone_rows_aside_and_restarts_tensorboards_curve() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut log = CurveLog::open(dir.path()).unwrap();
+        log.update(&[point(10, 100, Some(3.0)), point(20, 200, Some(8.0)), point(30, 300, Some(9.0))], &[])
+            .unwrap();
+        log.update(&[point(40, 150, Some(2.0))], &[]).unwrap();
+        assert_eq!(lines(dir.path(), STANDING_FILE)[1..], ["10,100,3,3,3,,,,", "40,150,2,2,3,,,,"]);
+        assert_eq!(lines(dir.path(), UNDONE_FILE)[1..], ["20,200,8,8,3,10,,,", "30,300,9,9,3,10,,,"]);
+        let restart = tensorboard::restart(40, 150);
+        assert!(fs::read(&log.events).unwrap().windows(restart.len()).any(|bytes| bytes == restart));
+    }
+
+    #[test]
+    fn a_file_that_somebody_has_added_to_is_left_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        for text in [format!("{OLD_HEADER},mine\n"), format!("{OLD_HEADER}\n10,50,a note\n"), "a,b\n".into()]
+        {
+            fs::write(dir.path().join(STANDING_FILE), &text).unwrap();
+            assert!(CurveLog::open(dir.path()).is_err());
+            assert_eq!(fs::read_to_string(dir.path().join(STANDING_FILE)).unwrap(), text);
+        }
+    }
+}

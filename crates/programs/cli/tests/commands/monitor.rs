@@ -1,0 +1,104 @@
+//! How an organiser hears of trouble.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use parking_lot::Mutex;
+
+use super::*;
+
+/// A webhook on loopback. It fails the second post, which is the first after the greeting.
+struct MockWebhook {
+    url: String,
+    posts: Arc<Mutex<Vec<Value>>>,
+}
+
+impl MockWebhook {
+    fn start() -> Self {
+        let (listener, posts) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mutex<Vec<Value>>>::default());
+        let mock =
+            Self { url: format!("http://{}/hook", listener.local_addr().unwrap()), posts: posts.clone() };
+        let receive = move |Json(body)| {
+            let mut posts = posts.lock();
+            posts.push(body);
+            std::future::ready(if posts.len() == 2 {
+                StatusCode::BAD_GATEWAY
+            } else {
+                StatusCode::NO_CONTENT
+            })
+        };
+        listener.set_nonblocking(true).unwrap();
+        let serve = async move {
+            axum::serve(
+                tokio::net::TcpListener::from_std(listener)?,
+                Router::new().route("/hook", post(receive)),
+            )
+            .await
+        };
+        std::thread::spawn(|| {
+            tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve)
+        });
+        mock
+    }
+
+    fn count(&self, event: &str, is_over: bool) -> usize {
+        self.posts.lock().iter().filter(|post| post["event"] == event && post["over"] == is_over).count()
+    }
+}
+
+#[test]
+fn the_organiser_hears_that_saving_has_stopped_who_is_offline_and_that_it_is_over() {
+    let (workspace, webhook) = (Workspace::new(), MockWebhook::start());
+    fs::write(
+        workspace.path("noise"),
+        String::from_iter((0..20_000).map(|_| rand::random::<u32>().to_string() + "\n")),
+    )
+    .unwrap();
+    let invite = workspace.init("--data text:9 --data noise:1");
+    let mut nodes = vec![workspace.join("founder", "--key run --found")];
+    nodes
+        .extend(["ann", "bob"].map(|name| workspace.join(name, &format!("{invite} --port 0 --name {name}"))));
+    workspace.refuses("monitor logs --dir founder --webhook hooks.test/secret", "whole URL");
+    workspace.refuses(&format!("monitor logs --dir founder --webhook {}s", webhook.url), "404 Not Found");
+
+    workspace.run("order --key run rate 0.5");
+    workspace.run("order --key run snapshot");
+    let mut command = workspace.command(&format!("monitor logs --dir founder --webhook {}", webhook.url));
+    let log = File::create(workspace.path("monitor.log")).unwrap();
+    let process = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+    let _monitor = Node { workspace: &workspace, name: "monitor".into(), process };
+    until("the log has the training loss, the rate, the members and each source's loss", || {
+        let rows = fs::read_to_string(workspace.path("logs/progress.csv")).unwrap();
+        let last: Vec<f32> = rows.lines().last().unwrap().split(',').skip(6).flat_map(str::parse).collect();
+        matches!(last[..], [0.1..8.0, 0.5, 3.0, text, noise] if text + 1.0 < noise)
+    });
+    nodes[0].until("all are online", |status| status["members"]["online"] == 3);
+
+    nodes.truncate(1);
+    until("the webhook hears of it", || {
+        webhook.count("not_saving", false) > 0 && webhook.posts.lock().len() > 2
+    });
+    let posts = webhook.posts.lock().clone();
+    assert!(posts[0]["event"] == "watching" && posts[1] == posts[2], "a failed post is repeated: {posts:?}");
+    assert!(
+        posts[1]["text"].as_str().unwrap().starts_with("run: ") && posts[1]["content"] == posts[1]["text"]
+    );
+    nodes[0].until("two are offline", |status| status["members"]["offline"][1].is_string());
+    assert!(workspace.run("status --dir founder").contains("members   1 online; offline: "));
+    let members = workspace.run("members --dir founder");
+    assert!(members.contains("offline   ann") && members.contains("offline   bob"), "{members}");
+
+    nodes.extend(["ann", "bob"].map(|name| workspace.join(name, "")));
+    until("it hears that it is over", || webhook.count("not_saving", true) == 1);
+}
+
+#[test]
+fn a_run_in_which_nobody_trains_says_so() {
+    let workspace = Workspace::new();
+    workspace.init("--data text");
+    let founder = workspace.join("founder", "--key run --found --host-only");
+    founder.until("it warns", |status| status["troubles"].to_string().contains("the run is idle"));
+}
