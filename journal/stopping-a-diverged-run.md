@@ -37,6 +37,15 @@ Scoring each snapshot would mean fetching 12 GB. Keeping all that were there at 
 doubles the disk, for good if a new mix raises the loss for good. So one stays, chosen by its date. In a healthy run it is the
 newest, and costs nothing. It may have been taken during a spike from which the run then recovered.
 
+## On real processes
+
+Four nodes trained `tiny`, scored every 10 s, with a snapshot every 30 s that was kept for 60. At fifty times the usual rate the
+loss went 2.32, 3.73, 4.07, 5.14, 5.36, 5.17, and the organiser's node had stopped 49 s after the order. Three minutes on, the snapshot from 11 s before
+the order was the only old one. After a rollback to it the loss went on down from 2.32 to 2.21.
+
+That trial found two faults. A score that was taken during the rollback said 10.41, worse than the ruin, and stayed on the curve. And once
+the run had ended, an earlier snapshot was still called the best, because the last one is taken after the last score.
+
 ## Not shown
 
 The quarter, the half bit and the five readings are guesses. The worst rise that we have seen in a healthy run is

@@ -134,7 +134,7 @@ impl Guest {
     pub async fn best_until_s(&self) -> Option<u64> {
         let curve = self.curve.as_ref()?;
         curve.pull(true).await;
-        curve.best_until_s()
+        curve.best_until_s(self.schedule())
     }
 
     pub fn orders<T>(&self, reader: impl FnOnce(&OrderSet) -> T) -> T {

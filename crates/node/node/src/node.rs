@@ -260,7 +260,8 @@ impl Node {
         self.0.host.set_rate_scale(snapshot_orders.rate_scale * progress.rate);
         self.0.host.set_paused(paused || progress.has_stopped());
         snapshot_orders.last = self.last_snapshot(&progress);
-        snapshot_orders.best_until_s = self.0.curve.as_deref().and_then(ScoreGossip::best_until_s);
+        let schedule = self.orders(|set| set.schedule(self.0.run.schedule));
+        snapshot_orders.best_until_s = self.0.curve.as_ref().and_then(|curve| curve.best_until_s(schedule));
         let signed = self.0.orders.read(|set| postcard::to_stdvec(&set.signed_rollback()));
         self.0.custody.set_signed_rollback(signed.unwrap_or_default().into());
         self.0.custody.set_orders(snapshot_orders);

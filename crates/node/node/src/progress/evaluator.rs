@@ -68,9 +68,12 @@ impl Evaluator {
     pub async fn run(self) {
         let (world, every_s) = (self.node.net().world(), self.curve.validation.every_s);
         let (mut eval_sets, mut tokens_before) = (Vec::new(), None);
+        let last_rollback = || self.node.orders(OrderSet::snapshot_orders).rollback_number();
+        let mut rollback_before = last_rollback();
         loop {
             let interval = self.curve.interval() + 1;
             world.sleep(Duration::from_secs(interval * every_s).saturating_sub(self.curve.unix_time())).await;
+            let settled_rollback = std::mem::replace(&mut rollback_before, last_rollback());
             let Some(tokens) = self.node.counted_tokens() else { continue };
             // A swarm at rest has nothing new to score, once its curve shows where it stopped.
             let progress = self.node.progress();
@@ -84,7 +87,9 @@ impl Evaluator {
             }
             world.meter().count("scores", "", 1);
             let (baseline, was_whole) = (self.node.orders(OrderSet::baseline), self.is_whole());
-            let (loss, source_bits) = self.loss(&mut eval_sets).await.unzip();
+            // While parts go back, the mixture of old and new ones scores worse than either.
+            let loss = self.loss(&mut eval_sets).await.filter(|_| last_rollback() == settled_rollback);
+            let (loss, source_bits) = loss.unzip();
             let figures = self.figures(source_bits.filter(|all| all.len() > 1).unwrap_or_default());
             let details = Some(Details { baseline, is_whole: was_whole && self.is_whole(), figures });
             let tokens = tokens.midpoint(self.node.counted_tokens().unwrap_or(tokens));

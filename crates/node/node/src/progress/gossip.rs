@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use hivemesh_dht::Dht;
 use hivemesh_net::{Class, Net, Purpose, Rpc};
-use hivemesh_run::{OrderSet, RunFile, Validation};
+use hivemesh_run::{OrderSet, RunFile, Schedule, Validation};
 use hivemesh_world::Disk;
 use hivemesh_world::format::Format;
 use parking_lot::Mutex;
@@ -105,10 +105,13 @@ impl ScoreGossip {
     }
 
     /// When the model was last at its best. A swarm's only trainer is believed, since that can only keep a snapshot longer.
-    pub fn best_until_s(&self) -> Option<u64> {
+    pub fn best_until_s(&self, schedule: Schedule) -> Option<u64> {
         let scores = self.scores.lock();
         let believed = scores.only_trainer().unwrap_or(self.net.id());
-        divergence::best_until_s(&scores.readings(self.validation.every_s, believed, None))
+        let readings = scores.readings(self.validation.every_s, believed, None);
+        let (until_s, last) = (divergence::best_until_s(&readings)?, readings.last()?.point);
+        // A run that has ended at its best stays there, though it is no longer scored.
+        Some(if until_s == last.unix_s && schedule.has_ended(last.tokens) { u64::MAX } else { until_s })
     }
 
     pub fn last_sure_point(&self) -> Option<Point> {

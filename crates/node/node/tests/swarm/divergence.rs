@@ -53,6 +53,9 @@ fn a_diverged_run_stops_through_a_blackout_and_keeps_its_best_snapshot_for_a_rol
         machine.run(guest.roll_back(&swarm.organiser, best.id, false)).await.unwrap().unwrap();
         bed.sleep(seconds(30)).await;
         let progress = swarm.progress();
+        let ordered_s = guest.orders(|set| set.rolled_back_unix_s()).unwrap();
+        let first = progress.curve.iter().find(|point| point.unix_s > ordered_s).unwrap();
+        assert_eq!(first.bits_per_token, None, "parts may still have been going back");
         assert!(
             progress.divergence.is_none()
                 && progress.latest().unwrap().bits_per_token < latest.bits_per_token

@@ -34,6 +34,7 @@ impl Swarm {
         let (machine, guest) = self.guest().await;
         let kept = machine.run(guest.archive.snapshots()).await.unwrap().unwrap();
         assert!(kept.get(id).unwrap().is_complete());
+        assert!(machine.run(guest.best_until_s()).await.unwrap() >= Some(id.0), "the last is the best");
         machine.kill();
         id
     }
