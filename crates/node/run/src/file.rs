@@ -110,6 +110,14 @@ impl RunFile {
             *model = toml::Table::try_from(spec.map_err(|error| invalid(format!("[model]: {error}")))?)
                 .map_err(invalid)?;
         }
+        for key in ["tokens", "warm_up_tokens"] {
+            let value = file.get_mut("schedule").and_then(|schedule| schedule.get_mut(key));
+            if let Some(value) = value.filter(|value| !value.is_integer()) {
+                let count = crate::parse_count(&value.as_str().map_or(value.to_string(), String::from));
+                *value = (count.map_err(|error| invalid(format!("[schedule]: for {key}, {error}")))? as i64)
+                    .into();
+            }
+        }
         let run: Self = file.try_into().map_err(invalid)?;
         run.validate()?;
         Ok(run)
@@ -167,6 +175,18 @@ impl RunFile {
         Self { councils: Some(self.councils()), model: self.model.pinned(), ..self.clone() }
     }
 
+    /// Whether signing this file could have given `signed`, whatever defaults the build that signed it had.
+    pub fn is_draft_of(&self, signed: &Self) -> bool {
+        let (own, chosen) = (&self.model, &signed.model);
+        let model = ModelSpec {
+            shard_params: own.shard_params.or(chosen.shard_params),
+            vocabulary_shard_params: own.vocabulary_shard_params.or(chosen.vocabulary_shard_params),
+            lagged_embedding: own.lagged_embedding.or(chosen.lagged_embedding),
+            ..own.clone()
+        };
+        Self { councils: self.councils.or(signed.councils), model, ..self.clone() } == *signed
+    }
+
     /// A run that has a length always keeps a curve, because its last snapshot is dated by it.
     pub fn validation(&self) -> Option<Validation> {
         self.validation.or(self.schedule.tokens.map(|_| Validation::default()))
@@ -188,6 +208,19 @@ mod tests {
         let run = RunFile::from_toml(&format!("{GOOD}expert_width = 128")).unwrap();
         assert_eq!(run.model, ModelSpec { expert_width: 128, ..ModelSpec::tiny() });
         assert_eq!(run.planned(), Some(Duration::from_secs(60)));
+    }
+
+    #[test]
+    fn a_length_may_be_written_as_on_the_command_line() {
+        let length = |text| {
+            RunFile::from_toml(&format!("{}[schedule]\ntokens = {text}", GOOD.replace("train_s = 60", "")))
+        };
+        for text in ["'250B'", "250e9", "250_000_000_000"] {
+            assert_eq!(length(text).unwrap().schedule.tokens, Some(250_000_000_000));
+        }
+        for text in ["'lots'", "nan", "-1e9", "true"] {
+            assert!(length(text).unwrap_err().0.starts_with("[schedule]: for tokens, give"));
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! organiser signed can be taken from any peer.
 
 mod councils;
+mod count;
 mod file;
 mod invite;
 mod mixes;
@@ -14,6 +15,7 @@ mod schedule;
 mod signed_file;
 
 pub use councils::{councils_for, default_councils};
+pub use count::{COUNT_UNITS, parse_count};
 pub use file::{Data, RUN_FILE_FORMAT, RunFile, RunFileError};
 pub use invite::{HostName, Invite, InviteError, MemberKey};
 pub use mixes::{KnownSnapshots, MixHistory, MixNote};

@@ -48,7 +48,7 @@ pub fn main(args: Args) -> ExitCode {
             checks.extend([
                 version(None),
                 reach(status, node),
-                link(status, node),
+                link(status.limits.upload_mbps, node.uplink_bytes_per_s, node.downlink_bytes_per_s),
                 router(node.flows, status.limits.flows),
             ]);
         }
@@ -130,10 +130,13 @@ fn reach(status: &Status, node: &NodeStatus) -> Check {
     }
 }
 
-fn link(status: &Status, node: &NodeStatus) -> Check {
-    let (up, down) = (words::mbps(node.uplink_bytes_per_s), words::mbps(node.downlink_bytes_per_s));
-    let remedy = match status.limits.upload_mbps {
-        Some(limit) if limit < UPLINK_MBPS_MIN => "Raise the limit with `hivemesh limits --upload-mbps`.",
+fn link(limit_mbps: Option<f64>, up_bytes_per_s: u64, down_bytes_per_s: u64) -> Check {
+    let (up, down) = (words::mbps(up_bytes_per_s), words::mbps(down_bytes_per_s));
+    let remedy = match limit_mbps {
+        // The node stays somewhat under its limit.
+        Some(limit) if limit < UPLINK_MBPS_MIN.max(1.5 * up) => {
+            "Your own limit holds it down. Raise it with `hivemesh limits --upload-mbps`."
+        }
         _ => "Use a cable instead of Wi-Fi, and stop other uploads.",
     };
     Check::of("link", format!("the node counts on {up:.0} Mbit/s up and {down:.0} down"))
@@ -230,4 +233,10 @@ fn a_full_router_is_told_from_a_few_peers_that_have_left() {
     let remedy = |working, unanswered| router(Flows { working, unanswered }, None).remedy;
     assert!(remedy(100, 200).is_some_and(|remedy| remedy.contains("--flows 75")));
     assert_eq!([remedy(3000, 60), remedy(100, 5), remedy(3, 40)], [None, None, None]);
+}
+
+#[test]
+fn a_link_that_the_volunteers_limit_holds_down_is_not_blamed_on_wi_fi() {
+    assert!(link(Some(2.0), 225_000, 0).remedy.unwrap().contains("--upload-mbps"));
+    assert!(link(Some(20.0), 225_000, 0).remedy.unwrap().contains("Wi-Fi"));
 }

@@ -246,6 +246,16 @@ impl OrganiserFolder {
         Ok(run)
     }
 
+    /// A warning, if its `run.toml` no longer says what was signed.
+    pub fn ignored_edits(&self, signed: &RunFile) -> Option<String> {
+        let path = self.dir.join(RUN_FILE);
+        let is_same =
+            RunFile::from_toml(&fs::read_to_string(&path).ok()?).is_ok_and(|run| run.is_draft_of(signed));
+        (!is_same).then(|| {
+            format!("{} differs from the file that was signed when the run was founded, and is ignored; only `hivemesh order` changes a run now", path.display())
+        })
+    }
+
     pub fn is_invite_only(&self) -> bool {
         let text = fs::read_to_string(self.dir.join(RUN_FILE)).unwrap_or_default();
         RunFile::from_toml(&text).is_ok_and(|run| run.invite_only)

@@ -1,8 +1,8 @@
 //! Numbers as people say them.
 
 use hivemesh_corpus::SourceShare;
-
-const COUNT_UNITS: [(f64, &str); 4] = [(1e12, "T"), (1e9, "B"), (1e6, "M"), (1e3, "k")];
+use hivemesh_run::COUNT_UNITS;
+pub use hivemesh_run::parse_count;
 
 /// `1234` is `1.2k`.
 pub fn count(number: f64) -> String {
@@ -25,15 +25,6 @@ pub fn duration(seconds: u64) -> String {
     let units = [(86_400, "days"), (3600, "h"), (60, "min")];
     let (size, unit) = units.into_iter().find(|&(size, _)| seconds >= 2 * size).unwrap_or((1, "s"));
     format!("{:.0} {unit}", seconds as f64 / size as f64)
-}
-
-/// `50B` is fifty billion, as [`count`] writes it.
-pub fn parse_count(text: &str) -> Result<u64, String> {
-    let scaled = COUNT_UNITS.into_iter().find_map(|(size, unit)| Some((text.strip_suffix(unit)?, size)));
-    let (digits, size) = scaled.unwrap_or((text, 1.0));
-    let number = digits.parse::<f64>().map(|number| (number * size).round());
-    let number = number.ok().filter(|number| (1.0..1e18).contains(number));
-    number.map(|number| number as u64).ok_or("give a positive number, such as 500000, 20M or 1.5B".into())
 }
 
 pub fn mbps(bytes_per_s: u64) -> f64 {

@@ -20,7 +20,7 @@ const KEEP_RUNNING: &str =
 #[derive(clap::Args)]
 pub struct Args {
     /// As for `init --data`. With a weight of 0.25, it is drawn a quarter as often as all earlier text
-    #[arg(required = true, value_name = "PATH[:WEIGHT]")]
+    #[arg(required = true, value_name = "PATH[#COLUMN][:WEIGHT]")]
     data: Vec<Input>,
     #[command(flatten)]
     flags: data::Flags,

@@ -36,6 +36,14 @@ const MODEL_KEYS: &[(&str, &str)] = &[
     ),
 ];
 
+fn example(key: &str) -> &'static str {
+    match key {
+        "row_bits" => "[3, 3, 2, 1]",
+        "lagged_embedding" => "false",
+        _ => "100000",
+    }
+}
+
 /// Every setting is written out, so that the file means the same if a preset changes.
 pub fn write(run: &RunFile, preset: &str) -> Result<String> {
     let mut text =
@@ -68,8 +76,14 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
     for (key, meaning) in MODEL_KEYS {
         match model.remove(*key) {
             Some(value) => writeln!(text, "# {meaning}\n{key} = {value}")?,
-            None => writeln!(text, "# {meaning}\n# {key} = 100000")?,
+            None => writeln!(text, "# {meaning}\n# {key} = {}", example(key))?,
         }
+    }
+    if model.contains_key("induction_heads") {
+        writeln!(
+            text,
+            "# Whether the first weights can already continue a phrase from the context. They come from the seed either way."
+        )?;
     }
     for (key, value) in model {
         writeln!(text, "{key} = {value}")?;
@@ -132,6 +146,18 @@ mod tests {
     use hivemesh_model::ModelSpec;
 
     use super::*;
+
+    #[test]
+    fn each_example_works_when_it_is_uncommented() {
+        let text = write(&RunFile::new("run", ModelSpec::tiny()), "tiny").unwrap();
+        let examples = Vec::from_iter(
+            text.lines().filter(|line| line.starts_with("# ") && line.split(' ').nth(2) == Some("=")),
+        );
+        assert!(examples.iter().any(|line| line.contains("row_bits")));
+        for line in examples {
+            assert_eq!(RunFile::from_toml(&text.replace(line, &line[2..])).err(), None, "{line}");
+        }
+    }
 
     #[test]
     fn what_is_written_reads_back_as_the_same_run() {

@@ -120,6 +120,9 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
     if let Some(Err(error)) = plan.folder.as_ref().map(|folder| folder.note_founded(node.net().founding())) {
         tracing::warn!("the organiser's folder has no note of the founding: {error:#}");
     }
+    if let Some(warning) = plan.folder.as_ref().and_then(|folder| folder.ignored_edits(node.run())) {
+        eprintln!("Warning: {warning}");
+    }
     if founds {
         let until = match (&node.run().data, &node.run().import) {
             (Some(_), _) => "`hivemesh status` says that it is safe for you to leave",

@@ -118,3 +118,14 @@ fn a_node_refuses_a_folder_in_which_it_would_overwrite_somebodys_files() {
         assert_eq!(fs::read_dir(folder).unwrap().count(), 1);
     }
 }
+
+#[test]
+fn an_edit_of_the_run_file_after_the_founding_is_pointed_out() {
+    let workspace = Workspace::new();
+    let founder = workspace.swarm(0).remove(0);
+    assert!(!founder.log().contains("is ignored"));
+    drop(founder);
+    let run = fs::read_to_string(workspace.path("run/run.toml")).unwrap();
+    fs::write(workspace.path("run/run.toml"), run.replace("rate = 1.0", "rate = 0.5")).unwrap();
+    assert!(workspace.join("founder", "--key run").log().contains("and is ignored"));
+}
