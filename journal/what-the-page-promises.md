@@ -70,4 +70,3 @@ also caps `--memory-mb`, since the system would kill the process first.
 ## Not mended
 
 - A member that has crashed looks like one that has left.
-- The first estimate of the time left rests on one interval of the curve, and was once twice what the page's own figures gave.

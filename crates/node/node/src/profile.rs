@@ -83,7 +83,7 @@ impl Profile {
 }
 
 /// Shortens a name, and removes control characters and bidirectional overrides.
-pub(crate) fn sanitize_name(name: &str) -> String {
+pub fn sanitize_name(name: &str) -> String {
     let steers = |c: char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
     name.chars().filter(|&c| !steers(c)).take(NAME_CHARS_MAX).collect()
 }

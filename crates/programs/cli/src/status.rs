@@ -91,6 +91,8 @@ pub struct Status {
     pub paused: bool,
     /// The process exits once the node has handed over.
     pub is_leaving: bool,
+    /// No member has answered for a while, so a fresh invite may help.
+    pub is_stranded: bool,
     pub folder: String,
     /// Others have not taken over all that the folder holds.
     pub folder_needed: bool,
@@ -119,6 +121,11 @@ impl Status {
     /// Fills in `state` and `summary` from the rest.
     pub fn explain(&mut self, phase: Phase, refusal: Option<DialError>) {
         let parts = self.node.as_ref().map_or(0, |node| node.host.parts.len());
+        self.is_stranded = match phase {
+            Phase::Joining { since } => since.elapsed().as_secs() > JOIN_S,
+            Phase::Running => refusal.is_none() && self.node.as_ref().is_some_and(|node| node.peers == 0),
+            _ => false,
+        };
         (self.state, self.summary) = match (phase, &self.node) {
             (Phase::Running, Some(node)) if node.banned || refusal == Some(DialError::Banned) => {
                 (State::Refused, "The organiser has banned this node, so nobody will talk to it.".into())

@@ -18,6 +18,8 @@ pub(crate) use scores::median;
 
 /// The speed is the median over this many of the latest intervals, so that a pause doesn't count.
 const SPEED_INTERVALS: usize = 15;
+/// In the first, trainers are still starting.
+const SPEED_INTERVALS_MIN: usize = 3;
 /// The loss has turned up once it is this much above its best. Both are medians of three points.
 const RISE_SHARE: f32 = 0.03;
 
@@ -111,7 +113,9 @@ pub fn take_undone<T>(curve: &mut Vec<T>, tokens: impl Fn(&T) -> u64) -> Vec<T> 
 fn speed(curve: &[Point]) -> Option<f64> {
     let speed =
         |pair: &[Point]| (pair[1].tokens - pair[0].tokens) as f64 / (pair[1].unix_s - pair[0].unix_s) as f64;
-    median(curve.windows(2).rev().map(speed).filter(|&speed| speed > 0.0).take(SPEED_INTERVALS))
+    let speeds =
+        Vec::from_iter(curve.windows(2).rev().map(speed).filter(|&speed| speed > 0.0).take(SPEED_INTERVALS));
+    median(Some(speeds).filter(|speeds| speeds.len() >= SPEED_INTERVALS_MIN)?)
 }
 
 fn rise(curve: &[Point]) -> Option<Rise> {
@@ -146,6 +150,12 @@ mod tests {
     fn a_pause_does_not_move_the_expected_end() {
         let progress = progress(&[(0, 100, 3.0), (10, 200, 3.0), (20, 300, 3.0), (9000, 400, 3.0)]);
         assert_eq!((progress.tokens_per_s, progress.remaining_s), (Some(10.0), Some(60)));
+    }
+
+    #[test]
+    fn a_slow_start_is_not_taken_for_the_runs_speed() {
+        let points = [(0, 0, 3.0), (10, 50, 3.0), (20, 150, 3.0), (30, 250, 3.0)];
+        assert_eq!([2, 3, 4].map(|known| progress(&points[..known]).remaining_s), [None, None, Some(75)]);
     }
 
     #[test]

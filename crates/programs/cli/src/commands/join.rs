@@ -157,8 +157,13 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
         };
 
         let control = Control::publish(listener, &args.home)?;
-        let volunteer =
-            Volunteer::new(args.home.clone(), settings, identity.id(), page::caller::address(&control.url()));
+        let volunteer = Volunteer::new(
+            args.home.clone(),
+            settings,
+            invite,
+            identity.id(),
+            page::caller::address(&control.url()),
+        );
         plan.config.accelerator = Some(Arc::new(volunteer.card.clone()));
         tokio::select! {
             biased;

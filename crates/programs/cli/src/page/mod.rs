@@ -37,13 +37,14 @@ const NOT_OWN_USER: &str = "This page is for the user who runs the node. Start H
 
 const SCRIPT: &str = "text/javascript";
 /// Name, type and contents.
-const ASSETS: [(&str, &str, &str); 10] = [
+const ASSETS: [(&str, &str, &str); 11] = [
     ("/page.css", "text/css", include_str!("assets/page.css")),
     ("/page.js", SCRIPT, include_str!("assets/page.js")),
     ("/welcome.js", SCRIPT, include_str!("assets/welcome.js")),
     ("/ask.js", SCRIPT, include_str!("assets/ask.js")),
     ("/leave.js", SCRIPT, include_str!("assets/leave.js")),
     ("/limits.js", SCRIPT, include_str!("assets/limits.js")),
+    ("/joining.js", SCRIPT, include_str!("assets/joining.js")),
     ("/curve.js", SCRIPT, include_str!("assets/curve.js")),
     ("/grid.js", SCRIPT, include_str!("assets/grid.js")),
     ("/words.js", SCRIPT, include_str!("assets/words.js")),
@@ -59,6 +60,12 @@ pub struct Invites {
     pub invite_only: bool,
     /// Through this node's loopback address, since many routers don't support hairpinning.
     pub local: String,
+}
+
+/// What was typed into one of the page's fields.
+#[derive(Deserialize)]
+struct Typed {
+    text: String,
 }
 
 /// A request to remove the node's files.
@@ -123,6 +130,8 @@ pub async fn serve(listener: &TcpListener, control: Control, volunteer: Arc<Volu
             "/api/cancel-removal",
             post(async |state| change(state, |volunteer| volunteer.set_removing(false))),
         )
+        .route("/api/name", post(rename))
+        .route("/api/fresh-invite", post(try_invite))
         .route("/api/limits", post(change_limits))
         .route("/api/at-login", get(async |State(volunteer): Shared| Json(autostart::is_on(&volunteer.home))))
         .route("/api/at-login/{on}", post(set_at_login))
@@ -175,6 +184,17 @@ async fn change_limits(
 ) -> Result<Json<Status>, ApiError> {
     volunteer.change_limits(&changes)?;
     Ok(Json(volunteer.status()))
+}
+
+async fn rename(state: Shared, Json(Typed { text }): Json<Typed>) -> Json<Status> {
+    change(state, |volunteer| volunteer.set_name(&text))
+}
+
+async fn try_invite(
+    State(volunteer): Shared,
+    Json(Typed { text }): Json<Typed>,
+) -> Result<Json<()>, ApiError> {
+    Ok(Json(volunteer.try_invite(&text).await?))
 }
 
 async fn set_at_login(State(volunteer): Shared, Path(on): Path<bool>) -> Result<Json<()>, ApiError> {

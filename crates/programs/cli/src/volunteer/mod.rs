@@ -9,6 +9,7 @@ mod contention;
 mod control_group;
 mod date;
 mod departure;
+mod fresh_invite;
 mod hours;
 mod life;
 mod limits;
@@ -29,7 +30,8 @@ use anyhow::{Context, Result};
 use hivemesh_card::Card;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{DialError, Duplicate};
-use hivemesh_node::{Allowance, Node, NodeStatus};
+use hivemesh_node::{Allowance, Node, NodeStatus, sanitize_name};
+use hivemesh_run::Invite;
 use parking_lot::Mutex;
 use time::OffsetDateTime;
 use tokio::sync::watch;
@@ -75,6 +77,8 @@ pub struct Volunteer {
 
 struct VolunteerState {
     settings: Settings,
+    /// What the next life joins with.
+    invite: Invite,
     usage: UsageTracker,
     memory: MemoryGuard,
     contention: Contention,
@@ -155,7 +159,7 @@ fn calendar(settings: &Settings, id: PeerId) -> Calendar {
 }
 
 impl Volunteer {
-    pub fn new(home: Home, settings: Settings, id: PeerId, page_url: String) -> Arc<Self> {
+    pub fn new(home: Home, settings: Settings, invite: Invite, id: PeerId, page_url: String) -> Arc<Self> {
         let state = VolunteerState {
             memory: MemoryGuard::new(Instant::now(), settings.limits.memory_bytes()),
             contention: Contention::default(),
@@ -163,6 +167,7 @@ impl Volunteer {
             recent_use: RecentUse::default(),
             usage: UsageTracker::open(home.usage_file(), calendar(&settings, id)),
             settings,
+            invite,
             phase: Phase::Joining { since: Instant::now() },
             stall: Stall::default(),
             node: None,
@@ -190,6 +195,10 @@ impl Volunteer {
         self.change_settings(|settings| settings.paused = paused);
         let mut state = self.state.lock();
         (state.yielded_to, state.is_removing) = (None, false);
+    }
+
+    pub fn set_name(&self, name: &str) {
+        self.change_settings(|settings| settings.name = sanitize_name(name.trim()));
     }
 
     pub fn change_limits(&self, changes: &LimitChanges) -> Result<()> {

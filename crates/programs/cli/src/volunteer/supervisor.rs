@@ -61,6 +61,7 @@ pub async fn supervise(volunteer: &Volunteer, mut plan: NodePlan) -> Result<()> 
             None => {
                 let policy = volunteer.state.lock().settings.back_off;
                 let life = Life::begin(&volunteer.home.store(), plan.address, plan.any_port_will_do, policy)?;
+                plan.config.invite = volunteer.state.lock().invite.clone();
                 plan.address = life.socket.local_addr();
                 let outcome = tokio::select! {
                     biased;
@@ -112,6 +113,7 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
             }
         },
         _ = reason_to_rest(volunteer) => return Ok(()),
+        () = volunteer.invite_other_than(&plan.config.invite), if !founds => return Ok(()),
         () = new_address(&plan.config.invite, &addresses), if !founds => return Ok(()),
     };
     if plan.led_alone {

@@ -89,6 +89,12 @@ impl Browser {
         self.call("Emulation.setDeviceMetricsOverride", screen);
     }
 
+    /// Touches the screen at a point of the viewport.
+    pub fn tap(&mut self, point: Value) {
+        self.call("Input.dispatchTouchEvent", json!({ "type": "touchStart", "touchPoints": [point] }));
+        self.call("Input.dispatchTouchEvent", json!({ "type": "touchEnd", "touchPoints": [] }));
+    }
+
     /// `$` is `document.querySelector`.
     pub fn eval(&mut self, script: &str) -> Value {
         let request = json!({

@@ -7,16 +7,19 @@ const ROW_HEIGHT = Math.sqrt(3) / 2;
 const CELL_MAX = 20;
 const HEIGHT_WANTED = 270;
 
+// The index of the part under the mouse, or of the one that was last tapped.
+let pointedAt = -1;
+
 const holders = (part) => part.copies + part.copies_away + part.copies_unchecked;
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
-/** For each view: its key, and a part's colour. `heat` is the part's load over that of the busiest few. */
+/** For each view: its key, and a part's colour. `heat` is 1 at twice the mean traffic of its kind of part. */
 const VIEWS = {
   load: {
-    key: { cool: "idle", honey: "busy", hot: "busiest", line: "not running" },
+    key: { cool: "idle", honey: "average", hot: "twice that", line: "not running" },
     paint(part, heat, colours) {
       if (!part.running) return colours.line;
-      const [from, to, share] = heat < 0.75 ? ["cool", "honey", heat / 0.75] : ["honey", "hot", heat * 4 - 3];
+      const [from, to, share] = heat < 0.5 ? ["cool", "honey", 2 * heat] : ["honey", "hot", 2 * heat - 1];
       return `color-mix(in oklab, ${colours[from]}, ${colours[to]} ${Math.round(100 * share)}%)`;
     },
   },
@@ -72,6 +75,14 @@ function describe(part, members) {
   return `${part.name}: ${part.running ? `running${owner}` : "waiting for a host"}; ${saved}`;
 }
 
+/** By bytes, and not by the share of the host's link, which would make a slow host's experts look the busiest. */
+export function heatsOf(parts) {
+  const isShard = (part) => part.name.startsWith("trunk");
+  const mean = (some) => some.reduce((sum, part) => sum + part.bytes_per_s, 0) / some.filter((part) => part.bytes_per_s > 0).length;
+  const [shard, expert] = [parts.filter(isShard), parts.filter((part) => !isShard(part))].map(mean);
+  return parts.map((part) => Math.min(1, part.bytes_per_s / (2 * (isShard(part) ? shard : expert)) || 0));
+}
+
 export function drawGrid(canvas, key, pointed, swarm, viewName) {
   const view = VIEWS[viewName];
   const colours = Object.fromEntries(Object.keys(view.key).map((name) => [name, colour(name)]));
@@ -81,7 +92,8 @@ export function drawGrid(canvas, key, pointed, swarm, viewName) {
     return [swatch, meaning];
   }));
   const hint = swarm.parts.length ? "A cell for each expert; the trunk is below." : "Asking the councils…";
-  if (!canvas.matches(":hover")) pointed.textContent = hint;
+  const showPointed = () => (pointed.textContent = swarm.parts[pointedAt] ? describe(swarm.parts[pointedAt], swarm.members) : hint);
+  showPointed();
   if (!swarm.parts.length) return canvas.getContext("2d").reset();
 
   const width = canvas.clientWidth;
@@ -91,12 +103,11 @@ export function drawGrid(canvas, key, pointed, swarm, viewName) {
   const pen = canvas.getContext("2d");
   pen.scale(devicePixelRatio, devicePixelRatio);
 
-  const loads = swarm.parts.map((part) => part.load).sort((a, b) => a - b);
-  const busy = loads[Math.floor(loads.length * 0.96)] || Infinity;
+  const heats = heatsOf(swarm.parts);
   swarm.parts.forEach((part, index) => {
     const { x, y } = centres[index];
     const mine = swarm.members[part.owner]?.me;
-    pen.fillStyle = view.paint({ ...part, mine }, Math.min(1, part.load / busy), colours);
+    pen.fillStyle = view.paint({ ...part, mine }, heats[index], colours);
     pen.beginPath();
     for (let corner = 0; corner < 6; corner++) {
       const angle = (corner * Math.PI) / 3;
@@ -105,8 +116,12 @@ export function drawGrid(canvas, key, pointed, swarm, viewName) {
     pen.fill();
   });
 
-  canvas.onpointermove = ({ offsetX, offsetY }) => {
-    const part = swarm.parts[centres.findIndex(({ x, y }) => Math.hypot(x - offsetX, y - offsetY) < cell * 0.58)];
-    pointed.textContent = part ? describe(part, swarm.members) : hint;
+  canvas.onpointermove = canvas.onpointerdown = ({ offsetX, offsetY }) => {
+    pointedAt = centres.findIndex(({ x, y }) => Math.hypot(x - offsetX, y - offsetY) < cell * 0.58);
+    showPointed();
+  };
+  canvas.onmouseleave = () => {
+    pointedAt = -1;
+    showPointed();
   };
 }

@@ -3,6 +3,7 @@
 import { ask } from "./ask.js";
 import { drawCurve } from "./curve.js";
 import { drawGrid } from "./grid.js";
+import { sendOnSubmit, showInvitation } from "./joining.js";
 import { NEEDED, handOverAndRemove, stop } from "./leave.js";
 import { inFormsWords, readChanges, showLimits } from "./limits.js";
 import { bytes, count, duration, find, make, nameOf } from "./words.js";
@@ -49,7 +50,7 @@ function showTroubles() {
 function showWhatIsKnown(isRunning, isInSwarm) {
   for (const section of document.querySelectorAll(".swarm")) section.hidden = !isInSwarm;
   find("away").hidden = isInSwarm;
-  for (const control of document.querySelectorAll("header button, #limits button, #at-login")) control.disabled = !isRunning;
+  for (const control of document.querySelectorAll("header button, main form button, #at-login")) control.disabled = !isRunning;
 }
 
 function showStatus() {
@@ -64,6 +65,8 @@ function showStatus() {
   find("footer").textContent = `Hivemesh ${status.version} · node ${status.id}`;
 
   showGathering(node?.custody.gathering);
+  find("stranded").hidden = !status.is_stranded;
+  find("naming").elements.text.defaultValue = status.name;
 
   const facts = {
     "Tokens trained": count(totals.tokens),
@@ -107,6 +110,8 @@ function showTiles() {
   find("running-note").textContent = experts.length ? saves : "not known yet";
 }
 
+const standing = ({ online, unasked, too_slow }) => (too_slow ? " too slow" : online || unasked ? "" : " offline");
+
 function showBoard() {
   const credit = (member) => member.tokens + member.answers;
   const rows = swarm.members.flatMap((member, rank) => {
@@ -114,7 +119,7 @@ function showBoard() {
     const bar = make("div", "");
     bar.style.width = `${(100 * credit(member)) / (credit(swarm.members[0]) || 1)}%`;
     const figures = (className, ...numbers) => numbers.map((number) => make("td", className, count(number)));
-    const name = make("td", "", nameOf(member), member.me ? " (you)" : "");
+    const name = make("td", "", nameOf(member), member.me ? " (you)" : "", make("small", "", standing(member)));
     name.title = member.id;
     const cells = [make("td", "", rank + 1), name, make("td", "bar", bar)];
     cells.push(...figures("", member.tokens, member.answers), ...figures("detail", member.parts, member.tokens_per_s));
@@ -169,12 +174,9 @@ async function showAtLogin() {
 find("at-login").onchange = ({ target }) =>
   ask(`at-login/${target.checked}`, {}).catch((error) => showApplied(error.message, "warning")).then(showAtLogin);
 
-find("invite").onclick = async () => {
-  find("line").value = await ask("invite").then(({ invite, invite_only }) =>
-    invite_only ? "Only the organiser and delegates can invite to this run." : `hivemesh join ${invite}`, (error) => error.message);
-  find("invitation").showModal();
-  find("line").select();
-};
+find("invite").onclick = showInvitation;
+sendOnSubmit(find("naming"), "name", "Saved.");
+sendOnSubmit(find("fresh-invite"), "fresh-invite", "Joining through it…");
 
 find("views").onclick = ({ target }) => {
   view = target.dataset.view ?? view;
