@@ -34,7 +34,6 @@ impl Swarm {
         let (machine, guest) = self.guest().await;
         let kept = machine.run(guest.archive.snapshots()).await.unwrap().unwrap();
         assert!(kept.get(id).unwrap().is_complete());
-        assert!(machine.run(guest.best_until_s()).await.unwrap() >= Some(id.0), "the last is the best");
         machine.kill();
         id
     }
@@ -81,5 +80,15 @@ fn a_run_ends_at_its_length_without_its_founder_and_can_be_extended_and_rolled_b
         machine.run(guest.roll_back(&swarm.organiser, first, false)).await.unwrap().unwrap();
         let rate = (1.0 - counted as f64 / (2 * LENGTH) as f64) as f32;
         swarm.until("rolled back", |node| (node.progress().rate - rate).abs() < 0.001).await;
+    });
+}
+
+#[test]
+fn the_last_snapshot_of_a_run_that_ends_at_its_best_is_the_best() {
+    run(4, |bed| async move {
+        let swarm = Swarm::of_run(&bed, 7, with_length, TrainConfig { step_tokens_max: Some(128) }).await;
+        swarm.members[1..4].iter().for_each(|member| member.node.set_training(true));
+        let (last, (machine, guest)) = (swarm.last_snapshot().await, swarm.guest().await);
+        assert!(machine.run(guest.best_until_s()).await.unwrap() >= Some(last.0));
     });
 }
