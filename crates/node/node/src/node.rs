@@ -433,7 +433,7 @@ impl Node {
         let loads = host.status().parts.iter().map(|held| (held.part, host.load(held.part))).collect();
         Profile {
             loads,
-            sheds_experts: host.expert_share() < 1.0,
+            dropped_share: host.throughput().dropped_share.unwrap_or(0.0),
             uplink_bytes_per_s: self.0.net.uplink_bytes_per_s(),
             swarm_tokens: self.counted_tokens(),
             has_duplicate: self.0.net.duplicate().is_some(),

@@ -29,8 +29,8 @@ pub struct Profile {
     pub answers: u64,
     pub online_s: u64,
     pub tokens_per_s: f32,
-    /// Whether it has given experts up, because its answers came too late.
-    pub sheds_experts: bool,
+    /// The share of its rows that training goes without, because its answers are refused or late.
+    pub dropped_share: f32,
     pub uplink_bytes_per_s: u64,
     /// Its count of the whole swarm's tokens.
     pub swarm_tokens: Option<u64>,
@@ -73,6 +73,7 @@ impl Profile {
         let sane = |number: f32| (0.0..1e12).contains(&number);
         self.name = sanitize_name(&self.name);
         self.tokens_per_s = if sane(self.tokens_per_s) { self.tokens_per_s } else { 0.0 };
+        self.dropped_share = if sane(self.dropped_share) { self.dropped_share } else { 0.0 };
         self.too_old.truncate(TOO_OLD_MAX);
         self.loads.retain(|&(_, load)| sane(load));
         self.loads.truncate(LOADS_MAX);

@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 use super::swarm_view::MemberRow;
 use crate::words;
 
-/// Balanced experts' traffic differs by about a factor of two.
+/// Of the usual expert's traffic. A guess at what balanced routing never gives.
 const STARVED_SHARE: f32 = 0.25;
+/// Experts must learn from three quarters of their rows.
+const DROPPED_SHARE_MAX: f32 = 0.25;
 
 /// What the mean expert of a member takes.
 #[derive(Clone, Copy)]
@@ -38,13 +40,13 @@ impl ExpertTraffic {
         Self { uplink_share: median(|one| one.uplink_share), bytes_per_s: median(|one| one.bytes_per_s) }
     }
 
-    /// A host that can't keep up first turns rows away, and then gives experts up. A newcomer has answered little too, but its
+    /// A host that can't keep up first answers late, and then asks for fewer rows. A newcomer has answered little too, but its
     /// link isn't busy with that.
     pub fn finds_too_slow(self, profile: &Profile, experts: u32) -> bool {
         let is_starved = |own: Self| {
             own.bytes_per_s < STARVED_SHARE * self.bytes_per_s && own.uplink_share > self.uplink_share
         };
-        profile.sheds_experts || Self::of(profile, experts).is_some_and(is_starved)
+        profile.dropped_share > DROPPED_SHARE_MAX || Self::of(profile, experts).is_some_and(is_starved)
     }
 }
 
@@ -90,15 +92,9 @@ fn a_member_whose_busy_link_carries_little_is_too_slow_and_a_newcomer_is_not() {
         loads: vec![(hivemesh_ids::PartId(0), load)],
         ..Profile::default()
     };
-    let shedding = Profile { sheds_experts: true, ..Profile::default() };
-    let all = [
-        member(1000, 0.1),
-        member(1000, 0.1),
-        member(200, 0.4),
-        member(20, 0.2),
-        member(1000, 0.004),
-        shedding,
-    ];
+    let late = Profile { dropped_share: 0.5, ..Profile::default() };
+    let all =
+        [member(1000, 0.1), member(1000, 0.1), member(200, 0.4), member(20, 0.2), member(1000, 0.004), late];
     let usual = ExpertTraffic::usual(all.iter(), 1);
     assert_eq!(
         all.map(|profile| usual.finds_too_slow(&profile, 1)),
