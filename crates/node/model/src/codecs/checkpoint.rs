@@ -180,8 +180,9 @@ fn a_shard_that_moved_by_products_is_saved_as_those() {
     let mut follower = crate::codecs::shard_delta::Follower::new(spec.width);
     follower.bytes_per_s = 1000.0;
     let steps = Vec::from_iter((0..4).map(|_| {
-        let values = saved.weights.values();
-        follower.follow(&mut saved.weights, &values, &master, std::time::Duration::from_secs(1));
+        let unused = crate::optimizer::preconditioner::Preconditioner::new(spec.width);
+        let even = crate::optimizer::sensitivity::Sensitivity::new(&unused, master.len() / spec.width, None);
+        follower.follow(&mut saved.weights, &master, &even, std::time::Duration::from_secs(1));
         follower.last.clone()
     }));
     let saved = saved.encode();

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::codecs::quantized::max_abs;
 use crate::kernels::matrix::dot;
 use crate::kernels::simd::with_simd;
+use crate::optimizer::sensitivity::Sensitivity;
 
 /// Bounds the work that one delta can ask of a trainer.
 pub(crate) const RANK_MAX: usize = 64;
@@ -33,14 +34,14 @@ impl OuterProducts {
     }
 
     /// Each product is fitted to what those before it have left, so it also mends their rounding.
-    pub fn fit(mut gap: Vec<f32>, columns: usize, rank: usize) -> Self {
+    pub fn fit(mut gap: Vec<f32>, columns: usize, rank: usize, sensitivity: &Sensitivity) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(dot(&gap, &gap).to_bits().into());
         let mut bytes = Vec::new();
         for _ in 0..rank {
             let start = (0..columns).map(|_| rng.random_range(-1.0..1.0)).collect();
             let product = with_simd(
                 #[inline(always)]
-                || nearest_product(&gap, start),
+                || nearest_product(&gap, start, sensitivity),
             );
             add_product(&mut gap, columns, &product, -1.0);
             bytes.extend(product);
@@ -62,20 +63,21 @@ impl OuterProducts {
     }
 }
 
-/// Power iteration that rounds both vectors as it goes. Returns the product's bytes.
+/// Alternating least squares, which is power iteration weighted by the sensitivity, that rounds both vectors as it goes. Returns the product's bytes.
 #[inline(always)]
-fn nearest_product(gap: &[f32], mut right: Vec<f32>) -> Vec<u8> {
+fn nearest_product(gap: &[f32], mut right: Vec<f32>, sensitivity: &Sensitivity) -> Vec<u8> {
     let columns = right.len();
     let (mut left, mut sums, mut codes) = (vec![0.0; gap.len() / columns], right.clone(), vec![0; columns]);
     for _ in 0..ITERATIONS {
+        let weighted = sensitivity.times_covariance(&right);
         for (level, row) in left.iter_mut().zip(gap.chunks(columns)) {
-            *level = dot(row, &right);
+            *level = dot(row, &weighted);
         }
         let unit = (max_abs(&left) / ROW_LEVEL_MAX).max(f32::MIN_POSITIVE);
         sums.fill(0.0);
-        for (level, row) in left.iter_mut().zip(gap.chunks(columns)) {
+        for ((level, row), weight) in left.iter_mut().zip(gap.chunks(columns)).zip(&sensitivity.row_weights) {
             *level = (*level / unit).round();
-            add_row(&mut sums, *level, row);
+            add_row(&mut sums, *level * weight, row);
         }
         let mean_square = dot(&sums, &sums) / columns as f32;
         for ((code, level), sum) in codes.iter_mut().zip(&mut right).zip(&sums) {
@@ -83,7 +85,10 @@ fn nearest_product(gap: &[f32], mut right: Vec<f32>) -> Vec<u8> {
             *level = COLUMN_LEVELS[usize::from(*code)];
         }
     }
-    let factor = dot(&sums, &right) / (dot(&left, &left) * dot(&right, &right)).max(1.0);
+    let weighted = sensitivity.times_covariance(&right);
+    let left_squares: f32 =
+        left.iter().zip(&sensitivity.row_weights).map(|(level, weight)| level * level * weight).sum();
+    let factor = dot(&sums, &weighted) / (left_squares * dot(&right, &weighted)).max(f32::MIN_POSITIVE);
     let pack = |codes: &[u8], bits| codes.iter().rev().fold(0, |byte: u8, code| byte << bits | code);
     let row_codes = Vec::from_iter(left.iter().map(|level| (level + ROW_LEVEL_MAX) as u8));
     let mut bytes = factor.to_le_bytes().to_vec();

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codecs::delta::{Delta, apply_top_k};
 use crate::codecs::outer_products::{OuterProducts, RANK_MAX};
-use crate::kernels::matrix::dot;
+use crate::optimizer::sensitivity::Sensitivity;
 use crate::stand_in::Ballast;
 use crate::{DequantizeError, Quantized};
 
@@ -81,8 +81,15 @@ impl Follower {
         Self { columns, bytes_per_s: 0.0, unspent_bytes: 0.0, last: ShardDelta::default() }
     }
 
-    /// Brings `weights`, which dequantize to `values`, nearer to `master`.
-    pub fn follow(&mut self, weights: &mut Quantized, values: &[f32], master: &[f32], elapsed: Duration) {
+    /// Brings `weights` nearer to `master`, where that matters most.
+    pub fn follow(
+        &mut self,
+        weights: &mut Quantized,
+        master: &[f32],
+        sensitivity: &Sensitivity,
+        elapsed: Duration,
+    ) {
+        let values = &weights.values();
         self.unspent_bytes += self.bytes_per_s * elapsed.as_secs_f64().max(1e-3);
         let is_vector = self.columns == 1;
         let unit = match is_vector {
@@ -97,14 +104,12 @@ impl Follower {
         }
 
         let gap = |from: &[f32]| Vec::from_iter(master.iter().zip(from).map(|(master, from)| master - from));
-        let error = |weights: &Quantized| {
-            let gap = gap(&weights.values());
-            dot(&gap, &gap)
-        };
+        let error = |weights: &Quantized| sensitivity.cost(&gap(&weights.values()));
         let mut moved = weights.clone();
         apply_top_k(&mut moved, values, master, (units * unit / BYTES_PER_MOVE) as usize);
         let low_rank = (!is_vector).then(|| {
-            let products = OuterProducts::fit(gap(values), self.columns, RANK_MAX.min(units as usize));
+            let products =
+                OuterProducts::fit(gap(values), self.columns, RANK_MAX.min(units as usize), sensitivity);
             let mut result = weights.clone();
             add(&products, &mut result, values);
             (Change::Products(products), result)

@@ -6,6 +6,7 @@
 pub mod hyperparameters;
 pub mod muon;
 pub mod preconditioner;
+pub mod sensitivity;
 pub mod trainable;
 
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::optimizer::hyperparameters::{
 };
 use crate::optimizer::muon::orthogonalize;
 use crate::optimizer::preconditioner::Preconditioner;
+use crate::optimizer::sensitivity::Sensitivity;
 
 /// The organiser's factor on the learning rates is held under this. Two already hurts.
 const RATE_SCALE_MAX: f32 = 100.0;
@@ -97,6 +99,12 @@ impl Optimizer {
     /// The newest weights.
     pub fn master(&self) -> &[f32] {
         &self.master
+    }
+
+    /// That of a shard, which is one matrix.
+    pub fn sensitivity(&self) -> Sensitivity<'_> {
+        let MatrixState { block, preconditioner, second_moments, .. } = &self.matrices[0];
+        Sensitivity::new(preconditioner, block.rows.len(), second_moments.as_deref())
     }
 
     /// `gradient` is a mean over `rows`.

@@ -68,10 +68,21 @@ impl Preconditioner {
 
     /// Multiplies rows by the covariance's inverse square root.
     pub fn apply(&self, rows: &mut [f32]) {
+        self.scale_directions(rows, |variance| variance.sqrt().recip());
+    }
+
+    pub fn times_covariance(&self, rows: &[f32]) -> Vec<f32> {
+        let mut rows = rows.to_vec();
+        self.scale_directions(&mut rows, |variance| variance);
+        rows
+    }
+
+    /// Scales rows along each eigenvector, by a function of its damped variance.
+    fn scale_directions(&self, rows: &mut [f32], factor: impl Fn(f32) -> f32) {
         let (columns, rank) = self.basis.shape();
         let rest =
             (columns as f32 - self.variances.iter().sum::<f32>()).max(0.0) / (columns - rank).max(1) as f32;
-        let gain = |variance: f32| (variance.max(rest) + DAMPING).sqrt().recip();
+        let gain = |variance: f32| factor(variance.max(rest) + DAMPING);
         let corrections: Vec<f32> =
             self.variances.iter().map(|&variance| gain(variance) - gain(rest)).collect();
         let basis = self.basis.as_ref();

@@ -243,7 +243,9 @@ impl TrainablePart {
         let (served, master) = (&self.served.weights, self.optimizer.master());
         match (&mut self.resolution, &mut self.follower) {
             (Some(resolution), _) => resolution.follow(&mut stepped, master, timing.elapsed),
-            (_, Some(follower)) => follower.follow(&mut stepped, &served.values(), master, timing.elapsed),
+            (_, Some(follower)) => {
+                follower.follow(&mut stepped, master, &self.optimizer.sensitivity(), timing.elapsed)
+            }
             _ => delta::apply_top_k(&mut stepped, &served.values(), master, usize::MAX),
         }
         match stepped.check_row(self.served.weights.width()) {

@@ -67,6 +67,33 @@ fn a_shard_that_drifts_steadily_is_followed_closely_on_a_kilobyte_a_step() {
     assert!(owner.lag() < 0.02 && bytes < 82_000, "{} in {bytes} bytes", owner.lag());
 }
 
+/// Deltas that go by plain distance leave shares of 0.92 and 0.125.
+#[test]
+fn scarce_deltas_go_to_the_frequent_tokens_and_the_usual_inputs() {
+    let (spec, mut rng) = (Arc::new(ModelSpec { vocab: 256, ..ModelSpec::loom().with_layers(1) }), rng(6));
+    let (head, width) = (spec.stages().pop().unwrap().into_iter().nth_back(1).unwrap(), spec.width);
+    let [mut limited, mut exact] = [(); 2].map(|()| TrainablePart::initial(&spec, head));
+    limited.limit_deltas(1000.0);
+    let usual_input = noise(&mut rng, width);
+    for _ in 0..40 {
+        let mut gradient = Vec::new();
+        for (token, along) in noise(&mut rng, 128).into_iter().enumerate() {
+            let row = moved(&noise(&mut rng, width), along, &usual_input);
+            gradient.extend(row.iter().map(|value| if token < 8 { *value } else { 0.02 * value }));
+        }
+        for owner in [&mut limited, &mut exact] {
+            owner.add_gradient(&gradient, 10_000);
+            owner.step(TIMING);
+        }
+    }
+    let error = moved(&limited.weights(), -1.0, &exact.weights());
+    let frequent = dot(&error[..8 * width], &error[..8 * width]) / (8 * width) as f32;
+    let usual = error.chunks(width).map(|row| dot(row, &usual_input).powi(2)).sum::<f32>()
+        / (128.0 * dot(&usual_input, &usual_input));
+    let shares_of_mean = [frequent, usual].map(|squares| squares * error.len() as f32 / dot(&error, &error));
+    assert!(shares_of_mean[0] < 0.15 && shares_of_mean[1] < 0.05, "{shares_of_mean:?}");
+}
+
 #[test]
 fn a_push_fits_its_bytes_and_captures_a_low_rank_gradient_at_any_scale() {
     let (rows, columns, mut rng) = (128, 1024, rng(3));
