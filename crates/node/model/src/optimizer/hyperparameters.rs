@@ -1,4 +1,4 @@
-//! The optimizer's hyperparameters. `journal/optimizer.md` has the runs that chose them.
+//! The optimizer's hyperparameters. `journal/optimizer.md` and `journal/few-late-steps.md` have the runs that chose them.
 //!
 //! A *turnaround* is the gradients' delay: the time from serving weights until the gradient that was computed from
 //! them arrives. That delay limits how far the weights may move, however many steps they take meanwhile. So learning
@@ -64,7 +64,8 @@ impl Hyperparameters {
             Weight::Gate(_) => 0.008 * unit,
             Weight::Down(_) | Weight::Up(_) => 0.012 * unit,
             Weight::ExpertInput | Weight::ExpertOutput => 0.07 * unit,
-            Weight::Head => (0.04 * self.vocabulary_factor + 0.12 * young) * unit,
+            // It has several turnarounds in each of a trainer's steps. Any faster, and its deltas can't keep up.
+            Weight::Head => (0.04 * self.vocabulary_factor + 0.12 * young).min(0.16) * unit,
             Weight::HeadBias => (1.2 * young).max(0.05),
             // Adam's customary rate, a little raised for the delay's smaller steps; a guess.
             Weight::Dense => 0.003,
