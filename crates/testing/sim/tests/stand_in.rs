@@ -174,6 +174,17 @@ fn a_card_takes_the_trunk_from_the_processor_and_takes_its_own_measured_time() {
 }
 
 #[test]
+fn no_call_is_refused_for_another_experts_optimizer_step() {
+    let scenario = scenario(&SMALLER).unwrap();
+    let mut costs = costs(scenario.model_spec(), 1e-5);
+    // Longer than any call may queue.
+    costs.kernels.insert(Kernel::ExpertStep, vec![(1, 1.2)]);
+    let outcome = StandIn::new(&scenario, &costs).unwrap().run();
+    assert!(outcome.passed() && figures(&outcome).useful_tokens_per_s > 0.0, "{outcome}");
+    assert_eq!(figures(&outcome).refusals.get("host_processor"), None);
+}
+
+#[test]
 fn each_mistake_is_named() {
     for (set, expected) in [
         ("model.ballast=6", "a power of two"),

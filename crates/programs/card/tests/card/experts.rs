@@ -150,6 +150,22 @@ fn a_card_that_miscalculates_only_for_experts_is_never_relied_on() {
     });
 }
 
+/// No driver answers in the microseconds that the processor needs for this.
+#[test]
+fn jobs_at_which_the_card_is_slower_stay_on_the_processor() {
+    for (ignores_speed, expected) in [(false, 0), (true, 9)] {
+        let config = CardConfig {
+            ignores_speed,
+            job_wait_max: Duration::from_secs(30),
+            ..CardConfig::new(crate::driver)
+        };
+        let (experts, job) =
+            (Experts::open(config).unwrap(), ExpertJob::NewtonSchulz { matrix: &[0.5; 4], columns: 2 });
+        job.as_usual();
+        assert_eq!((0..10).filter_map(|_| experts.run(job)).count(), expected);
+    }
+}
+
 /// The iterations enlarge the rounding errors of a matrix of low rank, as an expert's gradient often is.
 #[test]
 fn a_full_size_gradient_of_low_rank_does_not_look_like_a_fault() {
