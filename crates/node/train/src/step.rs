@@ -33,6 +33,8 @@ struct Step<'a> {
     /// Its jobs' processor time, and their time by the clock.
     cpu_time: Duration,
     elapsed: Duration,
+    /// The same with their waits for a turn.
+    clock_time: Duration,
     began: Instant,
     phase_began: Instant,
 }
@@ -65,7 +67,7 @@ async fn learn(mut step: Step<'_>, exchange: &Arc<TrunkExchange>, pass: Pass, to
     }
     exchange.push(step.hardware.clone(), pass.take_lazy_gradients().collect(), first_tickets, tokens);
 
-    let Step { cpu_time, elapsed, hardware, .. } = step;
+    let Step { cpu_time, elapsed, clock_time, hardware, .. } = step;
     // Waiting for a card is not waiting for a core.
     let stalled_share =
         if hardware.is_processor() { (1.0 - cpu_time.div_duration_f64(elapsed)).max(0.0) } else { 0.0 };
@@ -75,7 +77,7 @@ async fn learn(mut step: Step<'_>, exchange: &Arc<TrunkExchange>, pass: Pass, to
     world.meter().observe("stalled_share", stalled_share);
     world.meter().observe("step_cpu_s", cpu_time.as_secs_f64());
     let cores = *trainer.cores.lock();
-    trainer.planner.lock().note_step(&StepStats { tokens, cpu_time, stalled_share }, cores);
+    trainer.planner.lock().note_step(&StepStats { tokens, cpu_time, clock_time, stalled_share }, cores);
     trainer.note_step(tokens, nats, world.since(began));
 }
 
@@ -147,6 +149,7 @@ impl<'a> Step<'a> {
             job_flops,
             cpu_time: Duration::ZERO,
             elapsed: Duration::ZERO,
+            clock_time: Duration::ZERO,
             began: trainer.client.world().now(),
             phase_began: trainer.client.world().now(),
         }
@@ -156,6 +159,7 @@ impl<'a> Step<'a> {
     fn end_phase(&mut self, phase: &'static str) {
         let world = self.trainer.client.world();
         let ms = world.since(std::mem::replace(&mut self.phase_began, world.now())).as_millis() as u64;
+        tracing::trace!(id = ?self.client.net().id(), phase, ms, up = self.client.net().uplink_bytes_per_s(), down = self.client.net().downlink_bytes_per_s(), used = self.client.net().link_used(), share = self.trainer.planner.lock().controller.link_share(), "phase"); // TRIAL
         world.meter().count("step_ms", phase, ms);
     }
 
@@ -418,6 +422,7 @@ impl<'a> Step<'a> {
             self.hardware.compute(world, move || (timer.timed(flops, job), timer.now())).await;
         self.cpu_time += cpu_time;
         self.elapsed += ended - began;
+        self.clock_time += world.since(self.phase_began);
         self.end_phase("arithmetic");
         result
     }
@@ -427,6 +432,7 @@ impl<'a> Step<'a> {
         let (result, time) = self.hardware.stage(world, self.began, self.job_flops, job).await;
         self.cpu_time += time.cpu;
         self.elapsed += time.elapsed;
+        self.clock_time += world.since(self.phase_began);
         self.end_phase("arithmetic");
         result
     }

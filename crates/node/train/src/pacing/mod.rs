@@ -19,20 +19,19 @@
 //!
 //! | limit | spacing | controller |
 //! | --- | --- | --- |
-//! | link | its rows' bytes, at training's share of the link | `link_budget.rs`: what the rest leaves, less while sound hosts miss rows (`overload.rs`) |
+//! | link | its rows' bytes, at training's share of the link | `controller.rs`: what the rest leaves, less while sound hosts miss rows (`overload.rs`) |
 //! | processor | its own arithmetic, at the node's cores | an EMA of the time per token |
-//! | messages | its messages, at the allowed rate | `message_rate.rs`: MIMD on the wait for a core |
+//! | messages | its messages, at the allowed rate | `controller.rs`: MIMD on the wait for a core |
 //! | overlap | half the time of a step's rounds; all of it in slow start; none if one sequence is too large | an EMA of a round's time |
 //!
 //! A wait can outlast the spacing. In particular it is the token bucket, which counts all of the node's work, and not
 //! the table's second row, that keeps a node within its cap.
 //!
-//! A finished step gives the controllers its [`StepStats`]. How long a step waits for experts is in `round.rs`, and
+//! A finished step gives the controller its [`StepStats`]. How long a step waits for experts is in `round.rs`, and
 //! `instalments.rs` holds a round back until the link has room for it, and serves the oldest step first.
 
+mod controller;
 mod cpu_budget;
-mod link_budget;
-mod message_rate;
 mod overload;
 mod plan;
 
@@ -47,7 +46,7 @@ use rand::Rng as _;
 
 use self::cpu_budget::CpuBudget;
 pub use self::overload::HostRows;
-use self::plan::{Resources, StepPlan};
+use self::plan::{Limit, Resources, StepPlan};
 pub use self::plan::{StepPlanner, StepStats};
 use crate::trunk::TrunkExchange;
 use crate::{Activity, Shared, instalments, step};
@@ -89,6 +88,7 @@ impl Shared {
         let mut budget = CpuBudget::new(world.now(), world.process_time());
         let mut had_experts = None;
         loop {
+            let t0 = world.now(); // TRIAL
             // Whatever the step lacks, it either waits for, or starts the loop again.
             let Ok(slot) = slots.clone().acquire_owned().await else {
                 return;
@@ -103,12 +103,14 @@ impl Shared {
                 continue;
             }
 
+            let t1 = world.now(); world.meter().count("wait_ms", "slot", world.since(t0).as_millis() as u64); // TRIAL
             // This step has one slot, so it overlaps another if any more are taken.
             let overlaps = || slots.available_permits() + 1 < steps_in_flight_max;
             self.wait_for_processor(&mut budget, plan.cpu_time, overlaps).await;
+            world.meter().count("wait_ms", "processor", world.since(t1).as_millis() as u64); // TRIAL
             // The wait for the link counts towards the spacing.
             let spacing_began = world.now();
-            self.wait_for_link().await;
+            if hivemesh_net::knob("waitlink", 0.0) > 0.0 { self.wait_for_link().await; } // TRIAL
             if !self.running.load(Ordering::Relaxed) {
                 continue;
             }
@@ -135,7 +137,7 @@ impl Shared {
             });
 
             // Trainers that back off together would otherwise come back in waves.
-            let jitter = if plan.limit == link_budget::Limit::Messages {
+            let jitter = if plan.limit == Limit::Messages {
                 rng.random_range(SPACING_JITTER)
             } else {
                 1.0
@@ -215,7 +217,7 @@ impl Shared {
         self.client.world().sleep(IDLE_POLL).await;
     }
 
-    /// Tells the link's budget how full the link is, and the rate of messages how long work waits for the processor.
+    /// Tells the controller how full the link is, and how long work waits for the processor.
     pub(crate) async fn keep_measuring(self: Arc<Self>) {
         loop {
             self.client.world().sleep(MEASURE_EVERY).await;
@@ -224,10 +226,10 @@ impl Shared {
             let is_training = self.status().activity == Activity::Training;
             let (lag, cores, mut planner) =
                 (self.client.world().lag(), *self.cores.lock(), self.planner.lock());
-            planner.link.note_others(used);
+            planner.controller.note_others(used);
             if is_training {
-                self.client.world().meter().observe("training_link_share", planner.link.share());
-                planner.messages.note_lag(lag, cores);
+                self.client.world().meter().observe("training_link_share", planner.controller.link_share());
+                planner.controller.note_lag(lag, cores);
             }
         }
     }
@@ -236,5 +238,6 @@ impl Shared {
 /// The number of slots. The semaphore and the test for overlap must agree on it.
 pub fn steps_in_flight_max(spec: &ModelSpec) -> usize {
     let spec = spec.full_size();
+    if hivemesh_net::knob("slots", 0.0) > 0.0 { return hivemesh_net::knob("slots", 0.0) as usize; } // TRIAL
     (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, STEPS_IN_FLIGHT_MAX)
 }

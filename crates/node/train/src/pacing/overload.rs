@@ -15,26 +15,55 @@ const RECORD_EMA_RATE: f32 = 0.2;
 /// Twice as many hosts as a node has connections for.
 const RECORDS_MAX: usize = 9216;
 
+/// What a row was missed for want of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Resource {
+    OwnLink,
+    OwnProcessor,
+    HostLinks,
+    HostProcessors,
+}
+
+impl Resource {
+    pub const ALL: [Self; 4] = [Self::OwnLink, Self::OwnProcessor, Self::HostLinks, Self::HostProcessors];
+
+    /// The result is `None` if the round didn't wait for it. A part that has moved or gone says nothing of load.
+    fn lacking<T>(result: &Option<Result<T, CallError>>) -> Option<Self> {
+        match result {
+            Some(Err(CallError::Congested)) => Some(Self::OwnLink),
+            Some(Err(CallError::Starved)) => Some(Self::OwnProcessor),
+            // A host refuses what would wait for its processor, and more seldom for its uplink. What is late without a
+            // refusal has mostly been held up or lost in a router.
+            Some(Err(CallError::Busy)) => Some(Self::HostProcessors),
+            None | Some(Err(CallError::Timeout)) => Some(Self::HostLinks),
+            Some(_) => None,
+        }
+    }
+}
+
+/// Shares of a round's rows, by [`Resource`].
+pub type MissedShares = [f32; Resource::ALL.len()];
+
 /// What became of a round's rows at one host.
 #[derive(Clone, Copy, Default)]
 pub struct HostRows {
     sent: usize,
-    missed: usize,
+    missed: [usize; Resource::ALL.len()],
 }
 
 impl HostRows {
-    /// Counts a call, whose result is `None` if the round didn't wait for it. A part that has moved or gone says
-    /// nothing of load.
     pub fn count<T>(&mut self, rows: usize, result: &Option<Result<T, CallError>>) {
-        use CallError::{Busy, Congested, Starved, Timeout};
         self.sent += rows;
-        if matches!(result, None | Some(Err(Busy | Congested | Starved | Timeout))) {
-            self.missed += rows;
-        }
+        Resource::lacking(result).inspect(|&resource| self.missed[resource as usize] += rows);
     }
 
-    fn missed_share(self) -> f32 {
-        self.missed as f32 / self.sent.max(1) as f32
+    fn add(&mut self, other: &Self) {
+        self.sent += other.sent;
+        self.missed.iter_mut().zip(other.missed).for_each(|(sum, more)| *sum += more);
+    }
+
+    fn missed_share(self, resource: Resource) -> f32 {
+        self.missed[resource as usize] as f32 / self.sent.max(1) as f32
     }
 }
 
@@ -43,28 +72,32 @@ impl HostRows {
 pub struct HostRecords(BTreeMap<PeerId, f32>);
 
 impl HostRecords {
-    /// Returns the share of the round's rows that the sound hosts missed. They are chosen by their earlier rounds, since
+    /// For hosts' resources, only the sound hosts' rows count. They are chosen by their earlier rounds, since
     /// leaving out the worst of this one would hide an overload that strikes hosts in turn.
-    pub fn note_round(&mut self, round: &BTreeMap<PeerId, HostRows>) -> f32 {
+    pub fn note_round(&mut self, round: &BTreeMap<PeerId, HostRows>) -> MissedShares {
         if self.0.len() > RECORDS_MAX {
             self.0.retain(|host, _| round.contains_key(host));
         }
         let mut records = Vec::from_iter(round.keys().map(|host| self.0.get(host).copied().unwrap_or(0.0)));
         records.sort_by(|one, other| other.total_cmp(one));
         let Some(&worst_sound) = records.get((DOUBTED_SHARE * records.len() as f32) as usize) else {
-            return 0.0;
+            return MissedShares::default();
         };
 
-        let mut sound = HostRows::default();
+        let [mut all, mut sound] = [HostRows::default(); 2];
         for (&host, rows) in round {
             let record = self.0.entry(host).or_default();
+            all.add(rows);
             if *record <= worst_sound {
-                sound.sent += rows.sent;
-                sound.missed += rows.missed;
+                sound.add(rows);
             }
-            *record += RECORD_EMA_RATE * (rows.missed_share() - *record);
+            let missed = rows.missed_share(Resource::HostLinks) + rows.missed_share(Resource::HostProcessors);
+            *record += RECORD_EMA_RATE * (missed - *record);
         }
-        sound.missed_share()
+        Resource::ALL.map(|resource| match resource {
+            Resource::OwnLink | Resource::OwnProcessor => all.missed_share(resource),
+            Resource::HostLinks | Resource::HostProcessors => sound.missed_share(resource),
+        })
     }
 }
 
@@ -81,7 +114,7 @@ mod tests {
                 let result = if fails(number, host) { Err(error.clone()) } else { Ok(()) };
                 round.entry(PeerId([host; 32])).or_default().count(8, &Some(result));
             }
-            last = records.note_round(&round);
+            last = records.note_round(&round).iter().sum();
         }
         last
     }

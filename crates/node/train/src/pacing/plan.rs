@@ -9,9 +9,8 @@ use hivemesh_model::ModelSpec;
 use hivemesh_world::history::Op;
 
 use super::STAGGER_MIN;
-use super::link_budget::{Limit, LinkBudget};
-use super::message_rate::MessageRate;
-use super::overload::{HostRecords, HostRows};
+use super::controller::Controller;
+use super::overload::{HostRows, Resource};
 
 /// A step grows until sending one round of it takes this long.
 const ROUND_SEND_TIME: Duration = Duration::from_millis(200);
@@ -43,6 +42,9 @@ const _: () = assert!(MESSAGE_BYTES_MIN <= MESSAGE_BYTES_WANTED);
 /// Steps are spaced so that about this many overlap, unless even one sequence is larger than a step should be. The hard
 /// limit is [`steps_in_flight_max`](super::steps_in_flight_max).
 const STEPS_IN_FLIGHT_AIM: u32 = 2;
+/// They are also spaced so that on average this many for each core are computing, or waiting to (Little's law). More
+/// would only queue for the processor (journal/a-shorter-step.md).
+const STEPS_COMPUTING_PER_CORE: f32 = 0.3;
 /// The guess at a round's time until one has been measured. `STAGGER_MIN` is a step of one round each way.
 const ROUND_AT_FIRST: Duration = STAGGER_MIN.checked_div(2).unwrap();
 
@@ -54,7 +56,9 @@ pub struct StepStats {
     pub tokens: usize,
     /// Processor time, which leaves out any wait for a processor.
     pub cpu_time: Duration,
-    /// The share of the arithmetic's time that was such a wait.
+    /// The same by the clock, with all waits.
+    pub clock_time: Duration,
+    /// The share of the arithmetic's time in which it had its turn, and yet no core.
     pub stalled_share: f64,
 }
 
@@ -65,6 +69,27 @@ pub struct Resources {
     /// How much of a processor the node may use.
     pub cores: f32,
     pub hosts: usize,
+}
+
+/// What sets the time from one step to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Limit {
+    Full(Resource),
+    Messages,
+    Overlap,
+}
+
+impl Limit {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Full(Resource::OwnLink) => "own_link",
+            Self::Full(Resource::OwnProcessor) => "own_processor",
+            Self::Full(Resource::HostLinks) => "host_links",
+            Self::Full(Resource::HostProcessors) => "host_processors",
+            Self::Messages => "messages",
+            Self::Overlap => "overlap",
+        }
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -88,9 +113,8 @@ pub struct StepPlanner {
     token_bytes: f64,
     tokens_max: usize,
     cpu_time_per_token: Duration,
-    hosts: HostRecords,
-    pub link: LinkBudget,
-    pub messages: MessageRate,
+    clock_time_per_token: Duration,
+    pub controller: Controller,
     /// The size of the last step to finish.
     last_tokens: usize,
     /// How many optimizer steps the trunk has taken, once that is known.
@@ -111,9 +135,8 @@ impl StepPlanner {
             token_bytes: (bytes(precision.input) + bytes(precision.output_gradient)) / 2.0,
             tokens_max: tokens_max.unwrap_or(STEP_TOKENS_MAX),
             cpu_time_per_token: Duration::ZERO,
-            hosts: HostRecords::default(),
-            link: LinkBudget::default(),
-            messages: MessageRate::default(),
+            clock_time_per_token: Duration::ZERO,
+            controller: Controller::default(),
             last_tokens: 0,
             trunk_steps: None,
             usual_rounds: [None; 2],
@@ -160,25 +183,29 @@ impl StepPlanner {
         // Sequence-length warm-up.
         let is_halved =
             is_one_sequence_too_large && self.is_model_young() && self.context / 2 >= scaled(STEP_TOKENS_MIN);
+        let is_halved = is_halved && hivemesh_net::knob("len", 1.0) == 2.0; // TRIAL
         let length = if is_halved { self.context / 2 } else { self.context };
 
         let tokens = sequences * length;
         let bytes = 2.0 * tokens as f64 * self.token_bytes * WIRE_OVERHEAD;
-        let link_spacing = Duration::from_secs_f64(bytes / (link_bytes_per_s * self.link.share()));
+        let link_spacing = Duration::from_secs_f64(bytes / (link_bytes_per_s * self.controller.link_share()));
         let cpu_time = self.cpu_time_per_token * tokens as u32;
-        let cpu_spacing = cpu_time.div_f32(cores);
+        // Under a cap, stages also wait for the cap, which the token bucket allows for.
+        let computing = if cores < 1.0 { Duration::ZERO } else { self.clock_time_per_token * tokens as u32 };
+        let computing = computing.mul_f64(0.3 / hivemesh_net::knob("comp", 0.3)); // TRIAL
+        let cpu_spacing = cpu_time.div_f32(cores).max(computing.div_f32(STEPS_COMPUTING_PER_CORE * cores.max(2.0)));
         // Rows fall on hosts at random, so a small step misses some.
         let (most, rows) =
             (self.forward_messages(hosts).max(1) as f64, (tokens * self.visits_per_token) as f64);
         let messages = 2.0 * most * (1.0 - (-rows / most).exp());
-        let message_spacing = self.messages.spacing(messages, cpu_time, cores);
+        let message_spacing = self.controller.message_spacing(messages, cpu_time, cores);
         // One larger step is cheaper than many small ones in flight, so small ones overlap little.
         let [forward, backward] = self.usual_rounds.map(|usual| usual.unwrap_or(ROUND_AT_FIRST));
         let step_waits = (forward + backward) * self.rounds as u32;
         let in_flight = if is_growing { 1 } else { STEPS_IN_FLIGHT_AIM };
         let overlap_spacing = if is_one_sequence_too_large { Duration::ZERO } else { step_waits / in_flight };
-        let (spacing, limit) = (link_spacing, self.link.limit())
-            .max((cpu_spacing, Limit::Processor))
+        let (spacing, limit) = (link_spacing, Limit::Full(self.controller.bottleneck()))
+            .max((cpu_spacing, Limit::Full(Resource::OwnProcessor)))
             .max((message_spacing, Limit::Messages))
             .max((overlap_spacing, Limit::Overlap));
         StepPlan { sequences, length, spacing, limit, cpu_time }
@@ -190,13 +217,12 @@ impl StepPlanner {
     }
 
     pub fn note_step(&mut self, stats: &StepStats, cores: f32) {
-        let each = stats.cpu_time / stats.tokens as u32;
-        self.cpu_time_per_token = match self.cpu_time_per_token.is_zero() {
-            true => each,
-            false => update_ema(self.cpu_time_per_token, each),
-        };
+        for (mean, time) in [(&mut self.cpu_time_per_token, stats.cpu_time), (&mut self.clock_time_per_token, stats.clock_time)] {
+            let each = time / stats.tokens as u32;
+            *mean = if mean.is_zero() { each } else { update_ema(*mean, each) };
+        }
         self.last_tokens = stats.tokens;
-        self.messages.note_step(stats.stalled_share, cores);
+        self.controller.note_step(stats.stalled_share, cores);
     }
 
     /// An EMA of a round's time, once there has been one.
@@ -205,7 +231,7 @@ impl StepPlanner {
     }
 
     pub fn note_rows(&mut self, rows: &BTreeMap<PeerId, HostRows>) {
-        self.link.note_missed(self.hosts.note_round(rows), 1.0 / self.rounds as f64);
+        self.controller.note_round(rows, 1.0 / self.rounds as f64);
     }
 
     pub fn note_round(&mut self, op: Op, took: Duration) {
@@ -230,7 +256,7 @@ mod tests {
     }
 
     fn stats(tokens: usize, cpu_time: Duration) -> StepStats {
-        StepStats { tokens, cpu_time, stalled_share: 0.0 }
+        StepStats { tokens, cpu_time, clock_time: cpu_time, stalled_share: 0.0 }
     }
 
     #[test]
@@ -239,7 +265,7 @@ mod tests {
         let among_many = |mbps| planner.plan(Resources { hosts: 1000, ..resources(mbps, 1.0) });
         let (few, many) = (planner.plan(resources(10.0, 1.0)), among_many(10.0));
         assert!(many.sequences >= 2 * few.sequences);
-        assert!(2000.0 / many.spacing.as_secs_f64() <= planner.messages.per_s(1.0));
+        assert!(2000.0 / many.spacing.as_secs_f64() <= planner.controller.messages_per_s(1.0));
         assert_eq!(among_many(30.0).sequences * planner.context, STEP_TOKENS_MAX);
     }
 
@@ -300,7 +326,7 @@ mod tests {
         let plan = planner.plan(resources(20.0, 1.0));
         assert_eq!(plan.sequences, 1);
         let bytes_per_s = (1024 * 4 * (192 + 128)) as f64 / plan.spacing.as_secs_f64();
-        assert!(bytes_per_s <= planner.link.share() * 20.0 * MBPS);
+        assert!(bytes_per_s <= planner.controller.link_share() * 20.0 * MBPS);
 
         let mut rows = HostRows::default();
         rows.count(8, &Some(Ok(())));
