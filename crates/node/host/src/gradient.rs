@@ -150,7 +150,6 @@ impl Host {
         }
         let ticket =
             self.tickets_for(item.part).lock().spend(item.ticket, caller, item.part, item.version)?;
-        self.world.meter().observe(if self.spec.is_expert(item.part) { "expert_turnaround_s" } else { "shard_turnaround_s" }, self.world.since(ticket.issued).as_secs_f64()); // TRIAL
         if self.refused_trainers.lock().contains(&member) {
             return Err(Refusal::Invalid);
         }

@@ -47,7 +47,3 @@ pub use transport::Compatibility;
 pub use turns::Turns;
 pub use wire::WIRE_VERSION;
 pub use wire::envelope::Mismatch;
-pub fn knob(name: &'static str, default: f64) -> f64 { // TRIAL
-    static ALL: std::sync::LazyLock<std::collections::BTreeMap<String, f64>> = std::sync::LazyLock::new(|| std::env::var("KNOBS").unwrap_or_default().split(',').filter_map(|p| { let (k, v) = p.split_once('=')?; Some((k.to_string(), v.parse().ok()?)) }).collect()); // TRIAL
-    ALL.get(name).copied().unwrap_or(default) // TRIAL
-} // TRIAL

@@ -79,7 +79,6 @@ pub fn describe_gradient(gradient: &Gradient) -> (PartId, usize) {
 /// How long the whole round may take, given that `share` of its rows were back after `elapsed`.
 fn time_limit(share: f32, elapsed: Duration, usual: Option<Duration>) -> Option<Duration> {
     let graced = elapsed.mul_f32(ROUND_GRACE);
-    let graced = graced.mul_f64(hivemesh_net::knob("grace", 1.15) / 1.15); // TRIAL
     if share >= ROUND_QUORUM {
         Some(graced)
     } else {

@@ -21,6 +21,9 @@ use crate::{near_hosts, round};
 /// If a fifth of the calls fail, under 1% of the rows then go unanswered.
 const SCORING_ATTEMPTS: u32 = 3;
 const SCORING_BACKOFF: Duration = Duration::from_millis(500);
+/// The most that a step's arithmetic counts for by the clock: as a multiple of its processor time, and on a card.
+const STRETCH_MAX: u32 = 3;
+const CARD_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// One step in flight, and what it has cost so far.
 struct Step<'a> {
@@ -76,6 +79,9 @@ async fn learn(mut step: Step<'_>, exchange: &Arc<TrunkExchange>, pass: Pass, to
     }
     world.meter().observe("stalled_share", stalled_share);
     world.meter().observe("step_cpu_s", cpu_time.as_secs_f64());
+    // A machine that was asleep, or taken by a game, mustn't keep the next steps waiting.
+    let clock_time =
+        clock_time.min(if hardware.is_processor() { STRETCH_MAX * cpu_time } else { CARD_TIME_MAX });
     let cores = *trainer.cores.lock();
     trainer.planner.lock().note_step(&StepStats { tokens, cpu_time, clock_time, stalled_share }, cores);
     trainer.note_step(tokens, nats, world.since(began));
@@ -159,7 +165,6 @@ impl<'a> Step<'a> {
     fn end_phase(&mut self, phase: &'static str) {
         let world = self.trainer.client.world();
         let ms = world.since(std::mem::replace(&mut self.phase_began, world.now())).as_millis() as u64;
-        tracing::trace!(id = ?self.client.net().id(), phase, ms, up = self.client.net().uplink_bytes_per_s(), down = self.client.net().downlink_bytes_per_s(), used = self.client.net().link_used(), share = self.trainer.planner.lock().controller.link_share(), "phase"); // TRIAL
         world.meter().count("step_ms", phase, ms);
     }
 

@@ -220,7 +220,7 @@ impl CallLayer {
         if self.time_to_send(transport, unsent.class, 0) > PARITY_BACKLOG_MAX {
             return packets >= PARITY_GROUP / 2;
         }
-        let is_free = transport.link.up_used.bytes_per_s() < transport.link.up.rate() * crate::knob("parity", PARITY_FREE_SHARE);
+        let is_free = transport.link.up_used.bytes_per_s() < transport.link.up.rate() * PARITY_FREE_SHARE;
         // A shorter message is seldom lost twice, so it needs parity only if there is no time to retransmit it.
         packets >= PARITY_PACKETS_MIN && (is_free || connection.transfers.loss.is_worth_parity(packets))
             || connection.ack_timeout() + connection.rtt().smoothed() + DEADLINE_MARGIN > time_left && is_free

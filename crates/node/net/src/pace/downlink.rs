@@ -260,7 +260,6 @@ impl Downlink {
         let rate_in = |slots: usize| {
             // What is read from a backlog came earlier, perhaps long before the window began.
             let first = self.arrived[..slots].iter().rposition(|&bytes| bytes > 0).unwrap_or(0);
-            if crate::knob("unread", 1.0) == 0.0 { return rate_over(&self.arrived[..slots]); } // TRIAL
             if self.unread[first] > 0 { 0.0 } else { rate_over(&self.arrived[..slots]) }
         };
         let rate = f64::max(rate_in(SHORT_WINDOW), rate_in(SLOTS));

@@ -79,7 +79,7 @@ impl Default for Controller {
 /// What it allows.
 impl Controller {
     pub fn link_share(&self) -> f64 {
-        ((hivemesh_net::knob("used", LINK_USED_MAX) - self.others) * self.load).clamp(SHARE_RANGE.0, SHARE_RANGE.1)
+        ((LINK_USED_MAX - self.others) * self.load).clamp(SHARE_RANGE.0, SHARE_RANGE.1)
     }
 
     /// What keeps that share from being larger.
@@ -114,9 +114,10 @@ impl Controller {
     }
 
     fn note_missed(&mut self, missed: MissedShares, steps: f64) {
-        let excess = f64::from(missed.iter().sum::<f32>()) - hivemesh_net::knob("aim", MISSED_SHARE_AIM);
+        let excess = f64::from(missed.iter().sum::<f32>()) - MISSED_SHARE_AIM;
         self.scale_load((-GAIN * steps * excess).exp());
-        let fullest = Resource::ALL.into_iter().max_by(|&a, &b| missed[a as usize].total_cmp(&missed[b as usize]));
+        let fullest =
+            Resource::ALL.into_iter().max_by(|&a, &b| missed[a as usize].total_cmp(&missed[b as usize]));
         self.fullest = fullest.filter(|_| excess > 0.0).unwrap_or(self.fullest);
     }
 
@@ -245,6 +246,9 @@ mod tests {
             (controller.link_share() < Controller::default().link_share()).then(|| controller.bottleneck())
         };
         assert_eq!([after(Busy, 1), after(Congested, 1)], [None, Some(Resource::OwnLink)]);
-        assert_eq!([after(Busy, 5), after(Timeout, 5)], [Some(Resource::HostProcessors), Some(Resource::HostLinks)]);
+        assert_eq!(
+            [after(Busy, 5), after(Timeout, 5)],
+            [Some(Resource::HostProcessors), Some(Resource::HostLinks)]
+        );
     }
 }

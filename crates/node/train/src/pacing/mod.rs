@@ -11,7 +11,7 @@
 //! young model gets half of a long one.
 //!
 //! **Waits.** Before it begins, a step waits for a free slot (one for each step that may be in flight), for the trunk
-//! and enough experts, for processor time (`cpu_budget.rs`, a token bucket), for the link's queue to drain, for memory
+//! and enough experts, for processor time (`cpu_budget.rs`, a token bucket), for memory
 //! (`memory.rs`), which may shrink it, and for text.
 //!
 //! **Spacing** ([`StepPlanner::plan`]). The time from one step's start to the next is at least the longest of these. It
@@ -20,7 +20,7 @@
 //! | limit | spacing | controller |
 //! | --- | --- | --- |
 //! | link | its rows' bytes, at training's share of the link | `controller.rs`: what the rest leaves, less while sound hosts miss rows (`overload.rs`) |
-//! | processor | its own arithmetic, at the node's cores | an EMA of the time per token |
+//! | processor | its arithmetic's time by the clock, so that steps seldom queue for the cores | EMAs of the time per token |
 //! | messages | its messages, at the allowed rate | `controller.rs`: MIMD on the wait for a core |
 //! | overlap | half the time of a step's rounds; all of it in slow start; none if one sequence is too large | an EMA of a round's time |
 //!
@@ -40,7 +40,6 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use hivemesh_model::{Batch, ModelSpec};
-use hivemesh_net::Class;
 pub use hivemesh_world::OldestFirst;
 use rand::Rng as _;
 
@@ -58,10 +57,6 @@ const STEPS_IN_FLIGHT_MAX: usize = 8;
 const ACTIVATIONS_MAX: usize = 64 << 20;
 /// No step begins while tasks wait this long for the processor: its calls would have to be given up early.
 const LAG_MAX: Duration = Duration::from_millis(300);
-/// No step begins while the link's queue is longer than this, so that others' calls come first. It waits at most
-/// `BACKLOG_WAIT_MAX`.
-const BACKLOG_MAX: Duration = Duration::from_millis(200);
-const BACKLOG_WAIT_MAX: Duration = Duration::from_secs(5);
 /// The link's use and the lag are measured this often, so the spacing is worked out again as often.
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A trainer waits for this share of the experts, since its gate would learn to avoid the rest.
@@ -88,7 +83,6 @@ impl Shared {
         let mut budget = CpuBudget::new(world.now(), world.process_time());
         let mut had_experts = None;
         loop {
-            let t0 = world.now(); // TRIAL
             // Whatever the step lacks, it either waits for, or starts the loop again.
             let Ok(slot) = slots.clone().acquire_owned().await else {
                 return;
@@ -103,14 +97,10 @@ impl Shared {
                 continue;
             }
 
-            let t1 = world.now(); world.meter().count("wait_ms", "slot", world.since(t0).as_millis() as u64); // TRIAL
             // This step has one slot, so it overlaps another if any more are taken.
             let overlaps = || slots.available_permits() + 1 < steps_in_flight_max;
             self.wait_for_processor(&mut budget, plan.cpu_time, overlaps).await;
-            world.meter().count("wait_ms", "processor", world.since(t1).as_millis() as u64); // TRIAL
-            // The wait for the link counts towards the spacing.
             let spacing_began = world.now();
-            if hivemesh_net::knob("waitlink", 0.0) > 0.0 { self.wait_for_link().await; } // TRIAL
             if !self.running.load(Ordering::Relaxed) {
                 continue;
             }
@@ -137,11 +127,7 @@ impl Shared {
             });
 
             // Trainers that back off together would otherwise come back in waves.
-            let jitter = if plan.limit == Limit::Messages {
-                rng.random_range(SPACING_JITTER)
-            } else {
-                1.0
-            };
+            let jitter = if plan.limit == Limit::Messages { rng.random_range(SPACING_JITTER) } else { 1.0 };
             // The spacing may be minutes, in which the link's budget can change.
             while let Some(left) = self
                 .plan()
@@ -205,13 +191,6 @@ impl Shared {
         }
     }
 
-    async fn wait_for_link(&self) {
-        let (world, began) = (self.client.world(), self.client.world().now());
-        while self.client.net().backlog(Class::Call) > BACKLOG_MAX && world.since(began) < BACKLOG_WAIT_MAX {
-            world.sleep(IDLE_POLL).await;
-        }
-    }
-
     async fn idle(&self, why: Activity) {
         self.status.lock().activity = why;
         self.client.world().sleep(IDLE_POLL).await;
@@ -238,6 +217,5 @@ impl Shared {
 /// The number of slots. The semaphore and the test for overlap must agree on it.
 pub fn steps_in_flight_max(spec: &ModelSpec) -> usize {
     let spec = spec.full_size();
-    if hivemesh_net::knob("slots", 0.0) > 0.0 { return hivemesh_net::knob("slots", 0.0) as usize; } // TRIAL
     (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, STEPS_IN_FLIGHT_MAX)
 }

@@ -183,7 +183,6 @@ impl StepPlanner {
         // Sequence-length warm-up.
         let is_halved =
             is_one_sequence_too_large && self.is_model_young() && self.context / 2 >= scaled(STEP_TOKENS_MIN);
-        let is_halved = is_halved && hivemesh_net::knob("len", 1.0) == 2.0; // TRIAL
         let length = if is_halved { self.context / 2 } else { self.context };
 
         let tokens = sequences * length;
@@ -192,8 +191,8 @@ impl StepPlanner {
         let cpu_time = self.cpu_time_per_token * tokens as u32;
         // Under a cap, stages also wait for the cap, which the token bucket allows for.
         let computing = if cores < 1.0 { Duration::ZERO } else { self.clock_time_per_token * tokens as u32 };
-        let computing = computing.mul_f64(0.3 / hivemesh_net::knob("comp", 0.3)); // TRIAL
-        let cpu_spacing = cpu_time.div_f32(cores).max(computing.div_f32(STEPS_COMPUTING_PER_CORE * cores.max(2.0)));
+        let cpu_spacing =
+            cpu_time.div_f32(cores).max(computing.div_f32(STEPS_COMPUTING_PER_CORE * cores.max(2.0)));
         // Rows fall on hosts at random, so a small step misses some.
         let (most, rows) =
             (self.forward_messages(hosts).max(1) as f64, (tokens * self.visits_per_token) as f64);
@@ -217,7 +216,10 @@ impl StepPlanner {
     }
 
     pub fn note_step(&mut self, stats: &StepStats, cores: f32) {
-        for (mean, time) in [(&mut self.cpu_time_per_token, stats.cpu_time), (&mut self.clock_time_per_token, stats.clock_time)] {
+        for (mean, time) in [
+            (&mut self.cpu_time_per_token, stats.cpu_time),
+            (&mut self.clock_time_per_token, stats.clock_time),
+        ] {
             let each = time / stats.tokens as u32;
             *mean = if mean.is_zero() { each } else { update_ema(*mean, each) };
         }
