@@ -7,8 +7,7 @@
 //! **Size** ([`StepPlanner::size`]). A step has as many tokens as the link sends in 200 ms a round, up to 150 ms of
 //! arithmetic and 3,072 tokens. It has more if its messages would be too small to be worth their cost. A slow processor
 //! shrinks it, and under a cap it starts small. The result is kept between 512 and 8,192 tokens, and rounded down to
-//! whole sequences. It is always at least one sequence, even where that is more than all this allows, though a
-//! young model gets half of a long one.
+//! whole sequences. It is always at least one sequence, even where that is more than all this allows.
 //!
 //! **Waits.** Before it begins, a step waits for a free slot (one for each step that may be in flight), for the trunk
 //! and enough experts, for processor time (`cpu_budget.rs`, a token bucket), for memory
@@ -110,7 +109,7 @@ impl Shared {
                 continue;
             };
 
-            let length = plan.length;
+            let length = self.client.spec().context;
             let Some(tokens) = self.batches.draw(&mut rng, memory.sequences, length + 1) else {
                 self.idle(Activity::WaitingForText).await;
                 continue;

@@ -95,8 +95,6 @@ impl Limit {
 #[derive(Debug, PartialEq)]
 pub struct StepPlan {
     pub sequences: usize,
-    /// The tokens of each.
-    pub length: usize,
     /// The time from this step's start to the next one's, before any jitter and any waits.
     pub spacing: Duration,
     pub limit: Limit,
@@ -180,12 +178,8 @@ impl StepPlanner {
         let is_growing = wanted < self.size(resources, f64::INFINITY);
         let sequences = (wanted / self.context).max(1);
         let is_one_sequence_too_large = self.context > wanted;
-        // Sequence-length warm-up.
-        let is_halved =
-            is_one_sequence_too_large && self.is_model_young() && self.context / 2 >= scaled(STEP_TOKENS_MIN);
-        let length = if is_halved { self.context / 2 } else { self.context };
 
-        let tokens = sequences * length;
+        let tokens = sequences * self.context;
         let bytes = 2.0 * tokens as f64 * self.token_bytes * WIRE_OVERHEAD;
         let link_spacing = Duration::from_secs_f64(bytes / (link_bytes_per_s * self.controller.link_share()));
         let cpu_time = self.cpu_time_per_token * tokens as u32;
@@ -207,7 +201,7 @@ impl StepPlanner {
             .max((cpu_spacing, Limit::Full(Resource::OwnProcessor)))
             .max((message_spacing, Limit::Messages))
             .max((overlap_spacing, Limit::Overlap));
-        StepPlan { sequences, length, spacing, limit, cpu_time }
+        StepPlan { sequences, spacing, limit, cpu_time }
     }
 
     /// A young model learns more from short turnarounds than from exact gradients (journal/a-shorter-step.md).
@@ -298,16 +292,6 @@ mod tests {
         let plan = planner.plan(Resources { hosts: 4000, ..resources(10.0, 1.0) });
         let round_bytes = (plan.sequences * spec.context / spec.rounds) as f64 * planner.token_bytes;
         assert!(round_bytes / (10.0 * MBPS) < hivemesh_protocol::CALL_DEADLINE.as_secs_f64());
-    }
-
-    #[test]
-    fn only_a_young_models_long_sequences_are_halved() {
-        let length = |spec, trunk_steps| {
-            let planner = StepPlanner { trunk_steps: Some(trunk_steps), ..StepPlanner::new(&spec, None) };
-            planner.plan(resources(20.0, 1.0)).length
-        };
-        assert_eq!([0, 799, 800].map(|steps| length(ModelSpec::loom(), steps)), [512, 512, 1024]);
-        assert_eq!(length(ModelSpec::tiny(), 0), 64);
     }
 
     #[test]
