@@ -34,12 +34,12 @@ use hivemesh_world::Task;
 use parking_lot::Mutex;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 
 use bad_gradients::BadGradients;
 pub use instalments::Instalments;
 use memory::TrainerMemory;
-use pacing::{EXPERTS_WANTED_SHARE, StepPlanner, steps_in_flight_max};
+use pacing::{EXPERTS_WANTED_SHARE, Slots, StepPlanner};
 use saved_experts::{Patience, SavedExperts};
 use trunk::{TrunkExchange, catch_up};
 
@@ -107,8 +107,7 @@ struct Shared {
     planner: Mutex<StepPlanner>,
     /// While the trainer is enabled, once the trunk has been built.
     exchange: Mutex<Weak<TrunkExchange>>,
-    /// One permit for each step that may be in flight.
-    slots: Arc<Semaphore>,
+    slots: Slots,
     instalments: Arc<Instalments>,
     /// The node's cap.
     cores: Mutex<f32>,
@@ -140,7 +139,7 @@ impl Trainer {
             planner: Mutex::new(StepPlanner::new(client.spec(), config.step_tokens_max)),
             accelerator: Mutex::default(),
             exchange: Mutex::default(),
-            slots: Arc::new(Semaphore::new(steps_in_flight_max(client.spec()))),
+            slots: Slots::new(client.spec()),
             instalments: Arc::default(),
             cores: Mutex::new(1.0),
             enabled: watch::Sender::new(true),
@@ -201,7 +200,7 @@ impl Trainer {
     /// The logits of the token that follows the batch's last input. It runs, and fails, as [`Self::score`] does.
     pub async fn next_logits(&self, batch: Batch) -> Option<Vec<f32>> {
         let (shared, exchange) = (&self.shared, self.whole_trunk()?);
-        let _slot_and_memory = (shared.slots.acquire().await.ok()?, exchange.memory.for_scoring().await?);
+        let _slot_and_memory = (shared.slots.take().await?, exchange.memory.for_scoring().await?);
         if !shared.has_enough_experts() {
             return None;
         }
@@ -216,7 +215,7 @@ impl Trainer {
     async fn mean_loss(&self, batches: &[Batch], patience: Patience) -> Option<f32> {
         let (shared, exchange) = (&self.shared, self.whole_trunk()?);
         let (mut nats, mut tokens) = (0.0, 0.0);
-        let _slot_and_memory = (shared.slots.acquire().await.ok()?, exchange.memory.for_scoring().await?);
+        let _slot_and_memory = (shared.slots.take().await?, exchange.memory.for_scoring().await?);
         for batch in batches {
             if !shared.has_enough_experts() {
                 return None;

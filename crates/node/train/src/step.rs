@@ -13,7 +13,7 @@ use hivemesh_world::history::Op;
 use crate::Shared;
 use crate::accelerator::Hardware;
 use crate::calls::Calls;
-use crate::pacing::StepStats;
+use crate::pacing::{Slot, StepStats};
 use crate::saved_experts::Patience;
 use crate::trunk::{ShardTickets, TrunkExchange};
 use crate::{near_hosts, round};
@@ -42,12 +42,15 @@ struct Step<'a> {
     phase_began: Instant,
 }
 
-pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) {
+pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch, slot: &mut Slot) {
     let (step, tokens) = (Step::new(trainer, trainer.client.clone(), &batch), batch.tokens());
     let (pass, lease) = match &*trainer.accelerator.lock() {
         Some(accelerator) => accelerator.offer(exchange.begin(batch), trainer.client.spec(), tokens),
         None => (exchange.begin(batch), None),
     };
+    if lease.is_some() {
+        slot.shrink_for_card();
+    }
     let hardware = Hardware::new(lease);
     hardware.until_failure(learn(Step { hardware: hardware.clone(), ..step }, exchange, pass, tokens)).await;
 }

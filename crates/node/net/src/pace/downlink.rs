@@ -301,6 +301,23 @@ mod tests {
     }
 
     #[test]
+    fn reading_a_backlog_does_not_raise_the_estimate() {
+        let growth = |is_backlog: bool| {
+            let now = Instant::now();
+            let mut link = Downlink::new(now);
+            let before = link.rate();
+            for ms in 0..200 {
+                link.arrived(now + Duration::from_millis(ms), 5000);
+                if is_backlog {
+                    link.note_unread();
+                }
+            }
+            link.rate() / before
+        };
+        assert!(growth(false) > 3.0 && growth(true) == 1.0);
+    }
+
+    #[test]
     fn replies_reserve_less_after_a_flood_of_their_own_but_not_to_make_room_for_requests() {
         assert!(reservable_after_a_flood(2000) < 1.0);
         assert_eq!(reservable_after_a_flood(200_000), 1.0);

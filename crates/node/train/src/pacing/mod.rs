@@ -33,12 +33,13 @@ mod controller;
 mod cpu_budget;
 mod overload;
 mod plan;
+mod slots;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use hivemesh_model::{Batch, ModelSpec};
+use hivemesh_model::Batch;
 pub use hivemesh_world::OldestFirst;
 use rand::Rng as _;
 
@@ -46,14 +47,10 @@ use self::cpu_budget::CpuBudget;
 pub use self::overload::HostRows;
 use self::plan::{Limit, Resources, StepPlan};
 pub use self::plan::{StepPlanner, StepStats};
+pub use self::slots::{Slot, Slots};
 use crate::trunk::TrunkExchange;
 use crate::{Activity, Shared, instalments, step};
 
-/// Several steps are in flight, since one alone would leave the link idle while it waits or computes.
-const STEPS_IN_FLIGHT_MAX: usize = 8;
-/// Bounds the steps in flight times one sequence's activations, which are its tokens times the model's layers and
-/// width. It allows four steps of the whole `loom`.
-const ACTIVATIONS_MAX: usize = 64 << 20;
 /// No step begins while tasks wait this long for the processor: its calls would have to be given up early.
 const LAG_MAX: Duration = Duration::from_millis(300);
 /// The link's use and the lag are measured this often, so the spacing is worked out again as often.
@@ -78,12 +75,11 @@ impl Shared {
         mut rng: hivemesh_world::Rng,
     ) {
         let world = self.client.world();
-        let (slots, steps_in_flight_max) = (&self.slots, steps_in_flight_max(self.client.spec()));
         let mut budget = CpuBudget::new(world.now(), world.process_time());
         let mut had_experts = None;
         loop {
             // Whatever the step lacks, it either waits for, or starts the loop again.
-            let Ok(slot) = slots.clone().acquire_owned().await else {
+            let Some(mut slot) = self.slots.take().await else {
                 return;
             };
             self.wait_for_parts(&exchange, &mut had_experts).await;
@@ -96,8 +92,7 @@ impl Shared {
                 continue;
             }
 
-            // This step has one slot, so it overlaps another if any more are taken.
-            let overlaps = || slots.available_permits() + 1 < steps_in_flight_max;
+            let overlaps = || !self.slots.are_free_but_for(&slot);
             self.wait_for_processor(&mut budget, plan.cpu_time, overlaps).await;
             let spacing_began = world.now();
             if !self.running.load(Ordering::Relaxed) {
@@ -120,7 +115,7 @@ impl Shared {
             world.meter().count("steps_limited_by", plan.limit.name(), 1);
             let (trainer, exchange) = (self.clone(), exchange.clone());
             world.spawn(async move {
-                step::run(&trainer, &exchange, Batch::new(tokens, length)).await;
+                step::run(&trainer, &exchange, Batch::new(tokens, length), &mut slot).await;
                 trainer.status.lock().steps_in_flight -= 1;
                 drop((slot, memory));
             });
@@ -211,10 +206,4 @@ impl Shared {
             }
         }
     }
-}
-
-/// The number of slots. The semaphore and the test for overlap must agree on it.
-pub fn steps_in_flight_max(spec: &ModelSpec) -> usize {
-    let spec = spec.full_size();
-    (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, STEPS_IN_FLIGHT_MAX)
 }

@@ -40,7 +40,7 @@ const MESSAGE_BYTES_MIN: usize = 816;
 const MESSAGE_BYTES_WANTED: usize = 4096;
 const _: () = assert!(MESSAGE_BYTES_MIN <= MESSAGE_BYTES_WANTED);
 /// Steps are spaced so that about this many overlap, unless even one sequence is larger than a step should be. The hard
-/// limit is [`steps_in_flight_max`](super::steps_in_flight_max).
+/// limit is in `slots.rs`.
 const STEPS_IN_FLIGHT_AIM: u32 = 2;
 /// They are also spaced so that on average this many for each core are computing, or waiting to (Little's law). More
 /// would only queue for the processor (journal/a-shorter-step.md).

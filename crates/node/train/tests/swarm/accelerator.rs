@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use hivemesh_model::device::{Accelerator, Lease};
 use hivemesh_model::{ModelSpec, Pass};
+use hivemesh_train::{TrainConfig, Trainer};
 
 use crate::harness::*;
-use crate::training::start_trainer;
+use crate::training::{TEXT, start_trainer};
 
 /// Each step fails in the job after this many.
 #[derive(Debug)]
@@ -49,5 +51,20 @@ fn nothing_of_a_failed_job_is_sent_and_its_step_makes_way_for_the_next() {
         }
         assert!(matches!(train_with(4).await, (1.., 0)));
         assert!(matches!(train_with(usize::MAX).await, (_, 10..)));
+    });
+}
+
+#[test]
+fn a_card_may_have_more_steps_in_flight_than_the_processor() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 3, 1).await;
+        let config = TrainConfig { step_tokens_max: Some(1) };
+        let trainer = Trainer::start(swarm.members[3].client.clone(), Arc::new(Bytes::from(TEXT)), config);
+        trainer.set_running(true);
+        bed.sleep(seconds(20)).await;
+        assert!((6..=8).contains(&trainer.status().steps_in_flight), "{:?}", trainer.status());
+        trainer.set_accelerator(Some(Arc::new(FailingCard { good_jobs: usize::MAX, jobs: 0.into() })));
+        bed.sleep(seconds(5)).await;
+        assert!(trainer.status().steps_in_flight > 16, "{:?}", trainer.status());
     });
 }
