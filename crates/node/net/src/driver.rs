@@ -102,9 +102,6 @@ pub fn drive(shared: Arc<SharedEngine>, socket: Arc<dyn Socket>) -> impl Future<
             }
         };
         engine.unread_since = engine.unread_since.or(Some(began)).filter(|_| !drained);
-        if !drained {
-            engine.link_mut().down.note_unread();
-        }
         engine.unread_since.into_iter().for_each(|since| shared.world.note_lag(since));
         full_turns = if drained { 0 } else { (full_turns + 1) % TURNS_BEFORE_TIMERS };
         let due = if full_turns == 0 { engine.advance() } else { engine.send_due() };

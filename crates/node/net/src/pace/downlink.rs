@@ -64,8 +64,6 @@ pub struct Downlink {
     /// Bytes that arrived, newest slot first: in all, and as part of granted transfers.
     arrived: [usize; SLOTS],
     granted: [usize; SLOTS],
-    /// How often in each slot the node left packets unread.
-    unread: [usize; SLOTS],
     slot_ends: Instant,
     second: Second,
     /// Moving averages in bytes a second: of peers' requests, and of all that keeps to no grant.
@@ -105,7 +103,6 @@ impl Downlink {
             held_until: now,
             arrived: [0; SLOTS],
             granted: [0; SLOTS],
-            unread: [0; SLOTS],
             slot_ends: now + SLOT,
             second: Second::default(),
             requests_rate: 0.0,
@@ -137,11 +134,6 @@ impl Downlink {
     pub fn count_granted(&mut self, bytes: usize) {
         self.granted[0] += bytes;
         self.second.granted_bytes += bytes;
-    }
-
-    /// Says that more packets are waiting behind those that were just read.
-    pub fn note_unread(&mut self) {
-        self.unread[0] += 1;
     }
 
     pub fn acked(&mut self, now: Instant, connection: ConnectionNumber, queued: Duration) {
@@ -257,18 +249,13 @@ impl Downlink {
         if now < self.slot_ends {
             return;
         }
-        let rate_in = |slots: usize| {
-            // What is read from a backlog came earlier, perhaps long before the window began.
-            let first = self.arrived[..slots].iter().rposition(|&bytes| bytes > 0).unwrap_or(0);
-            if self.unread[first] > 0 { 0.0 } else { rate_over(&self.arrived[..slots]) }
-        };
-        let rate = f64::max(rate_in(SHORT_WINDOW), rate_in(SLOTS));
+        let rate = f64::max(rate_over(&self.arrived[..SHORT_WINDOW]), rate_over(&self.arrived));
         self.estimate.sample(rate);
         self.second.best_rate = self.second.best_rate.max(rate);
 
         let passed = ((now - self.slot_ends).as_micros() / SLOT.as_micros()) as usize + 1;
         self.slot_ends = if passed < SLOTS { self.slot_ends + SLOT * passed as u32 } else { now + SLOT };
-        for slots in [&mut self.arrived, &mut self.granted, &mut self.unread] {
+        for slots in [&mut self.arrived, &mut self.granted] {
             slots.rotate_right(passed.min(SLOTS));
             slots[..passed.min(SLOTS)].fill(0);
         }
@@ -298,23 +285,6 @@ mod tests {
         link.arrived(now, full + 1000);
         link.tick(now);
         link.reservable
-    }
-
-    #[test]
-    fn reading_a_backlog_does_not_raise_the_estimate() {
-        let growth = |is_backlog: bool| {
-            let now = Instant::now();
-            let mut link = Downlink::new(now);
-            let before = link.rate();
-            for ms in 0..200 {
-                link.arrived(now + Duration::from_millis(ms), 5000);
-                if is_backlog {
-                    link.note_unread();
-                }
-            }
-            link.rate() / before
-        };
-        assert!(growth(false) > 3.0 && growth(true) == 1.0);
     }
 
     #[test]
