@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
+use std::time::Duration;
 
 use cpu_time::ProcessTime;
 use hivemesh_corpus::Text;
@@ -44,6 +45,9 @@ pub struct Args {
     /// For a stand-in: what `hivemesh bench --json` printed [default: time the model first, for about a minute].
     #[arg(long, value_name = "FILE")]
     bench: Option<PathBuf>,
+    /// Starts training this long after the last launch even if the swarm is still forming [default: fail after 300].
+    #[arg(long, value_name = "SECONDS")]
+    form_s: Option<u16>,
     /// Seeds to run at once [default: one a core].
     #[arg(long, short)]
     jobs: Option<usize>,
@@ -130,7 +134,11 @@ impl Args {
             let simulation = self.simulation(seed, text)?;
             let stand_in =
                 bench.as_ref().map(|bench| StandIn::new(&simulation.scenario, &bench.costs)).transpose()?;
-            let run = || stand_in.as_ref().map_or_else(|| simulation.run(), StandIn::run);
+            let patience = self.form_s.map(|seconds| Duration::from_secs(seconds.into()));
+            let run = || match &stand_in {
+                Some(stand_in) => stand_in.run_with(patience),
+                None => simulation.run_with(patience),
+            };
             let outcome = catch_unwind(AssertUnwindSafe(run)).map_err(|panic| {
                 let message =
                     panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

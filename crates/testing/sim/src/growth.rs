@@ -32,8 +32,7 @@ impl CouncilGrowth {
     /// Call it once every `POLL_EVERY`.
     pub fn review(&mut self, swarm: &Swarm) {
         let is_awake = |host: &Host| swarm.node(*host).is_some() && !swarm.machine(*host).is_paused();
-        for council in 0..swarm.councils() {
-            let Some((leader, replica)) = swarm.leader(council) else { continue };
+        for (council, (leader, replica)) in swarm.leaders() {
             let Some(net) = swarm.net(leader) else { continue };
             let is_in_touch = |host: &Host| {
                 let id = swarm.id(*host);

@@ -26,6 +26,24 @@ impl Swarm {
 
     /// Starts whatever is there before time 0, and waits until every part runs and every caller knows where.
     pub async fn form(&self, nemesis: &mut Nemesis) -> Result<(), String> {
+        self.form_within(FORMING_MAX, nemesis).await.map_err(|why| format!("the swarm never formed: {why}"))
+    }
+
+    /// With a `patience`, a swarm that has not formed that long after its last launch is started anyway, as in the lab.
+    /// Among thousands, some part is nearly always on the move.
+    pub(crate) async fn form_or_go_on(
+        &self,
+        patience: Option<Duration>,
+        nemesis: &mut Nemesis,
+        allowances: &mut Vec<String>,
+    ) -> Result<(), String> {
+        let Some(patience) = patience else { return self.form(nemesis).await };
+        let unformed = self.form_within(patience, nemesis).await.err();
+        allowances.extend(unformed.map(|why| format!("it was still forming at time 0: {why}")));
+        Ok(())
+    }
+
+    async fn form_within(&self, limit: Duration, nemesis: &mut Nemesis) -> Result<(), String> {
         let launched = self.bed().now();
         for (after, host, start) in nemesis.launch() {
             self.bed().sleep_until(launched + after).await;
@@ -38,9 +56,7 @@ impl Swarm {
                 .find(|life| life.client().is_none_or(|client| client.available_experts().len() < experts));
             self.unsettled().or(lost.map(|life| format!("{:?} doesn't know every expert", life.member.host)))
         };
-        self.wait_until_clear(FORMING_MAX, unformed)
-            .await
-            .map_err(|why| format!("the swarm never formed: {why}"))
+        self.wait_until_clear(limit, unformed).await
     }
 
     /// Waits until `trouble` finds nothing, or gives the last that it found.

@@ -58,6 +58,11 @@ impl Simulation {
     }
 
     pub fn run(&self) -> Outcome {
+        self.run_with(None)
+    }
+
+    /// `patience` is for the swarm to form: see [`Swarm::form_or_go_on`].
+    pub(crate) fn run_with(&self, patience: Option<Duration>) -> Outcome {
         hivemesh_testbed::run(self.scenario.seed, async |bed| {
             let _logging = logging::start(&bed);
             let plan = Plan::new(&self.scenario);
@@ -72,7 +77,7 @@ impl Simulation {
             };
             let result = tokio::select! {
                 biased;
-                result = self.play(&swarm, &mut nemesis, &was_unopposed, &mut allowances) => result,
+                result = self.play(&swarm, patience, &mut nemesis, &was_unopposed, &mut allowances) => result,
                 never = watch => never,
                 never = swarm.keep_noting_voters() => never,
             };
@@ -103,13 +108,14 @@ impl Simulation {
     async fn play(
         &self,
         swarm: &Swarm,
+        patience: Option<Duration>,
         nemesis: &mut Nemesis,
         was_unopposed: &Cell<bool>,
         allowances: &mut Vec<String>,
     ) -> Result<(), String> {
         let Extras { idle, rollback, downloads, routine, sequel } = self.drawn.clone().unwrap_or_default();
         let preparing = OptionFuture::from(sequel.as_ref().map(|sequel| sequel.prepare(swarm)));
-        let (formed, _) = join(swarm.form(nemesis), preparing).await;
+        let (formed, _) = join(swarm.form_or_go_on(patience, nemesis, allowances), preparing).await;
         swarm.begin();
         formed?;
         let scorer = Scorer::new(&swarm.record().setup().spec, &Token::of_bytes(&self.text.held_out), 1);

@@ -39,16 +39,23 @@ impl StandIn {
     }
 
     pub fn run(&self) -> Outcome {
+        self.run_with(None)
+    }
+
+    /// `patience` is for the swarm to form: see [`Swarm::form_or_go_on`].
+    pub(crate) fn run_with(&self, patience: Option<Duration>) -> Outcome {
         let simulate = async |bed| {
             let (_logging, plan) = (logging::start(&bed), Plan::new(&self.toy));
             let swarm = Swarm::new(&bed, &plan, Default::default());
+            let mut allowances = Vec::new();
             let formed = tokio::select! {
                 biased;
-                formed = play(&swarm) => formed,
+                formed = play(&swarm, patience, &mut allowances) => formed,
                 never = swarm.keep_noting_voters() => never,
             };
             let mut outcome = Outcome::of_stand_in(&swarm);
             outcome.failures.extend(formed.err());
+            outcome.allowances.extend(allowances);
             outcome
         };
         let run = || hivemesh_testbed::run(self.toy.seed, simulate);
@@ -58,7 +65,7 @@ impl StandIn {
 
 /// Upkeep weighs K times too much on a stand-in's links, and its burst as the swarm forms can keep a slow downlink flooded
 /// for good. So a swarm that is slow to form gets its full-size links until it has (journal/the-stand-in.md).
-async fn form(swarm: &Swarm, nemesis: &mut Nemesis) -> Result<(), String> {
+async fn with_links_lent<T>(swarm: &Swarm, forming: impl Future<Output = T>) -> T {
     let speed_up = |factor: f64| {
         for PlannedMember { host, access, .. } in &swarm.plan().members {
             swarm.machine(*host).set_mbps(access.up_mbps * factor, access.down_mbps * factor);
@@ -71,7 +78,7 @@ async fn form(swarm: &Swarm, nemesis: &mut Nemesis) -> Result<(), String> {
     };
     let formed = tokio::select! {
         biased;
-        formed = swarm.form(nemesis) => formed,
+        formed = forming => formed,
         never = lend_links => never,
     };
     speed_up(1.0);
@@ -79,9 +86,9 @@ async fn form(swarm: &Swarm, nemesis: &mut Nemesis) -> Result<(), String> {
 }
 
 /// Nothing is scored, since a toy's loss says nothing of the model's.
-async fn play(swarm: &Swarm) -> Result<(), String> {
+async fn play(swarm: &Swarm, patience: Option<Duration>, allowances: &mut Vec<String>) -> Result<(), String> {
     let (bed, mut nemesis) = (swarm.bed(), Nemesis::new(swarm.plan()));
-    let formed = form(swarm, &mut nemesis).await;
+    let formed = with_links_lent(swarm, swarm.form_or_go_on(patience, &mut nemesis, allowances)).await;
     swarm.begin();
     formed?;
     let (zero, length) = (bed.now(), swarm.plan().scenario.length());
