@@ -1,7 +1,6 @@
 //! On the first machine: stores what the others send, and notices when one is lost.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
@@ -102,7 +101,7 @@ impl Server {
         machine: usize,
         exposed_hosts: &mut Vec<Host>,
     ) -> io::Result<()> {
-        let mut files = BTreeMap::new();
+        let mut begun = BTreeSet::new();
         loop {
             let frame = Frame::read(socket)?;
             if frame == Frame::Time {
@@ -121,13 +120,10 @@ impl Server {
                 }
                 Frame::Append { folder_index, name, bytes } if folder_index < RECORD_FOLDERS.len() => {
                     self.hear(machine);
-                    let file = match files
-                        .entry(lab.folder.root().join(RECORD_FOLDERS[folder_index]).join(name.as_str()))
-                    {
-                        Entry::Occupied(open) => Ok(open.into_mut()),
-                        Entry::Vacant(new) => File::create_new(new.key()).map(|file| new.insert(file)),
-                    };
-                    file.and_then(|file| file.write_all(&bytes))
+                    // Four thousand nodes write 14,000 files, which is more than many systems let a process keep open.
+                    let path = lab.folder.root().join(RECORD_FOLDERS[folder_index]).join(name.as_str());
+                    let file = File::options().append(true).create_new(begun.insert(path.clone())).open(path);
+                    file.and_then(|mut file| file.write_all(&bytes))
                 }
                 _ => Err(io::ErrorKind::InvalidData.into()),
             };
