@@ -56,6 +56,8 @@ struct Known {
     rivals: BTreeMap<u16, (PeerId, Instant)>,
     looked_up: BTreeMap<PeerId, Instant>,
     answered: Option<Instant>,
+    /// Of the councils that this node leads, those that have not started.
+    gathering: BTreeMap<u16, Gathering>,
     rng: Rng,
 }
 
@@ -68,6 +70,7 @@ impl Directory {
             rivals: BTreeMap::new(),
             looked_up: BTreeMap::new(),
             answered: None,
+            gathering: BTreeMap::new(),
             rng: net.world().rng(),
         };
         Self { net, dht, organiser, calendar: Arc::default(), known: Arc::new(Mutex::new(known)) }
@@ -204,18 +207,21 @@ impl Directory {
     }
 
     pub fn announce_gathering(&self, council: u16, gathering: Option<Gathering>) {
-        self.dht.announce_one(gathering_key(council), gathering.map(|gathering| encode(&gathering).into()));
+        let own = &mut self.known.lock().gathering;
+        own.remove(&council);
+        own.extend(gathering.map(|gathering| (council, gathering)));
+        self.dht.announce_one(gathering_key(), (!own.is_empty()).then(|| encode(&*own).into()));
     }
 
     /// What the council's leader says, if it has not started.
     pub async fn gathering(&self, council: u16) -> Option<Gathering> {
-        let records =
-            self.dht.refetch(gathering_key(council), self.world().now() + SEARCH_TIME).await.ok()?;
-        if !records.is_empty() {
+        let records = self.dht.refetch(gathering_key(), self.world().now() + SEARCH_TIME).await.ok()?;
+        let of_council = |value: &[u8]| decode::<BTreeMap<u16, Gathering>>(value)?.remove(&council);
+        if records.iter().any(|record| of_council(&record.value).is_some()) {
             self.look_up(council).await;
         }
         let leader = self.leader(council)?;
-        records.iter().filter(|record| record.writer == leader).find_map(|record| decode(&record.value))
+        of_council(&records.iter().find(|record| record.writer == leader)?.value)
     }
 
     /// Asks `peer` who leads, and returns whether it named a newer leader.
@@ -365,6 +371,8 @@ fn outage_key(council: u16) -> Key {
     Key::of(format!("outage of council {council}").as_bytes())
 }
 
-fn gathering_key(council: u16) -> Key {
-    Key::of(format!("gathering of council {council}").as_bytes())
+/// All councils share it, so a newcomer's questions about them share one read. The key is usually empty, and such a read
+/// is the dearest kind, since no server can end it early (journal/four-thousand-members.md).
+fn gathering_key() -> Key {
+    Key::of(b"gathering councils")
 }
