@@ -3,19 +3,15 @@
 import hashlib
 import json
 import os
-import random
 import subprocess
 import tempfile
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import hivemesh
 import numpy as np
 
 from record import Record, writer_arguments
-from recorder import Recorder, describe_weights
+from recorder import describe_weights
 
 #: Over ten times what the 55 MB of the large form need at 10 Mbps. After that it counts as hung.
 PATIENCE_S = 600
@@ -98,42 +94,15 @@ def export_midway(record, options):
     record.write("midway_export", **fields)
 
 
-def pull_shards(record, options):
-    """Pulls and downloads every shard. In a paused run, the two have the same version."""
-    recorder = Recorder(hivemesh.connect(options.invite, bits=32), record, options)
-
-    def both(part):
-        for _ in range(PULL_TRIES):
-            if recorder.pull_whole(part) is not None:
-                break
-        recorder.download_shard(part)
-
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(both, (f"trunk.{index}" for index in range(options.shards))))
-
-
-def download(record, options):
-    watchdog = threading.Timer(PATIENCE_S, os._exit, [1])
-    watchdog.daemon = True
-    watchdog.start()
-    recorder = Recorder(hivemesh.connect(options.invite, bits=32), record, options)
-    for part in random.sample(recorder.experts, min(options.experts, len(recorder.experts))):
-        recorder.download(part)
-
-
 if __name__ == "__main__":
     parser = writer_arguments(__doc__, seconds=0)
     parser.add_argument("invite")
     parser.add_argument("--hivemesh", default="hivemesh", help="the program")
     parser.add_argument("--folder", default="model", help="the export's, inside the record's")
-    parser.add_argument("--experts", type=int, help="downloads this many in turn, and makes no export")
-    parser.add_argument("--shards", type=int, help="pulls and downloads this many, and makes no export")
     parser.add_argument("--midway", action="store_true", help="the export is not the run's last")
     parser.add_argument("--snapshot", help="passed to `export`")
     parser.add_argument("--from-folders", nargs="+", help="passed to `export`")
     options = parser.parse_args()
-    take = (
-        download if options.experts else pull_shards if options.shards else export_midway if options.midway else export
-    )
+    take = export_midway if options.midway else export
     take(Record(options.out, "exporter", options.host), options)
     os._exit(0)

@@ -1,11 +1,8 @@
 """What the nodes' folders hold, found by reading them and not by asking the nodes."""
 
 import hashlib
-import time
 from contextlib import suppress
 from math import inf
-
-import watch
 
 
 def digests(folder, written_by_t=inf):
@@ -23,11 +20,3 @@ def copies_of_text(options, nodes, written_by_t=inf):
     return {
         name: sum(piece in disk for disk in held) for piece, name in digests(options.out / "run" / "corpus").items()
     }
-
-
-def count_when_safe(nodes, log, options):
-    """Counts the copies that the others had at the moment when the organiser was first told that it could leave."""
-    organiser = nodes[0]
-    while not (watch.status(organiser.hivemesh, organiser.folder) or {}).get("safe_to_leave"):
-        time.sleep(0.25)
-    log.write("safe_to_leave", copies=copies_of_text(options, nodes[1:], time.time()))

@@ -5,13 +5,10 @@ import json
 import os
 import threading
 import time
-from collections import defaultdict
 from pathlib import Path
 
 #: A sleep that overruns by this much means that the machine, not the swarm, kept us waiting.
 STALL_S = 0.05
-#: The folder of the export that is made from the disks, after every node has been killed.
-OFFLINE_EXPORT = "offline-model"
 
 
 class Record:
@@ -46,29 +43,3 @@ def writer_arguments(description, seconds):
     parser.add_argument("--host", required=True, help="this machine's name in the fault lines")
     parser.add_argument("--seconds", type=float, default=seconds)
     return parser
-
-
-def read_export(folder, events):
-    """An export's versions and sizes, with its times if `exporter.py` made it."""
-    config = json.loads((folder / "config.json").read_text())
-    config = config.get("hivemesh", config)
-    timed = next((e for e in events["exported"] if e["folder"] == folder.name), {})
-    return {key: timed[key] for key in ("t0", "t") if key in timed} | {
-        "folder": folder.name,
-        "versions": json.loads((folder / "versions.json").read_text()),
-        "expert_bytes": 2 * config["expert_width"] * config["expert_hidden"],
-    }
-
-
-def read(folders):
-    """The events of each kind, in time order."""
-    events = defaultdict(list)
-    for path in sorted(path for folder in folders for path in Path(folder).rglob("*.jsonl")):
-        # A power cut can leave half a line, or zeros, at the end of a file. Anywhere else that is an error.
-        for line in path.read_text().split("\n")[:-1]:
-            if line.strip("\0 "):
-                event = json.loads(line)
-                events[event["ev"]].append(event)
-    for kind in events.values():
-        kind.sort(key=lambda event: event["t"])
-    return events

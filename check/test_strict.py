@@ -234,7 +234,7 @@ class Planted(Record):
         self.breaks("P1", "P34")
 
     def test_a_storm_is_queued_or_unanswered_or_takes_memory(self):
-        calls = [self.call("forward", 40, None, outcome, storm=True) for outcome in ("ok", "Busy", "Busy", "TimedOut")]
+        calls = [self.call("forward", 40, None, outcome, storm=True) for outcome in ("ok", *["Busy"] * 4, "TimedOut")]
         storm = self.add("stormed", 60, t0=30, rise_mb=191)
         self.breaks()
         for event, wrong in (

@@ -13,6 +13,41 @@ from record import Record, writer_arguments
 EVERY_S = 2
 
 
+def summary(told):
+    """What the judge needs of `status --json`."""
+    node = told["node"] or {"host": {"parts": []}, "custody": {"replicas": []}, "train": None}
+    custody, progress, corpus = node["custody"], node.get("progress", {}), node.get("corpus") or {}
+    charges = {f"{c['id']} {c['offence']}": c["named"] for c in node.get("suspects", ())}
+    return (
+        {key: told[key] for key in ("id", "troubles", "memory_bytes", "state")}
+        | {
+            "parts": [[p["part"], list(p["version"].values()), p["serving"]] for p in node["host"]["parts"]],
+            "leads": [r["council"] for r in custody["replicas"] if r["leads"]],
+            "votes": [r["council"] for r in custody["replicas"] if r["votes"]],
+            "council": [
+                [r["generation"], [bytes(v).hex()[:6] for v in r["voters"]], r["settled"]] for r in custody["replicas"]
+            ],
+            "trains": node["train"] is not None,
+            "tokens": node["train"] and node["train"]["tokens"],
+            "rate": node.get("rate_scale"),
+            "waiting": [w["part"] for w in told["waiting"]],
+            "abandoned": [c["part"] for c in told["abandoned"]],
+            "safe_to_leave": (corpus.get("replication") or {}).get("safe_to_leave"),
+            "text": [corpus.get(key) for key in ("pieces", "held", "lost", "manifest_lost")],
+            "unreadable": custody.get("unreadable", []),
+            "lost": told["lost"]["parts"],
+            "gathering": custody.get("gathering"),
+            "count": progress.get("tokens"),
+            "last_point": [progress["curve"][-1][k] for k in ("unix_s", "tokens")] if progress.get("curve") else None,
+            "schedule_rate": progress.get("rate"),
+            "accused": list(charges),
+            "named": [charge for charge, named in charges.items() if named],
+            "load": os.getloadavg()[0],
+        }
+        | {key: node.get(key) for key in ("reachability", "founding", "peers", "duplicate", "run_paused")}
+    )
+
+
 def status(hivemesh, folder):
     """A summary, or None if the node doesn't answer. `hivemesh` is the command, as a list."""
     t0 = time.time()
@@ -21,35 +56,7 @@ def status(hivemesh, folder):
         told = json.loads(subprocess.check_output(command, stderr=subprocess.DEVNULL, timeout=EVERY_S))
     except subprocess.SubprocessError:
         return None
-    summary = {"t0": t0, "id": told["id"], "troubles": told["troubles"], "memory_bytes": told["memory_bytes"]}
-    node = told["node"] or {"host": {"parts": []}, "custody": {"replicas": []}, "train": None}
-    replicas, progress = node["custody"]["replicas"], node.get("progress", {})
-    charges = {f"{charge['id']} {charge['offence']}": charge["named"] for charge in node.get("suspects", ())}
-    return summary | {
-        "parts": [
-            [p["part"], [p["version"][key] for key in ("generation", "epoch", "step")], p["serving"]]
-            for p in node["host"]["parts"]
-        ],
-        "leads": [replica["council"] for replica in replicas if replica["leads"]],
-        "votes": [replica["council"] for replica in replicas if replica["votes"]],
-        "trains": node["train"] is not None,
-        "tokens": node["train"] and node["train"]["tokens"],
-        "reachability": node.get("reachability"),
-        "founding": node.get("founding"),
-        "peers": node.get("peers"),
-        "rate": node.get("rate_scale"),
-        "waiting": [waiting["part"] for waiting in told["waiting"]],
-        "abandoned": [copy["part"] for copy in told["abandoned"]],
-        "safe_to_leave": ((node.get("corpus") or {}).get("replication") or {}).get("safe_to_leave"),
-        "gathering": node["custody"].get("gathering"),
-        "count": progress.get("tokens"),
-        "last_point": [progress["curve"][-1][key] for key in ("unix_s", "tokens")] if progress.get("curve") else None,
-        "schedule_rate": progress.get("rate"),
-        "accused": list(charges),
-        "named": [charge for charge, is_named in charges.items() if is_named],
-        "duplicate": node.get("duplicate"),
-        "load": os.getloadavg()[0],
-    }
+    return {"t0": t0} | summary(told)
 
 
 if __name__ == "__main__":

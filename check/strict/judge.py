@@ -1,17 +1,19 @@
-"""A strict judge. It grants only what the promises' own words do, and shares no code with the other judges.
+"""The judge. It grants only what the promises' own words do, and shares no code with the lab's.
 
 What it does grant: a call's 3 s don't run while its caller is stopped by a signal; an expert is not live, and a
 bootstrap address is none, while its machine is down, stopped or wholly cut off; an organiser's order may lose work.
+It exits with 0 if every promise held, 1 if one broke, and 3 if the record can't tell.
 """
 
+import argparse
 import json
 import math
 import sys
-from bisect import bisect_left
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from strict import keeping_rules, plug_rules, telling_rules, witness_rules
+from strict import client_rules, keeping_rules, plug_rules, progress_rules, telling_rules, witness_rules
+from strict.events import group, highest
 
 ENDS = {
     "down": ("up",),
@@ -24,13 +26,11 @@ ENDS = {
     "leaving": ("down",),
 }
 DEAD = ("down", "paused", "cut")
-
-
-def group(events, key):
-    groups = defaultdict(list)
-    for e in events:
-        groups[key(e)].append(e)
-    return groups
+#: A record that never put one of these at risk says nothing of the five promises.
+MUST_BE_CHECKED = ("P4", "P5", "P13", "P14", "P17", "P20", "P23")
+#: The share of packets that homelinks may deliver late, and of saves whose third copy may be taken on trust.
+LATE_SHARE_MAX = SHORT_SHARE_MAX = 0.01
+NEVER_THREE = "P4 can't tell: never seen with 3 holders, just after a fault"
 
 
 def same(a, b):
@@ -39,19 +39,11 @@ def same(a, b):
     return math.dist(a["output"], b["output"]) <= 1e-4 * math.hypot(*a["output"])
 
 
-def highest(events):
-    """From a time to the event with the highest version among those that had returned before it."""
-    events, best = sorted(events, key=lambda e: e["t"]), [None]
-    for e in events:
-        best.append(e if not best[-1] or e["version"] > best[-1]["version"] else best[-1])
-    times = [e["t"] for e in events]
-    return lambda t: best[bisect_left(times, t)]
-
-
 class Judge:
     same = staticmethod(same)
 
-    def __init__(self, events):
+    def __init__(self, events, slack_s):
+        self.slack_s = slack_s
         events = sorted(events, key=lambda e: e["t"])
         self.zero, self.ev = events[0]["t"], group(events, lambda e: e["ev"])
         self.checked, self.broken, self.notes = Counter(), defaultdict(list), Counter()
@@ -101,13 +93,13 @@ class Judge:
             self.broken[promise, what].append(evidence)
 
     def faults_on(self, host, t0, t1):
-        return {kind for kind, a, b in self.spells[host] if a - 0.05 <= t1 and t0 <= b}
+        return {kind for kind, a, b in self.spells[host] if a - self.slack_s <= t1 and t0 <= b}
 
     def saves(self):
         for reads in group([e for e in self.saveds if e["version"]], lambda e: (e["part"], *e["version"])).values():
             most = max(len(set(e["holders"])) for e in reads)
             if most < 3 and any(self.faults_on(h, reads[0]["t"] - 30, reads[0]["t"]) for h in list(self.spells)):
-                self.notes["P4 can't tell: never seen with 3 holders, just after a fault"] += 1
+                self.notes[NEVER_THREE] += 1
             else:
                 self.need("P4", most >= 3, "a save never had 3 holders", reads[0])
         for e in self.saveds + self.downloads:
@@ -361,6 +353,12 @@ class Judge:
                     len(old),
                     list(old.items())[:3],
                 )
+        for offline in (e for e in self.exports if e.get("folder") == "offline-model"):
+            for e in (e for e in self.exports if e.get("folder") == "model"):
+                old = [part for part, version in e["versions"].items() if offline["versions"].get(part, []) < version]
+                self.need("P44", not old, "the folders gave older saves than the swarm", old[:3])
+        for e in self.ev["folders_read"]:
+            self.need("P44", not e["changed"], "an export changed the folders that it read", e)
         whole = False
         for e in self.ev["rolling_export"]:
             whole |= e["code"] == 0
@@ -434,27 +432,42 @@ class Judge:
 
 
 def read(folder):
-    lines = (line for path in Path(folder).glob("*.jsonl") for line in path.read_text().split("\n")[:-1])
-    events = list(map(json.loads, lines))
-    for e in events:
-        if e["ev"] == "exported" and e["code"] == 0:
-            e["versions"] = json.loads(Path(folder, e["folder"], "versions.json").read_text())
+    """A power cut can leave half a line, or zeros, at the end of a file."""
+    events = []
+    for path in Path(folder).rglob("*.jsonl"):
+        for e in (json.loads(line) for line in path.read_text().split("\n")[:-1] if line.strip("\0 ")):
+            if e["ev"] == "exported" and e["code"] == 0:
+                e["versions"] = json.loads(Path(path.parent, e["folder"], "versions.json").read_text())
+            events.append(e)
     return events
 
 
-def judged(events):
-    judge = Judge(events)
+def judged(events, slack_s=0.05):
+    judge = Judge(events, slack_s)
     for rule in (judge.saves, judge.versions, judge.calls, judge.gradients, judge.joins, judge.taking, judge.nodes):
         rule()
-    for rule in (*keeping_rules.ALL, *telling_rules.ALL, *plug_rules.ALL, *witness_rules.ALL):
-        rule(judge)
+    for module in (client_rules, keeping_rules, telling_rules, plug_rules, witness_rules, progress_rules):
+        for rule in module.ALL:
+            rule(judge)
     return judge
 
 
-def main(folders):
+def doubts(judge):
+    """Why a record in which nothing broke would still be no pass."""
+    found = [f"{promise} was never put at risk" for promise in MUST_BE_CHECKED if not judge.checked[promise]]
+    saves = {(e["part"], *e["version"]) for e in judge.saveds}
+    if judge.notes[NEVER_THREE] > SHORT_SHARE_MAX * len(saves):
+        found.append("too many saves were never seen with 3 holders")
+    for e in judge.ev["lag"]:
+        if e["late_packets"] + e["overrun_packets"] > LATE_SHARE_MAX * e["delivered_packets"]:
+            found.append("homelinks fell behind")
+    return found
+
+
+def main(folders, slack_s=0.05):
     code = 0
     for folder in folders:
-        judge = judged(read(folder))
+        judge = judged(read(folder), slack_s)
         print(folder, "checked:", *(f"{p}={n}" for p, n in sorted(judge.checked.items(), key=lambda x: int(x[0][1:]))))
         for note, count in sorted((+judge.notes).items()):
             print(f"  {count:>6} {note}")
@@ -466,7 +479,11 @@ def main(folders):
             print(f"  BROKEN {promise}, {len(cases)} times: {what}")
             for evidence in cases[:1] + cases[1:][-1:]:
                 print("       ", *(str(judge.brief(item))[:600] for item in evidence))
+        for doubt in doubts(judge):
+            code = code or 3
+            print("  UNSURE:", doubt)
         verdict = {
+            "doubts": doubts(judge),
             "checked": judge.checked,
             "notes": +judge.notes,
             "broken": {f"{p}: {w}": len(c) for (p, w), c in judge.broken.items()},
@@ -476,4 +493,7 @@ def main(folders):
 
 
 if __name__ == "__main__":
-    sys.exit(main(sys.argv[1:]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folders", nargs="+", help="each is one record, and is searched for *.jsonl")
+    parser.add_argument("--slack-s", type=float, default=0.05, help="how late a fault may have been written down")
+    sys.exit(main(**vars(parser.parse_args())))

@@ -1,7 +1,6 @@
 """Nodes and clients as processes in homelinks' namespaces, and the faults that can be done to them."""
 
 import hashlib
-import json
 import os
 import shutil
 import signal
@@ -12,6 +11,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import watch
 from strict.power import Disk, build_shim
 
 PORT = 7423
@@ -24,41 +24,6 @@ ENVIRONMENT = os.environ | {
         [str(Path(__file__).resolve().parent.parent), *filter(None, [os.environ.get("PYTHONPATH")])]
     ),
 }
-
-
-def summary(told):
-    """The keys of check/watch.py, so that the project's judge can read the record too, and some more."""
-    node = told["node"] or {"host": {"parts": []}, "custody": {"replicas": []}, "train": None}
-    custody, progress, corpus = node["custody"], node.get("progress", {}), node.get("corpus") or {}
-    charges = {f"{c['id']} {c['offence']}": c["named"] for c in node.get("suspects", ())}
-    return (
-        {key: told[key] for key in ("id", "troubles", "memory_bytes", "state")}
-        | {
-            "parts": [[p["part"], list(p["version"].values()), p["serving"]] for p in node["host"]["parts"]],
-            "leads": [r["council"] for r in custody["replicas"] if r["leads"]],
-            "votes": [r["council"] for r in custody["replicas"] if r["votes"]],
-            "council": [
-                [r["generation"], [bytes(v).hex()[:6] for v in r["voters"]], r["settled"]] for r in custody["replicas"]
-            ],
-            "trains": node["train"] is not None,
-            "tokens": node["train"] and node["train"]["tokens"],
-            "rate": node.get("rate_scale"),
-            "waiting": [w["part"] for w in told["waiting"]],
-            "abandoned": [c["part"] for c in told["abandoned"]],
-            "safe_to_leave": (corpus.get("replication") or {}).get("safe_to_leave"),
-            "text": [corpus.get(key) for key in ("pieces", "held", "lost", "manifest_lost")],
-            "unreadable": custody.get("unreadable", []),
-            "lost": told["lost"]["parts"],
-            "gathering": custody.get("gathering"),
-            "count": progress.get("tokens"),
-            "last_point": [progress["curve"][-1][k] for k in ("unix_s", "tokens")] if progress.get("curve") else None,
-            "schedule_rate": progress.get("rate"),
-            "accused": list(charges),
-            "named": [charge for charge, named in charges.items() if named],
-            "load": os.getloadavg()[0],
-        }
-        | {key: node.get(key) for key in ("reachability", "founding", "peers", "duplicate", "run_paused")}
-    )
 
 
 def memory_mb_of(process, kind="VmHWM"):
@@ -271,6 +236,7 @@ class Node(Place):
 
     def damage(self, pattern):
         """Flips a bit in every block of these files of its store. Gives each one's name, and its hash after that."""
+        self.rig.log.write("damage", host=self.host)
         damaged = {}
         for path in (self.folder / "store").glob(pattern):
             with suppress(FileNotFoundError), path.open("r+b") as file:
@@ -305,12 +271,7 @@ class Node(Place):
         self.spell("full", "freed", fill, lambda: None, filler.unlink)
 
     def look(self):
-        t0 = time.time()
-        with suppress(subprocess.SubprocessError):
-            command = [*self.hivemesh, "status", "--json", "--dir", self.folder]
-            return {"t0": t0} | summary(
-                json.loads(subprocess.check_output(command, stderr=subprocess.DEVNULL, timeout=2))
-            )
+        return watch.status(self.hivemesh, self.folder)
 
     def watch(self):
         reported = None

@@ -14,7 +14,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from folders import copies_of_text
+from folders import copies_of_text, digests
 from record import Record
 from strict.places import ENVIRONMENT, PORT, Node, Place
 
@@ -302,7 +302,15 @@ class Rig:
         )
         return copies
 
+    def stay_quiet(self, seconds):
+        """No fault comes for this long, and then all must be well."""
+        t0 = time.time()
+        time.sleep(seconds)
+        self.log.write("quiet", t0=t0, hosts=[node.host for node in self.nodes if node.process])
+
     def finish(self):
+        if self.options.quiet_s:
+            self.stay_quiet(self.options.quiet_s)
         self.say("finish")
         self.log.write("finish")
         (self.options.out / "stop").touch()
@@ -319,7 +327,9 @@ class Rig:
             process, node.process = node.process, None
             if process:
                 node.end(process)
+        before = {node: digests(node.folder) for node in living}
         self.take("--folder", "offline-model", "--from-folders", *(node.folder for node in living))
+        self.log.write("folders_read", changed=[node.host for node in living if digests(node.folder) != before[node]])
 
     def close(self):
         self.ending.set()

@@ -4,6 +4,8 @@ from statistics import median
 
 #: All other members together are allowed this much of a node's memory.
 MEMORY_RISE_MAX_MB = 192
+#: The share of a storm's failed calls that must be refusals. It is what the lab asks of `hot`.
+REFUSED_SHARE_MIN = 0.8
 #: What counting the bytes of English text scores.
 BYTE_COUNTS_BITS = 4.64
 TEXT_COPIES, SNAPSHOT_COPIES = 4, 5
@@ -32,7 +34,8 @@ def overload(judge):
         answered, busy = outcomes.count("ok"), outcomes.count("Busy")
         judge.notes[f"P18: a storm had {answered} answers, {busy} refusals, and {e['rise_mb']:.0f} MB"] += 1
         judge.need("P18", answered, "a stormed expert answered nothing", len(outcomes))
-        judge.need("P18", 2 * busy > len(outcomes) - answered, "most of a storm's failures weren't `Busy`", busy)
+        is_refused = busy and busy >= REFUSED_SHARE_MIN * (len(outcomes) - answered)
+        judge.need("P18", is_refused, "too few of a storm's failures were `Busy`", busy)
         judge.need("P18", e["rise_mb"] < MEMORY_RISE_MAX_MB, "a stormed host's memory grew", e)
 
 
