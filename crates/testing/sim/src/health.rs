@@ -46,7 +46,8 @@ impl Swarm {
     async fn form_within(&self, limit: Duration, nemesis: &mut Nemesis) -> Result<(), String> {
         let launched = self.bed().now();
         for (after, host, start) in nemesis.launch() {
-            self.bed().sleep_until(launched + after).await;
+            // A stand-in's founder has a K-th of its link to let newcomers in with.
+            self.bed().sleep_until(launched + after * hivemesh_ids::stand_in::scale()).await;
             self.apply(Action::Start(host, start));
         }
         let unformed = async || {
