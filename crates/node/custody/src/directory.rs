@@ -376,3 +376,26 @@ fn outage_key(council: u16) -> Key {
 fn gathering_key() -> Key {
     Key::of(b"gathering councils")
 }
+
+#[test]
+fn one_read_tells_of_all_gathering_councils() {
+    hivemesh_testbed::run(1, async |bed| {
+        let [(first, founder), (second, newcomer)] = [1, 2].map(|seed| {
+            let machine = bed.machine();
+            let (world, socket) = machine.boot();
+            let config = hivemesh_net::NetConfig::new(hivemesh_net::Identity::from_seed([seed; 32]), [7; 32]);
+            let net = Net::start(world, socket, config).unwrap();
+            let dht = Dht::start(net.clone(), hivemesh_dht::DhtConfig { keeps_records: seed == 1 });
+            (machine, Directory::new(net, dht, PeerId([0; 32])))
+        });
+        let (world, addresses) = (newcomer.world(), [first.address()]);
+        let met = second.run(newcomer.dht.join(&addresses, world.now() + SEARCH_TIME)).await;
+        assert_eq!(met, Some(Ok(founder.net.id())));
+        bed.sleep(SEARCH_TIME).await;
+
+        let queries = || world.meter().readings().counter("requests", "Find");
+        let before = queries();
+        second.run(join_all((0..32).map(|council| newcomer.gathering(council)))).await;
+        assert!((1..8).contains(&(queries() - before)), "{} queries", queries() - before);
+    });
+}
