@@ -358,7 +358,9 @@ fn the_largest_order_can_be_checked() {
     use hivemesh_custody::{Manifests, SnapshotId};
 
     let (snapshot, manifests) = (SnapshotId(u64::MAX), Manifests([u64::MAX; _]));
-    let order = Order::RollbackTo { snapshot, manifests, rate_scale: 1.0, partial: true };
-    let signed = hivemesh_run::Organiser::from_seed([1; 32]).order(order, u64::MAX);
-    assert!(postcard::to_stdvec(&CheckOrder(Some(signed))).unwrap().len() <= CheckOrder::BYTES_MAX);
+    let rollback = Order::RollbackTo { snapshot, manifests, rate_scale: 1.0, partial: true };
+    for order in [rollback, Order::Message("a".repeat(400).parse().unwrap())] {
+        let signed = hivemesh_run::Organiser::from_seed([1; 32]).order(order, u64::MAX);
+        assert!(postcard::to_stdvec(&CheckOrder(Some(signed))).unwrap().len() <= CheckOrder::BYTES_MAX);
+    }
 }

@@ -85,8 +85,7 @@ impl Profile {
 
 /// Shortens a name, and removes control characters and bidirectional overrides.
 pub fn sanitize_name(name: &str) -> String {
-    let steers = |c: char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    name.chars().filter(|&c| !steers(c)).take(NAME_CHARS_MAX).collect()
+    name.chars().filter(|&c| !hivemesh_run::steers_display(c)).take(NAME_CHARS_MAX).collect()
 }
 
 #[test]

@@ -9,7 +9,7 @@ use hivemesh_model::ModelSpec;
 use hivemesh_world::format::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::{SIGNED_RUN_FILE_BYTES_MAX, Schedule, Validation, default_councils};
+use crate::{Notice, SIGNED_RUN_FILE_BYTES_MAX, Schedule, Validation, default_councils};
 
 /// A guess at what fits a page's title.
 const NAME_CHARS_MAX: usize = 60;
@@ -21,6 +21,9 @@ pub const RUN_FILE_FORMAT: Format<RunFile> = Format::new("run file", 1);
 #[serde(deny_unknown_fields)]
 pub struct RunFile {
     pub name: String,
+    /// What the run is for, in a sentence or two for its volunteers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub purpose: Option<String>,
     /// The model's licence, such as `apache-2.0`, for its exports.
     #[serde(default, alias = "license", skip_serializing_if = "Option::is_none")]
     pub licence: Option<String>,
@@ -80,6 +83,7 @@ impl RunFile {
     pub fn new(name: impl Into<String>, model: ModelSpec) -> Self {
         Self {
             name: name.into(),
+            purpose: None,
             train_s: None,
             councils: None,
             import: None,
@@ -127,6 +131,9 @@ impl RunFile {
         if !(1..=NAME_CHARS_MAX).contains(&self.name.chars().count()) || self.name.contains(char::is_control)
         {
             return Err(invalid(format!("name must be 1 to {NAME_CHARS_MAX} printable characters")));
+        }
+        if let Some(Err(error)) = self.purpose.as_deref().map(str::parse::<Notice>) {
+            return Err(invalid(format!("purpose is too long: {error}")));
         }
         if self.train_s.is_some() && self.planned().is_none_or(|planned| planned.is_zero()) {
             return Err(invalid("train_s must be a positive number of seconds, or left out"));
@@ -232,6 +239,7 @@ mod tests {
             (GOOD.replace("tiny", "huge"), "preset"),
             (GOOD.replace("loom", ""), "name"),
             (format!("format = 'hivemesh run file 999'\n{GOOD}"), "newer version"),
+            (format!("purpose = '{}'\n{GOOD}", "a".repeat(401)), "purpose"),
             (format!("councils = 0\n{GOOD}"), "councils"),
             (format!("{GOOD}shard_params = 0"), "shard_params"),
             (format!("{GOOD}widht = 3"), "widht"),

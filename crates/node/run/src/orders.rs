@@ -13,7 +13,7 @@ use hivemesh_net::{AccessPolicy, Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
 
 use crate::schedule::Finish;
-use crate::{MixHistory, MixNote, RATE_SCALE_MAX, RunFile, Schedule};
+use crate::{MixHistory, MixNote, Notice, RATE_SCALE_MAX, RunFile, Schedule};
 
 /// Each ban is an order, and so is each batch of invites once the key has been replaced. This is room for 4,000 who
 /// were invited one at a time, and as many bans. At about 105 bytes each, a full set crosses a slow link in a second.
@@ -66,6 +66,8 @@ pub enum Order {
     NoteMix(MixNote),
     /// Ends the run sooner than planned.
     Finish(Finish),
+    /// Shown to every volunteer until the next. An empty one shows nothing.
+    Message(Notice),
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -94,6 +96,7 @@ enum Subject {
     EarlierData,
     Mix,
     MixNote(u8),
+    Message,
 }
 
 impl Order {
@@ -108,6 +111,7 @@ impl Order {
             Self::AddData(_) => Subject::Data,
             Self::KeepData(_) => Subject::EarlierData,
             Self::Extend(_) | Self::Finish(_) => Subject::Length,
+            Self::Message(_) => Subject::Message,
             Self::Start => Subject::Start,
             Self::Mix(_) => Subject::Mix,
             Self::NoteMix(note) => Subject::MixNote(note.slot),
@@ -143,6 +147,11 @@ impl SignedOrder {
 
     pub fn order(&self) -> Order {
         self.order
+    }
+
+    /// By the organiser's calendar.
+    fn unix_s(&self) -> u64 {
+        self.stamp % (1 << TIME_BITS) / 1000
     }
 
     fn is_from(&self, key: PeerId) -> bool {
@@ -346,7 +355,7 @@ impl OrderSet {
 
     /// When the last rollback was ordered, by the organiser's calendar.
     pub fn rolled_back_unix_s(&self) -> Option<u64> {
-        Some(self.newest.get(&Subject::Rollback)?.stamp % (1 << TIME_BITS) / 1000)
+        Some(self.newest.get(&Subject::Rollback)?.unix_s())
     }
 
     pub fn signed_rollback(&self) -> Option<&SignedOrder> {
@@ -385,7 +394,14 @@ impl OrderSet {
 
     /// When text was last added, by the organiser's calendar.
     pub fn added_data_unix_s(&self) -> Option<u64> {
-        Some(self.newest.get(&Subject::Data)?.stamp % (1 << TIME_BITS) / 1000)
+        Some(self.newest.get(&Subject::Data)?.unix_s())
+    }
+
+    /// The organiser's message, and when it was signed.
+    pub fn message(&self) -> Option<(String, u64)> {
+        let signed = self.newest.get(&Subject::Message)?;
+        let Order::Message(notice) = signed.order else { return None };
+        Some((notice.text(), signed.unix_s())).filter(|(text, _)| !text.is_empty())
     }
 
     pub fn mix(&self) -> Mix {

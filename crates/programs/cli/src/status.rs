@@ -71,6 +71,13 @@ pub enum State {
     Refused,
 }
 
+/// From the organiser.
+#[derive(Serialize, Deserialize)]
+pub struct Message {
+    pub text: String,
+    pub unix_s: u64,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Status {
     pub state: State,
@@ -83,6 +90,8 @@ pub struct Status {
     pub abandoned: Vec<Abandoned>,
     pub version: String,
     pub run: String,
+    pub purpose: Option<String>,
+    pub message: Option<Message>,
     pub name: String,
     pub id: String,
     pub page: String,
@@ -375,6 +384,8 @@ impl fmt::Display for Status {
             .try_for_each(|trouble| writeln!(f, "Warning: {trouble}"))?;
         self.notes.iter().try_for_each(|note| writeln!(f, "Note: {note}"))?;
         writeln!(f, "\nrun       {}", self.run)?;
+        self.purpose.iter().try_for_each(|purpose| writeln!(f, "purpose   {purpose}"))?;
+        self.message.iter().try_for_each(|message| writeln!(f, "message   {}", message.text))?;
         if let Some(NodeStatus { progress, .. }) = &self.node {
             tokens_in_words(progress).iter().try_for_each(|tokens| writeln!(f, "progress  {tokens}"))?;
             progress

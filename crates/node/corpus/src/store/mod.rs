@@ -255,7 +255,7 @@ impl CorpusStore {
     }
 
     /// `None` until the manifest has come. Then it waits for the pieces, so give it a deadline.
-    pub async fn held_out(&self) -> Option<Vec<Token>> {
+    pub async fn attachment(&self, attachment: Attachment) -> Option<Vec<u8>> {
         let StoreInner { net, dht, mirror, .. } = &*self.inner;
         let fetch = |digest| async move {
             match self.inner.read(digest).await {
@@ -263,8 +263,12 @@ impl CorpusStore {
                 found => found,
             }
         };
-        let file = self.inner.corpus()?.manifest.attachment(Attachment::HeldOutTokens, fetch).await?;
-        Token::FORMAT.decode(&file).ok()
+        self.inner.corpus()?.manifest.attachment(attachment, fetch).await
+    }
+
+    /// It waits as [`Self::attachment`] does.
+    pub async fn held_out(&self) -> Option<Vec<Token>> {
+        Token::FORMAT.decode(&self.attachment(Attachment::HeldOutTokens).await?).ok()
     }
 
     /// See [`Manifest::held_out_ends`](crate::Manifest::held_out_ends).

@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use hivemesh_custody::SnapshotName;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{DialError, Identity};
 use hivemesh_node::{Guest, JoinError, OrderError};
 use hivemesh_run::RATE_SCALE_MAX;
-use hivemesh_run::{Invite, Order, Organiser};
+use hivemesh_run::{Invite, Notice, Order, Organiser};
 
 use super::{add_data, give_up, key, length, mix, recover, snapshots};
 use crate::control::Control;
@@ -53,6 +53,8 @@ enum OrderCommand {
         #[arg(long, value_parser = words::parse_count)]
         tokens: u64,
     },
+    /// Show a few sentences of plain text to every volunteer, in place of the last. "" removes them
+    Message { text: String },
     /// Shut out a member, or all whom a delegate let in. `hivemesh members` lists the ids
     Ban {
         peer: String,
@@ -140,6 +142,9 @@ pub fn main(args: Args) -> Result<()> {
         OrderCommand::Finish { tokens } => {
             return visit(&folder, &args.target, async |guest| length::finish(guest, &folder, tokens).await);
         }
+        OrderCommand::Message { ref text } => Order::Message(
+            text.parse::<Notice>().map_err(|error| anyhow!("the message is too long: {error}"))?,
+        ),
         OrderCommand::Ban { ref peer, .. } => Order::Ban(parse_peer(peer)?),
         OrderCommand::Unban { ref peer } => Order::Admit(parse_peer(peer)?),
         OrderCommand::ReplaceKey(_) => unreachable!("it needs no key, and was given above"),

@@ -50,6 +50,11 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
         String::from("# A Hivemesh run. Edit it freely until `join --found`, which signs it for good.\n\n");
     writeln!(text, "format = {:?}\n", RUN_FILE_FORMAT.tag())?;
     writeln!(text, "# Shown to volunteers.\nname = {}\n", toml::Value::from(run.name.as_str()))?;
+    writeln!(text, "# What the run is for, which volunteers see on their page.")?;
+    match &run.purpose {
+        Some(purpose) => writeln!(text, "purpose = {}\n", toml::Value::from(purpose.as_str()))?,
+        None => writeln!(text, "# purpose = \"A model of Welsh that anyone may use.\"\n")?,
+    }
     writeln!(text, "# The model's licence, which its exports state.")?;
     match &run.licence {
         Some(licence) => writeln!(text, "licence = {}\n", toml::Value::from(licence.as_str()))?,

@@ -116,6 +116,7 @@ pub async fn serve(listener: &TcpListener, control: Control, volunteer: Arc<Volu
         .route("/metrics", get(metrics))
         .route("/api/status", get(async |State(volunteer): Shared| Json(volunteer.status())))
         .route("/api/swarm", get(async |State(volunteer): Shared| Json(volunteer.swarm())))
+        .route("/api/writing", get(async |State(volunteer): Shared| Json(volunteer.writing())))
         .route("/api/invite", get(invite))
         .route("/api/generation/{council}", get(generation))
         .route("/api/pause", post(async |state| change(state, |volunteer| volunteer.set_paused(true))))

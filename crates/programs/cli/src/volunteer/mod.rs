@@ -22,6 +22,7 @@ mod supervisor;
 mod swarm_view;
 mod traffic;
 mod usage;
+mod writing;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -31,7 +32,7 @@ use hivemesh_card::Card;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{DialError, Duplicate};
 use hivemesh_node::{Allowance, Node, NodeStatus, sanitize_name};
-use hivemesh_run::Invite;
+use hivemesh_run::{Invite, OrderSet, plain_text};
 use parking_lot::Mutex;
 use time::OffsetDateTime;
 use tokio::sync::watch;
@@ -50,6 +51,7 @@ pub use signals::handle_signals;
 pub use supervisor::{NodePlan, supervise};
 pub use swarm_view::SwarmView;
 pub use usage::UsageTotals;
+pub use writing::Writing;
 
 use bottleneck::{RecentUse, Room};
 use card::CardDemand;
@@ -62,7 +64,7 @@ use usage::UsageTracker;
 use crate::compatibility;
 use crate::home::{Home, Settings};
 use crate::stall::{Stall, idle_warning};
-use crate::status::{Phase, Rest, Status};
+use crate::status::{Message, Phase, Rest, Status};
 use crate::waiting::{Abandoned, Lost, Waiting};
 
 pub struct Volunteer {
@@ -260,6 +262,8 @@ impl Volunteer {
             status.abandoned = Abandoned::list(&node.run().model, &custody.abandoned);
         }
         if let Some(node) = &state.node {
+            status.purpose = node.run().purpose.as_deref().map(plain_text);
+            status.message = node.orders(OrderSet::message).map(|(text, unix_s)| Message { text, unix_s });
             status
                 .notes
                 .extend(state.contention.in_words(state.settings.back_off, node.net().is_backing_off()));
@@ -274,6 +278,11 @@ impl Volunteer {
             status.troubles.extend(compatibility::too_old(&self.watcher.too_old(node)));
         }
         status
+    }
+
+    /// A new one is drawn only while somebody keeps calling this.
+    pub fn writing(&self) -> Option<Writing> {
+        self.watcher.writing()
     }
 
     /// The view is refreshed only while somebody keeps calling this.

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use futures::future::{join, join_all, join3};
+use futures::future::{join, join_all, join4};
 use hivemesh_custody::{PartSurvey, Saved};
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_node::{CreditCounter, LossPoint, Node, Profile};
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::roll_call::{ExpertTraffic, RollCall};
+use super::writing::Writing;
 use crate::limits::TICK;
 
 /// Members are asked for their profiles only while somebody has looked at the page this recently.
@@ -26,6 +27,10 @@ const PROFILES_AT_ONCE: usize = 32;
 const PROFILES_KEPT_MAX: usize = 8192;
 /// A survey is about 200 bytes a part; this pace keeps it under 20 KB/s.
 const SURVEY_PARTS_PER_S: u32 = 100;
+
+/// A sample takes the place of a step. So the next waits this many times as long as it took, and a minute at least.
+const WRITING_REST_FACTOR: u32 = 20;
+const WRITING_REST_MIN: Duration = Duration::from_secs(60);
 
 /// An older report may be of a node that has been upgraded since.
 const TOO_OLD_SHOWN_FOR: Duration = Duration::from_secs(120);
@@ -101,6 +106,8 @@ struct Seen {
     survey: Vec<PartSurvey>,
     credit: Weak<CreditCounter>,
     roll_call: Option<RollCall>,
+    writing: Option<Writing>,
+    writing_wanted_at: Option<Instant>,
 }
 
 struct Asked {
@@ -173,7 +180,13 @@ impl SwarmWatcher {
     pub async fn watch(self: Arc<Self>, node: Node, founds: bool, is_organisers: bool) {
         let credit = CreditCounter::new(node.clone());
         self.0.lock().credit = Arc::downgrade(&credit);
-        join3(credit.run(founds), self.collect_profiles(&node, is_organisers), self.survey(&node)).await;
+        join4(
+            credit.run(founds),
+            self.collect_profiles(&node, is_organisers),
+            self.survey(&node),
+            self.write(&node),
+        )
+        .await;
     }
 
     async fn watched(&self) {
@@ -220,6 +233,28 @@ impl SwarmWatcher {
     /// The nodes of too old a version that this node has turned away, and those that others reported when somebody last looked.
     pub fn too_old(&self, node: &Node) -> BTreeSet<SocketAddr> {
         self.0.lock().too_old(node)
+    }
+
+    async fn write(&self, node: &Node) {
+        loop {
+            tokio::time::sleep(PROFILES_EVERY).await;
+            if self.0.lock().writing_wanted_at.is_none_or(|at| at.elapsed() > WATCHED_FOR) {
+                continue;
+            }
+            let began = Instant::now();
+            let writing = Writing::draw(node).await;
+            let mut rest = began.elapsed() * WRITING_REST_FACTOR;
+            if writing.is_some() {
+                (self.0.lock().writing, rest) = (writing, rest.max(WRITING_REST_MIN));
+            }
+            tokio::time::sleep(rest).await;
+        }
+    }
+
+    pub fn writing(&self) -> Option<Writing> {
+        let mut seen = self.0.lock();
+        seen.writing_wanted_at = Some(Instant::now());
+        seen.writing.clone()
     }
 
     pub fn roll_call(&self) -> Option<RollCall> {

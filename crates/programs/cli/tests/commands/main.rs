@@ -20,6 +20,7 @@ mod monthly_cap;
 mod old_folders;
 mod organiser;
 mod page;
+mod page_about;
 mod page_joining;
 mod page_leaving;
 mod page_limits;

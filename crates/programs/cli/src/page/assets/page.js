@@ -6,13 +6,13 @@ import { drawGrid } from "./grid.js";
 import { sendOnSubmit, showInvitation } from "./joining.js";
 import { NEEDED, handOverAndRemove, stop } from "./leave.js";
 import { inFormsWords, readChanges, showLimits } from "./limits.js";
-import { bytes, count, duration, find, make, nameOf } from "./words.js";
+import { bytes, count, duration, find, make, moment, nameOf } from "./words.js";
 
 const POLL_MS = 2000;
 const BOARD_ROWS = 20;
 const SAFE_COPIES = 3;
 
-let status, swarm;
+let status, swarm, writing;
 let view = "load";
 let chart = "tokens";
 
@@ -53,6 +53,20 @@ function showWhatIsKnown(isRunning, isInSwarm) {
   for (const control of document.querySelectorAll("header button, main form button, #at-login")) control.disabled = !isRunning;
 }
 
+function showAbout() {
+  const { purpose, message } = status;
+  const texts = { purpose, message: message?.text, written: writing?.text };
+  for (const [id, text] of Object.entries(texts)) {
+    // Writing the same text again would undo the reader's selection.
+    if (find(id).textContent !== text) find(id).textContent = text;
+    find(id).closest("div").hidden = !text;
+  }
+  find("about").hidden = !Object.values(texts).some(Boolean);
+  find("signed").textContent = message && `Signed with the run's key, ${moment(message.unix_s)}`;
+  find("prompt").textContent = writing && `…${writing.prompt}`;
+  find("written-note").textContent = writing && `It was given the faint words, ${moment(writing.unix_s)}`;
+}
+
 function showStatus() {
   const { node, totals } = status;
   document.title = status.run ? `${status.run} · Hivemesh` : "Hivemesh";
@@ -80,7 +94,7 @@ function showStatus() {
   };
   find("mine").replaceChildren(...Object.entries(facts).flatMap(([term, fact]) => [make("dt", "", term), make("dd", "", fact)]));
   find("limits").elements.memory_mb.placeholder = Math.round(status.memory_limit_bytes / 1e6);
-  find("arithmetic").textContent = status.arithmetic ? `Runs on ${status.arithmetic}.` : "";
+  find("arithmetic").textContent = [status.arithmetic && `Runs on ${status.arithmetic}.`, status.limited_by && `Slowed by ${status.limited_by}.`].join(" ").trim();
   showLimits(find("limits"), status.limits);
 }
 
@@ -90,7 +104,7 @@ function showProgress({ curve = [], tokens = null, planned_tokens, remaining_s, 
   if (latest) tile("loss", latest.bits_per_token.toFixed(2), `bits a token; ${latest.bits_per_byte.toFixed(2)} a byte`);
   else tile("loss", "–", "not scored yet");
   tile("tokens", tokens === null ? "–" : count(tokens), planned_tokens ? `of ${count(planned_tokens)} tokens` : "tokens");
-  const end = new Date(Date.now() + 1000 * remaining_s).toLocaleString([], { month: "short", day: "numeric", hour: "numeric", minute: "numeric" });
+  const end = moment(Date.now() / 1000 + remaining_s);
   if (has_ended) tile("left", "None", "the run has ended");
   else if (status.node?.run_paused) tile("left", "–", "the organiser has paused training");
   else if (remaining_s) tile("left", duration(remaining_s), `until ${end}`);
@@ -135,7 +149,7 @@ function draw() {
 }
 
 async function refresh() {
-  const answers = await Promise.all([ask("status"), ask("swarm")]).catch(() => null);
+  const answers = await Promise.all([ask("status"), ask("swarm"), ask("writing")]).catch(() => null);
   if (hasLeft()) return;
   if (!answers) {
     find("lamp").className = "gone";
@@ -144,7 +158,8 @@ async function refresh() {
     showGathering(null);
     return;
   }
-  [status, swarm] = answers;
+  [status, swarm, writing] = answers;
+  showAbout();
   showStatus();
   showProgress(status.node?.progress ?? {});
   showTiles();

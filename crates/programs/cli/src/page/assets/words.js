@@ -14,6 +14,9 @@ export function duration(seconds) {
   return unit ? `${Math.round(seconds / unit[1])} ${unit[2]}` : `${Math.round(seconds)} s`;
 }
 
+export const moment = (unix_s) =>
+  new Date(1000 * unix_s).toLocaleString([], { month: "short", day: "numeric", hour: "numeric", minute: "numeric" });
+
 export const nameOf = (member) => member.name || member.id.slice(0, 8);
 
 export const find = (id) => document.getElementById(id);
