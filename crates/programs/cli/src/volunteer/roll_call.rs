@@ -18,6 +18,7 @@ const DROPPED_SHARE_MAX: f32 = 0.25;
 pub struct ExpertTraffic {
     uplink_share: f32,
     bytes_per_s: f32,
+    uplink_bytes_per_s: f32,
 }
 
 impl ExpertTraffic {
@@ -26,7 +27,8 @@ impl ExpertTraffic {
         let loads =
             Vec::from_iter(profile.loads.iter().filter(|(part, _)| part.0 < experts).map(|&(_, load)| load));
         let uplink_share = (!loads.is_empty()).then(|| loads.iter().sum::<f32>() / loads.len() as f32)?;
-        Some(Self { uplink_share, bytes_per_s: uplink_share * profile.uplink_bytes_per_s as f32 })
+        let uplink_bytes_per_s = profile.uplink_bytes_per_s as f32;
+        Some(Self { uplink_share, bytes_per_s: uplink_share * uplink_bytes_per_s, uplink_bytes_per_s })
     }
 
     /// The medians over these members.
@@ -37,16 +39,22 @@ impl ExpertTraffic {
             figures.sort_by(f32::total_cmp);
             figures.get(figures.len() / 2).copied().unwrap_or_default()
         };
-        Self { uplink_share: median(|one| one.uplink_share), bytes_per_s: median(|one| one.bytes_per_s) }
+        Self {
+            uplink_share: median(|one| one.uplink_share),
+            bytes_per_s: median(|one| one.bytes_per_s),
+            uplink_bytes_per_s: median(|one| one.uplink_bytes_per_s),
+        }
     }
 
-    /// A host that can't keep up first answers late, and then asks for fewer rows. A newcomer has answered little too, but its
-    /// link isn't busy with that.
+    /// A host that can't keep up first answers late, then asks for fewer rows, and at last is given no experts. A newcomer has
+    /// answered little too, but its link is neither busy nor thin.
     pub fn finds_too_slow(self, profile: &Profile, experts: u32) -> bool {
         let is_starved = |own: Self| {
             own.bytes_per_s < STARVED_SHARE * self.bytes_per_s && own.uplink_share > self.uplink_share
         };
-        profile.dropped_share > DROPPED_SHARE_MAX || Self::of(profile, experts).is_some_and(is_starved)
+        let has_thin_link = (profile.uplink_bytes_per_s as f32) < STARVED_SHARE * self.uplink_bytes_per_s;
+        profile.dropped_share > DROPPED_SHARE_MAX
+            || Self::of(profile, experts).map_or(has_thin_link, is_starved)
     }
 }
 
@@ -92,12 +100,21 @@ fn a_member_whose_busy_link_carries_little_is_too_slow_and_a_newcomer_is_not() {
         loads: vec![(hivemesh_ids::PartId(0), load)],
         ..Profile::default()
     };
-    let late = Profile { dropped_share: 0.5, ..Profile::default() };
-    let all =
-        [member(1000, 0.1), member(1000, 0.1), member(200, 0.4), member(20, 0.2), member(1000, 0.004), late];
+    let late = Profile { dropped_share: 0.5, ..member(1000, 0.1) };
+    let without_experts = |uplink_bytes_per_s| Profile { uplink_bytes_per_s, ..Profile::default() };
+    let all = [
+        member(1000, 0.1),
+        member(1000, 0.1),
+        member(200, 0.4),
+        member(20, 0.2),
+        member(1000, 0.004),
+        late,
+        without_experts(20),
+        without_experts(1000),
+    ];
     let usual = ExpertTraffic::usual(all.iter(), 1);
     assert_eq!(
         all.map(|profile| usual.finds_too_slow(&profile, 1)),
-        [false, false, false, true, false, true]
+        [false, false, false, true, false, true, true, false]
     );
 }
