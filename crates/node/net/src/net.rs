@@ -221,6 +221,11 @@ impl Net {
         self.read(|transport| transport.heard_within(peer, time, self.world().wall()))
     }
 
+    /// Whether the peer's last connection ended because it said that it was leaving, and not in silence.
+    pub fn has_left(&self, peer: PeerId) -> bool {
+        self.read(|transport| transport.peers.get(peer).is_some_and(|known| known.has_left()))
+    }
+
     /// Whether the peer has lately left, or let a dial or a connection time out.
     pub fn has_given_up_on(&self, peer: PeerId) -> bool {
         self.read(|transport| transport.peers.get(peer).is_some_and(|it| it.has_failed_lately(transport.now)))

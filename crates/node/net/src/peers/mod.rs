@@ -44,6 +44,8 @@ pub struct Peer {
     is_warm: bool,
     /// When a dial last failed, or its connection ended because it had gone.
     failed: Option<Instant>,
+    /// Its last connection ended with its word that it was leaving.
+    has_left: bool,
     /// How many dials in a row have failed, with no news of it in between.
     failed_dials: u8,
     last_rtt: Option<Duration>,
@@ -84,6 +86,10 @@ impl Peer {
 
     pub fn has_failed(&self) -> bool {
         self.failed.is_some()
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.has_left && self.connection.is_none()
     }
 
     pub fn failed_dials(&self) -> u8 {
@@ -243,12 +249,14 @@ impl Peers {
         number: ConnectionNumber,
         rtt: Duration,
         is_peer_gone: bool,
+        has_left: bool,
     ) -> bool {
         let peer = self.entry(now, id);
         peer.last_rtt = Some(rtt);
         let was_current = peer.connection.take_if(|current| *current == number).is_some();
         if was_current {
             peer.failed = is_peer_gone.then_some(now);
+            peer.has_left = has_left;
         }
         was_current
     }

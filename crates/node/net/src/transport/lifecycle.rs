@@ -144,10 +144,10 @@ impl Transport {
         let mut waiting = connection.calls.take_waiting();
         match (connection.peer(), connection.handshake.dial.take().map(|dial| dial.target)) {
             (Some(id), _) => {
-                let is_gone =
-                    matches!(reason, CloseReason::TimedOut | CloseReason::Closed(CloseCode::Leaving));
+                let has_left = reason == CloseCode::Leaving.into();
+                let is_gone = has_left || reason == CloseReason::TimedOut;
                 let rtt = connection.rtt().smoothed();
-                let was_current = self.peers.remove_connection(self.now, id, number, rtt, is_gone);
+                let was_current = self.peers.remove_connection(self.now, id, number, rtt, is_gone, has_left);
                 if was_current && let Route::Direct(address) = connection.route() {
                     self.peers.note_last_address(self.now, id, address);
                 }

@@ -206,3 +206,18 @@ fn a_newcomers_first_call_gets_through_the_first_short_gap_in_an_outage() {
         });
     }
 }
+
+#[test]
+fn a_peer_that_leaves_is_told_from_one_that_crashes_until_it_returns() {
+    run(1, |bed| async move {
+        let (node, peers) = (Node::new(&bed), nodes(&bed, 2));
+        node.meet(&peers).await;
+        peers[0].net.close();
+        peers[1].machine.kill();
+        assert!(node.call(&peers[1]).await.is_err());
+        bed.sleep(s(30.0)).await;
+        assert_eq!([0, 1].map(|index| node.net.has_left(peers[index].net.id())), [true, false]);
+        node.meet(&[peers[0].restart()]).await;
+        assert!(!node.net.has_left(peers[0].net.id()));
+    });
+}
