@@ -173,7 +173,9 @@ fn from_outside(home: &Home) -> Vec<Check> {
         }
         Err(error) => {
             let finding = error.map_or_else(|other| other.to_string(), |error| error.to_string());
-            let remedy = "Check that your firewall lets UDP out, then `hivemesh join` with a fresh invite.";
+            let remedy = "Check that your firewall lets UDP out, then `hivemesh join` with a fresh invite. If this is \
+                          the only running member that others can reach and its address has changed, have them `join` \
+                          with what `hivemesh invite --address NEW_ADDRESS` prints here.";
             let check = Check::of("swarm", finding.split(';').next().unwrap_or_default());
             vec![
                 other_family(invite.resolved().addresses(), &address::own())
