@@ -189,12 +189,11 @@ impl Net {
     /// The share of this node's live connections that pass through a relay. It is 0 for an open node, and nearly 1
     /// behind a symmetric NAT when few members are open. Each relayed byte takes a second member's uplink.
     pub fn relayed_share(&self) -> f32 {
-        self.read(Transport::relayed_share)
-    }
-
-    /// Whether that share is so high that a call to this node costs open members more than serving it themselves would.
-    pub fn is_mostly_relayed(&self) -> bool {
-        self.0.shared.engine().is_mostly_relayed()
+        self.read(|transport| {
+            let live =
+                || transport.connections.values().filter(|connection| connection.is_live(transport.now));
+            live().filter(|connection| connection.is_relayed()).count() as f32 / live().count().max(1) as f32
+        })
     }
 
     pub fn round_trip(&self, peer: PeerId) -> Option<Duration> {

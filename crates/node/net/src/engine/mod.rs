@@ -209,10 +209,6 @@ impl Engine {
         self.nat.reachability()
     }
 
-    pub fn is_mostly_relayed(&self) -> bool {
-        self.nat.reliance.is_heavy()
-    }
-
     pub fn is_closed(&self) -> bool {
         self.closed
     }

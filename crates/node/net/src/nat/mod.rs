@@ -10,7 +10,6 @@ mod far_relays;
 mod reflexive;
 mod relay_client;
 mod relay_server;
-mod reliance;
 mod scope;
 mod strangers;
 
@@ -30,7 +29,6 @@ pub use far_relays::FarRelays;
 use reflexive::OBSERVATIONS_KEPT;
 use relay_client::{RelayClient, Wanted};
 use relay_server::RelayServer;
-use reliance::Reliance;
 pub use scope::{is_public, network_of};
 use strangers::Strangers;
 
@@ -52,7 +50,6 @@ pub struct NatTraversal {
     /// It shares no state with the rest, so its packets go straight to it.
     pub server: RelayServer,
     pub far_relays: FarRelays,
-    pub reliance: Reliance,
     client: RelayClient,
     families: [Family; 2],
     /// The address from which the system last said that IPv6 packets leave.
@@ -68,7 +65,6 @@ impl NatTraversal {
             far_relays: FarRelays::new(probe_key),
             was_missed: None,
             server: RelayServer::new(now),
-            reliance: Reliance::default(),
             client: RelayClient::default(),
             families: [IPV4, IPV6].map(|family| Family::new(family == IPV6, local(family), now)),
             routed_ipv6: None,
@@ -144,7 +140,6 @@ impl NatTraversal {
     }
 
     pub fn tick(&mut self, transport: &mut Transport) {
-        self.reliance.tick(transport.relayed_share());
         self.follow_the_system(transport);
         self.test_reachability(transport);
         self.maintain_relays(transport);

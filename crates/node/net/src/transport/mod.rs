@@ -120,11 +120,6 @@ impl Transport {
         live.into_iter().choose_multiple(&mut self.rng, count)
     }
 
-    pub fn relayed_share(&self) -> f32 {
-        let live = || self.connections.values().filter(|connection| connection.is_live(self.now));
-        live().filter(|connection| connection.is_relayed()).count() as f32 / live().count().max(1) as f32
-    }
-
     pub fn flows(&self) -> Flows {
         let working =
             self.connections.values().filter(|other| other.is_live(self.now) && !other.is_relayed());
