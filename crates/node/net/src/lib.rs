@@ -37,7 +37,7 @@ pub use contact::{Contact, PublicAddress, Reachability};
 pub use error::{CallError, DialError, TlsSetupError};
 pub use identity::{Identity, Signature, verify};
 pub use link::Flows;
-pub use nat::{is_public, network_of};
+pub use nat::{Connectivity, NatKind, is_public, network_of};
 pub use net::Net;
 pub use organiser_keys::OrganiserKeys;
 pub use pace::BackOff;

@@ -19,8 +19,8 @@ use crate::rpc::Method;
 use crate::transport::Transport;
 use crate::wire::message::CloseCode;
 use crate::{
-    AccessPolicy, BackOff, CallError, Certificate, Class, Compatibility, Contact, DialError, Duplicate,
-    Flows, Identity, NetConfig, Purpose, Reachability, Rpc, TlsSetupError,
+    AccessPolicy, BackOff, CallError, Certificate, Class, Compatibility, Connectivity, Contact, DialError,
+    Duplicate, Flows, Identity, NetConfig, Purpose, Reachability, Rpc, TlsSetupError,
 };
 
 /// Cheap to clone. The node goes off the network when the last clone is dropped.
@@ -186,16 +186,6 @@ impl Net {
         self.read(|transport| transport.connection_to(peer).is_some_and(|connection| connection.is_relayed()))
     }
 
-    /// The share of this node's live connections that pass through a relay. It is 0 for an open node, and nearly 1
-    /// behind a symmetric NAT when few members are open. Each relayed byte takes a second member's uplink.
-    pub fn relayed_share(&self) -> f32 {
-        self.read(|transport| {
-            let live =
-                || transport.connections.values().filter(|connection| connection.is_live(transport.now));
-            live().filter(|connection| connection.is_relayed()).count() as f32 / live().count().max(1) as f32
-        })
-    }
-
     pub fn round_trip(&self, peer: PeerId) -> Option<Duration> {
         self.read(|transport| transport.round_trip(peer))
     }
@@ -291,6 +281,10 @@ impl Net {
 
     pub fn reachability(&self) -> Reachability {
         self.0.shared.engine().reachability()
+    }
+
+    pub fn connectivity(&self) -> Connectivity {
+        self.0.shared.engine().connectivity()
     }
 
     /// Tells the node what public address its router has promised to forward. It tests the promise.

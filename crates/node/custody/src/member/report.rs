@@ -41,6 +41,7 @@ impl Member {
             has_room: context.store.has_room(),
             has_copies: self.holder.holds_anything(council),
             open: net.reachability() == Reachability::Open,
+            connectivity: net.connectivity(),
             site: prefix_hash(address, 4, 16),
             block: prefix_hash(address, 2, 4),
             councils_served: councils.unwrap_or(0),

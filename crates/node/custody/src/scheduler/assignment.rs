@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId};
+use hivemesh_net::Connectivity;
 use serde::{Deserialize, Serialize};
 
 use super::Shares;
@@ -113,6 +114,7 @@ pub struct MemberReport {
     pub has_copies: bool,
     /// Whether strangers can reach it without a relay.
     pub open: bool,
+    pub connectivity: Connectivity,
     /// The same for nodes at one IP address, which are likely to fail together.
     pub site: u16,
     /// The same for one block of addresses, which is usually one provider's.

@@ -4,6 +4,7 @@
 //! - `cut_off.rs` says which silent owners keep their parts.
 //! - `owners.rs` gives parts to owners and rebalances them, by the rule in `placement.rs`.
 //! - `shares.rs` says how much of the work each member should have.
+//! - `directness.rs` lowers that for members that need relays.
 //! - `partners.rs` chooses the holders of each owner's copies.
 //! - `spares.rs` has more copies made of a save that its owner is not repairing.
 //! - `complaints.rs` takes shards from an owner that answers no pulls.
@@ -17,6 +18,7 @@
 mod assignment;
 mod complaints;
 mod cut_off;
+mod directness;
 mod members;
 mod owners;
 mod partners;

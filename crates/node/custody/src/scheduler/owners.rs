@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId};
 
+use super::directness::Directness;
 use super::members::MemberTable;
 use super::past_owners::PastOwners;
 use super::placement::{HostLoad, HostTable, Rank, ShardWeights, expert_mb, lottery_number};
@@ -408,6 +409,7 @@ impl OwnerPlanner {
         served.sort_unstable();
         let usually_served = f32::from(served.get(served.len() / 2).map_or(1, |&served| served.max(1)));
         let council = council_state.records.keys().next().map_or(0, |&part| self.layout.council_of(part));
+        let directness = Directness::of(members);
         let host = |(peer, report): (PeerId, &super::MemberReport)| {
             let (shares, capacity) = (members.shares(peer), report.capacity);
             // One that doesn't know yet will soon serve as many as the others. No honest one serves under half as many.
@@ -416,6 +418,7 @@ impl OwnerPlanner {
                 served => f32::from(served).max(usually_served / 2.0),
             };
             let fitness = if self.stagnation.avoids(peer) { SHARE_AVOIDED } else { 1.0 }
+                * directness.weight(report)
                 * if report.is_starved && spares_starved { SHARE_STARVED } else { 1.0 };
             let for_shards = if report.open { 1.0 } else { SHARD_SHARE_BEHIND_NAT }
                 * if members.is_shunned(peer) { SHARD_SHARE_SHUNNED } else { 1.0 };

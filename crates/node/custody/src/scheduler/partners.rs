@@ -8,6 +8,7 @@ use hivemesh_ids::PeerId;
 use hivemesh_ids::stand_in::scaled;
 
 use super::MemberReport;
+use super::directness::Directness;
 use super::members::MemberTable;
 use crate::limits::{COPIES, PARTNERS};
 
@@ -17,6 +18,8 @@ const SITES_SOUGHT_WITHIN: usize = 2 * PARTNERS;
 const CROWD_WITHIN: Duration = Duration::from_secs(30);
 /// A link above this, 100 Mbps, is on fibre or in a rack.
 const FAST_BYTES_PER_S: usize = 12_500_000;
+/// A member that needs relays still holds some copies, so that they aren't all on a few open members.
+const RELAYED_WEIGHT_MIN: f32 = 0.1;
 /// Under this share of shards, a link is too slow to be sought out.
 const SOUGHT_SHARE_MIN: f32 = 0.1;
 /// Copies seek out members of another kind than their owner only if those are this share of all. Each of them then holds about 40%
@@ -61,10 +64,11 @@ impl Ring {
     pub fn of(members: &MemberTable) -> Self {
         let live = members.all.keys().filter_map(|&peer| Some((peer, members.live(peer)?)));
         let able = live.filter(|(_, report)| !report.leaving && report.writable && report.has_room);
+        let directness = Directness::of(members);
         let member = |(peer, report): (_, &MemberReport)| RingMember {
             peer,
             site: report.site,
-            capacity: report.link_rating().into(),
+            capacity: f32::from(report.link_rating()) * directness.weight(report).max(RELAYED_WEIGHT_MIN),
             began_ms: members.all[&peer].began_ms,
             kinds: Kind::all_of(report),
             is_slow: members.shares(peer).get(true) < SOUGHT_SHARE_MIN,

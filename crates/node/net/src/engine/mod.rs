@@ -40,7 +40,7 @@ use crate::nat::NatTraversal;
 use crate::rpc::Method;
 use crate::transport::Transport;
 use crate::wire::message::CloseCode;
-use crate::{CallError, Class, NetConfig, Reachability, TlsSetupError};
+use crate::{CallError, Class, Connectivity, NetConfig, Reachability, TlsSetupError};
 
 pub struct Engine {
     /// Wakes the driver, if it is waiting.
@@ -207,6 +207,10 @@ impl Engine {
 
     pub fn reachability(&self) -> Reachability {
         self.nat.reachability()
+    }
+
+    pub fn connectivity(&self) -> Connectivity {
+        self.nat.connectivity(&self.transport)
     }
 
     pub fn is_closed(&self) -> bool {

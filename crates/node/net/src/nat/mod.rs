@@ -4,6 +4,7 @@
 //! strangers can reach it. Both are done for IPv4 and for IPv6. If strangers can't reach us, we hold allocations on two
 //! relays, as in TURN. If they can, we are a relay.
 
+mod connectivity;
 mod dial_back;
 mod family;
 mod far_relays;
@@ -23,6 +24,7 @@ use crate::handles::ConnectionNumber;
 use crate::transport::{Connection, Transport};
 use crate::wire::envelope::Route;
 use crate::{Contact, PublicAddress, Reachability};
+pub use connectivity::{Connectivity, NatKind};
 use dial_back::Exposure;
 use family::Family;
 pub use far_relays::FarRelays;
@@ -136,6 +138,18 @@ impl NatTraversal {
                 symmetric: self.families.iter().any(|family| family.address.is_symmetric()),
                 relays: self.client.paths().iter().flatten().count(),
             },
+        }
+    }
+
+    pub fn connectivity(&self, transport: &Transport) -> Connectivity {
+        let nat = match self.exposure_in(IPV4) {
+            Exposure::Open => NatKind::Open,
+            _ if self.families[IPV4].address.is_symmetric() => NatKind::Symmetric,
+            _ => NatKind::Ordinary,
+        };
+        Connectivity {
+            ipv4: (!transport.link.bridges.lacks_ipv4()).then_some(nat),
+            has_ipv6: transport.peers.own().addresses().any(|own| own.is_ipv6() && is_public(own.ip())),
         }
     }
 

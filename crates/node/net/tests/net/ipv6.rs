@@ -59,6 +59,7 @@ fn any_two_homes_connect_and_do_so_directly_where_they_can() {
         run(1, |bed| async move {
             bed.set_links(Links::steady(200.0));
             let (_open, a, b) = two_homes(&bed, one, other).await;
+            let foreseen = a.net.connectivity().needs_relay_to(b.net.connectivity());
             assert!(a.call(&b).await.is_ok(), "{one:?} to {other:?}");
             a.net.warm(b.net.id());
             // Long enough for every idle mapping to expire.
@@ -69,8 +70,8 @@ fn any_two_homes_connect_and_do_so_directly_where_they_can() {
             let (families, nats) = ([one.0, other.0], [one.1, other.1]);
             let by_ipv4 = !families.contains(&Ipv6) && (nats.contains(&Open) || !nats.contains(&Symmetric));
             let needs_relay = !by_ipv4 && families.contains(&Ipv4);
-            let relayed = [a.net.is_relayed(b.net.id()), b.net.is_relayed(a.net.id())];
-            assert_eq!(relayed, [needs_relay; 2], "{one:?} to {other:?}");
+            let relayed = [foreseen, a.net.is_relayed(b.net.id()), b.net.is_relayed(a.net.id())];
+            assert_eq!(relayed, [needs_relay; 3], "{one:?} to {other:?}");
         });
     }
 }
@@ -102,7 +103,7 @@ fn a_swarm_with_no_ipv4_punches_its_firewalls() {
         assert_eq!(founder[0].net.reachability(), Reachability::Open);
         assert_eq!(a.net.reachability(), Reachability::BehindNat { symmetric: false, relays: 1 });
         a.meet(std::slice::from_ref(&b)).await;
-        assert_eq!(a.net.relayed_share(), 0.0);
+        assert!(!a.net.is_relayed(b.net.id()));
     });
 }
 
@@ -119,7 +120,7 @@ fn a_home_behind_a_carriers_nat_is_open_to_ipv6_and_keeps_relays_for_the_rest() 
         assert_eq!((home.net.reachability(), open_families(&home)), (Reachability::Open, vec![Ipv6]));
         old.learn(&home);
         assert!(old.call(&home).await.unwrap() < s(1.0));
-        assert_eq!(old.net.relayed_share(), 1.0 / 3.0);
+        assert!(old.net.is_relayed(home.net.id()));
     });
 }
 
