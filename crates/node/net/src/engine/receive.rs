@@ -107,7 +107,7 @@ impl Engine {
                     self.forget_connection(number, CloseReason::Refused(error));
                 }
             }
-            Ok(Packet::DialBack(nonce)) => self.nat.on_dial_back(&mut self.transport, nonce),
+            Ok(Packet::DialBack(nonce)) => self.nat.on_dial_back(&mut self.transport, route.remote(), nonce),
             Ok(Packet::Probe(nonce)) => self.transport.link.send(
                 self.transport.now,
                 route,

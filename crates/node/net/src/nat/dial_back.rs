@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use rand::Rng as _;
 
 use crate::handles::ConnectionNumber;
-use crate::transport::Transport;
+use crate::transport::{Connection, Transport};
 use crate::wire::message::ControlMessage;
 
 /// A node that seems unreachable tests again with exponential back-off, between these two waits. An open one waits
@@ -61,6 +61,10 @@ impl DialBackTest {
         self.is_in_doubt = true;
     }
 
+    pub fn is_pending(&self) -> bool {
+        self.pending.is_some()
+    }
+
     pub fn is_due(&self, now: Instant) -> bool {
         self.pending.is_none() && self.due.is_some_and(|due| due <= now)
     }
@@ -72,10 +76,12 @@ impl DialBackTest {
     }
 
     /// Returns whether the pending test has just failed.
-    pub fn check_timeout(&mut self, transport: &Transport) -> bool {
+    pub fn check_timeout(&mut self, transport: &Transport, is_ipv6: bool) -> bool {
         let (now, Some((helper, began))) = (transport.now, self.pending) else { return false };
-        let Some(helper) = transport.connections.get(helper).filter(|helper| !helper.is_silent(now)) else {
-            // A helper that has died proves nothing.
+        let can_help =
+            |helper: &&Connection| !helper.is_silent(now) && helper.route().remote().is_ipv6() == is_ipv6;
+        let Some(helper) = transport.connections.get(helper).filter(can_help) else {
+            // A helper that has died, or has gone over to the other family, proves nothing.
             self.pending = None;
             return false;
         };

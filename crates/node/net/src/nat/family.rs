@@ -65,25 +65,31 @@ impl Family {
 
     /// A peer dials back to the address at which it sees us, so the test needs a connection in this family.
     pub fn test_if_due(&mut self, transport: &mut Transport) {
-        if !self.test.is_due(transport.now) {
-            return;
-        }
         let is_in_family = |other: &Connection| matches!(other.route(), Route::Direct(at) if self.has(at));
-        if let Some(&helper) = transport.sample_connections(1, is_in_family).first() {
+        if self.test.is_due(transport.now)
+            && let Some(&helper) = transport.sample_connections(1, is_in_family).first()
+        {
             self.test.start(transport, helper, self.forwarded_port);
-        } else if self.try_due <= transport.now {
-            self.try_moving_a_connection(transport);
         }
     }
 
-    /// Pings a peer at its address in this family. If the ping arrives, their connection may follow it.
-    fn try_moving_a_connection(&mut self, transport: &mut Transport) {
-        if self.is_ipv6 && self.address.current().is_none() {
+    /// A node that is short of connections in this family pings a peer at its address here. If the ping arrives, their
+    /// connection may follow it.
+    pub fn seek_a_connection(&mut self, transport: &mut Transport) {
+        // It takes two to tell a symmetric NAT.
+        let is_unsure =
+            !self.is_ipv6 && self.exposure() == Exposure::Filtered && self.address.observers() < 2;
+        let is_missing = self.is_ipv6 && self.address.current().is_none();
+        if is_missing || transport.now < self.try_due || !(is_unsure || self.test.is_due(transport.now)) {
             return;
         }
-        let places = transport.peers.iter().filter_map(|(_, peer)| {
-            Some((peer.connection()?, peer.contact()?.public_addresses().find(|at| self.has(at.address))?))
-        });
+        let is_in_other = |other: &Connection| matches!(other.route(), Route::Direct(at) if !self.has(at));
+        let places = transport.connections.iter().filter(|(_, other)| is_in_other(other)).filter_map(
+            |(number, other)| {
+                let contact = transport.peers.contact_of(other.peer()?)?;
+                Some((number, contact.public_addresses().find(|at| self.has(at.address))?))
+            },
+        );
         let (open, others): (Vec<_>, Vec<_>) = places.partition(|(_, at)| at.open);
         let likeliest = if open.is_empty() { others } else { open };
         if let Some((number, at)) = likeliest.into_iter().choose(&mut transport.rng) {

@@ -196,18 +196,22 @@ impl NatTraversal {
     /// Concludes the tests that have had their time, and starts those that are due.
     pub fn test_reachability(&mut self, transport: &mut Transport) {
         for family in [IPV4, IPV6] {
-            if self.families[family].test.check_timeout(transport) {
+            if self.families[family].test.check_timeout(transport, family == IPV6) {
                 self.advertise(transport);
             }
             self.families[family].test_if_due(transport);
         }
+        // A test would be spoiled if its connection changed family.
+        if !self.families.iter().any(|family| family.test.is_pending()) {
+            self.families.iter_mut().for_each(|family| family.seek_a_connection(transport));
+        }
     }
 
-    pub fn on_dial_back(&mut self, transport: &mut Transport, nonce: [u8; 8]) {
+    pub fn on_dial_back(&mut self, transport: &mut Transport, from: SocketAddr, nonce: [u8; 8]) {
         // A node with a limit on flows never counts as open, since each stranger would take an entry of its NAT's
         // table.
         if !transport.link.flows.is_limited()
-            && self.families.iter_mut().any(|family| family.test.on_dial_back(nonce, transport.now))
+            && self.families[family_of(from)].test.on_dial_back(nonce, transport.now)
         {
             self.maintain_relays(transport);
             self.advertise(transport);

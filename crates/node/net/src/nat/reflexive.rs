@@ -41,6 +41,10 @@ impl ReflexiveAddress {
         !self.observations.is_empty()
     }
 
+    pub fn observers(&self) -> usize {
+        self.observations.len()
+    }
+
     /// Whether the last two peers saw different ports, which means that the NAT's mapping depends on the destination.
     pub fn is_symmetric(&self) -> bool {
         let mut seen = self.observations.iter().map(|(_, address)| address);
