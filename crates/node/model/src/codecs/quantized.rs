@@ -161,7 +161,8 @@ impl Quantized {
     /// [`Self::check_weights`].
     pub fn sample(&self, draw: usize) -> Vec<f32> {
         const GROUPS: usize = 32;
-        let stride = self.bytes.len().div_ceil(2 + GROUP_SIZE).div_ceil(GROUPS).max(1);
+        // An even stride would meet only some of a matrix's columns.
+        let stride = self.bytes.len().div_ceil(2 + GROUP_SIZE).div_ceil(GROUPS).saturating_sub(1) | 1;
         let mut values = Vec::new();
         for group in self.bytes.chunks(2 + GROUP_SIZE).skip(draw % stride).step_by(stride) {
             let scale = bf16::from_le_bytes([group[0], group[1]]).to_f32();

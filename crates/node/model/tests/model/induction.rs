@@ -1,8 +1,8 @@
 //! What first weights with induction heads can do, and what they can't.
 
-use hivemesh_model::{Model, ModelSpec};
+use hivemesh_model::{Model, ModelSpec, Trunk};
 
-use crate::{rng, tokens};
+use crate::{dot, rng, tokens};
 
 #[test]
 fn an_untrained_model_knows_nothing_of_a_phrase_until_it_has_read_it_once() {
@@ -26,4 +26,17 @@ fn only_a_wide_nemotron_h_of_words_suits_them() {
     let narrow = ModelSpec { vocab: 4096, ..ModelSpec::tiny_nemotron_h() };
     let suits = [words, bytes, narrow, ModelSpec::loom()].map(|spec| spec.suits_induction_heads());
     assert_eq!(suits, [true, false, false, false]);
+}
+
+/// Trainers doubt an owner whose weights move by as much as their sample's size.
+#[test]
+fn any_sample_of_the_head_shows_its_size_though_some_columns_are_zero() {
+    let spec =
+        ModelSpec { vocab: 1024, induction_heads: true, ..ModelSpec::loom_nemotron_h().with_layers(4) };
+    let (trunk, last_stage) = (Trunk::initial(&spec), spec.stages().pop().unwrap());
+    let head = trunk.shard(last_stage[last_stage.len() - 2]);
+    for sample in (0..64).map(|draw| head.sample(draw)) {
+        let row_length = (dot(&sample, &sample) / sample.len() as f32 * spec.width as f32).sqrt();
+        assert!((0.45..0.55).contains(&row_length), "{row_length}");
+    }
 }
