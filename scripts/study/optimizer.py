@@ -106,7 +106,10 @@ class Owner:
         young = 1 / (1 + self.age / 4)
         if self.kind.name == "head_bias":
             return max(1.2 * young, self.kind.rate)
-        return (self.kind.rate + 0.12 * young * (self.kind.name == "head")) / math.sqrt(self.kind.columns)
+        unit = 1 / math.sqrt(self.kind.columns)
+        if self.kind.name == "head":
+            return min(self.kind.rate + 0.12 * young, 0.16 * self.s.vocabulary_rate) * unit
+        return self.kind.rate * unit
 
     def rate_factor(self, progress: float) -> float:
         s = self.s
