@@ -37,13 +37,6 @@ const COPY_GAIN: f32 = 1.5;
 /// The length of a row of the head, which is that of a random one.
 const HEAD_ROW_LENGTH: f32 = 0.5;
 
-impl ModelSpec {
-    /// Whether a new run should have [`induction_heads`](Self::induction_heads). Two bytes say too little to match by.
-    pub fn suits_induction_heads(&self) -> bool {
-        self.vocab > 256 && Wiring::of(self).is_some()
-    }
-}
-
 pub(crate) struct Wiring<'a> {
     spec: &'a ModelSpec,
     /// The key channels are those before these. Any after them are too few for a head, and stay random.

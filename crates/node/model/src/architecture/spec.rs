@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::architecture::induction::Wiring;
 use crate::architecture::layout::SHARD_PARAMS_MIN;
 use crate::architecture::skew::Skew;
 use crate::{Architecture, NemotronH};
@@ -66,8 +67,9 @@ pub struct ModelSpec {
     pub lagged_embedding: Option<bool>,
     #[serde(default, skip_serializing_if = "Architecture::is_hivemesh")]
     pub architecture: Architecture,
-    /// Whether the first weights can copy from the context, if the model has room for that (`induction.rs`). It is off
-    /// in a file that doesn't name it, whose run began without. New runs ask [`Self::suits_induction_heads`].
+    /// Whether the first weights are wired to copy from the context (`induction.rs`). With it, 50 nodes of `loom` reached
+    /// 2.12 bits a byte over twice as soon. It is off because such weights are not random, as those of a run's figures should be.
+    /// Turn it on for a model of words when only the result matters (journal/first-weights.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub induction_heads: bool,
 }
@@ -85,6 +87,8 @@ pub enum SpecError {
         "each of row_bits must be 1, 2, 3, 4, 8 or 32, with the second at most the first, and the fourth at most the third"
     )]
     RowBits,
+    #[error("induction_heads needs a nemotron_h shaped like loom's, at least four heads wide; leave it out")]
+    InductionHeads,
     #[error(
         "the architecture's mixers have {0:?}; use M for Mamba and * for attention, since experts end each round"
     )]
@@ -154,6 +158,9 @@ impl ModelSpec {
         within("number of shards", self.shards() as usize, 0, 1 << 16)?;
         if self.row_bits.is_some_and(|bits| crate::RowPrecision::new(bits).is_none()) {
             return Err(SpecError::RowBits);
+        }
+        if self.induction_heads && Wiring::of(self).is_none() {
+            return Err(SpecError::InductionHeads);
         }
         match self.skew {
             Some(skew) if !skew.is_valid() => Err(SpecError::Skew),

@@ -1,6 +1,6 @@
 //! What first weights with induction heads can do, and what they can't.
 
-use hivemesh_model::{Model, ModelSpec, Trunk};
+use hivemesh_model::{Model, ModelSpec, SpecError, Trunk};
 
 use crate::{dot, rng, tokens};
 
@@ -20,12 +20,10 @@ fn an_untrained_model_knows_nothing_of_a_phrase_until_it_has_read_it_once() {
 }
 
 #[test]
-fn only_a_wide_nemotron_h_of_words_suits_them() {
-    let words = ModelSpec::loom_nemotron_h();
-    let bytes = ModelSpec { vocab: 256, ..words.clone() };
-    let narrow = ModelSpec { vocab: 4096, ..ModelSpec::tiny_nemotron_h() };
-    let suits = [words, bytes, narrow, ModelSpec::loom()].map(|spec| spec.suits_induction_heads());
-    assert_eq!(suits, [true, false, false, false]);
+fn a_model_without_room_for_them_is_refused() {
+    let specs = [ModelSpec::loom_nemotron_h(), ModelSpec::tiny_nemotron_h(), ModelSpec::loom()];
+    let verdicts = specs.map(|spec| ModelSpec { induction_heads: true, ..spec }.validate());
+    assert_eq!(verdicts, [Ok(()), Err(SpecError::InductionHeads), Err(SpecError::InductionHeads)]);
 }
 
 /// Trainers doubt an owner whose weights move by as much as their sample's size.

@@ -237,15 +237,10 @@ fn build_corpus(
         tokenizer.json().is_empty() || vocab != Tokenizer::Bytes.vocab(),
         "a tokenizer of exactly {vocab} tokens would be taken for bytes; add a token, or leave it out"
     );
-    let is_left_open = |key| {
-        args.from.is_none()
-            && !args.set.iter().any(|setting| setting.trim_start_matches("model.").starts_with(key))
-    };
-    if is_left_open("vocab") {
+    if args.from.is_none()
+        && !args.set.iter().any(|setting| setting.trim_start_matches("model.").starts_with("vocab"))
+    {
         run.model.vocab = vocab;
-    }
-    if is_left_open("induction_heads") {
-        run.model.induction_heads = run.model.suits_induction_heads();
     }
     let data = |manifest| Some(Data { manifest, vocab, urls: args.url.clone() });
     RunFile { data: data(Digest::of(&[])), ..run.clone() }.validate()?;

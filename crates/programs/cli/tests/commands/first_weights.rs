@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::Workspace;
 
 #[test]
-fn a_new_loom_of_words_has_induction_heads_unless_it_is_told_not_to() {
+fn a_new_loom_of_words_has_induction_heads_only_if_it_asks_for_them() {
     let workspace = Workspace::new();
     let model = json!({ "type": "WordLevel", "unk_token": "?", "vocab": { "?": 0, "the": 1, "saw": 1022 } });
     let tokenizer = json!({ "pre_tokenizer": { "type": "Whitespace" }, "model": model });
@@ -19,5 +19,5 @@ fn a_new_loom_of_words_has_induction_heads_unless_it_is_told_not_to() {
         let run = RunFile::from_toml(&fs::read_to_string(workspace.path(dir).join("run.toml")).unwrap());
         run.unwrap().model.induction_heads
     };
-    assert_eq!([("wired", ""), ("plain", "--set induction_heads=false")].map(has_them), [true, false]);
+    assert_eq!([("wired", "--set induction_heads=true"), ("plain", "")].map(has_them), [true, false]);
 }

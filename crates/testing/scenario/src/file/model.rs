@@ -49,9 +49,6 @@ impl Scenario {
             spec.vocab = VOCAB;
         }
         spec.validate().map_err(|error| error.to_string())?;
-        if !self.model.contains_key("induction_heads") && self.ballast().is_none() {
-            spec.induction_heads = spec.suits_induction_heads();
-        }
         match spec.dense_params {
             Some(_) => Err("the lab trains the built-in model; remove model.dense_params".into()),
             None => Ok(spec),
