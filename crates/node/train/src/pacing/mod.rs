@@ -21,7 +21,7 @@
 //! | link | its rows' bytes, at training's share of the link | `controller.rs`: what the rest leaves, less while sound hosts miss rows (`overload.rs`) |
 //! | processor | its arithmetic's time by the clock, so that steps seldom queue for the cores | EMAs of the time per token |
 //! | messages | its messages, at the allowed rate | `controller.rs`: MIMD on the wait for a core |
-//! | overlap | half the time of a step's rounds; all of it in slow start; none if one sequence is too large | an EMA of a round's time |
+//! | overlap | half the time of a step's rounds; all of it in slow start; none if one sequence is large | an EMA of a round's time |
 //!
 //! A wait can outlast the spacing. In particular it is the token bucket, which counts all of the node's work, and not
 //! the table's second row, that keeps a node within its cap.

@@ -39,7 +39,7 @@ const MESSAGE_BYTES_MIN: usize = 816;
 /// (journal/cost-of-a-message.md).
 const MESSAGE_BYTES_WANTED: usize = 4096;
 const _: () = assert!(MESSAGE_BYTES_MIN <= MESSAGE_BYTES_WANTED);
-/// Steps are spaced so that about this many overlap, unless even one sequence is larger than a step should be. The hard
+/// Steps are spaced so that about this many overlap, unless even one sequence is larger than a step need be. The hard
 /// limit is in `slots.rs`.
 const STEPS_IN_FLIGHT_AIM: u32 = 2;
 /// They are also spaced so that on average this many for each core are computing, or waiting to (Little's law). More
@@ -177,7 +177,6 @@ impl StepPlanner {
         // It is still growing if it would be larger without slow start.
         let is_growing = wanted < self.size(resources, f64::INFINITY);
         let sequences = (wanted / self.context).max(1);
-        let is_one_sequence_too_large = self.context > wanted;
 
         let tokens = sequences * self.context;
         let bytes = 2.0 * tokens as f64 * self.token_bytes * WIRE_OVERHEAD;
@@ -196,7 +195,8 @@ impl StepPlanner {
         let [forward, backward] = self.usual_rounds.map(|usual| usual.unwrap_or(ROUND_AT_FIRST));
         let step_waits = (forward + backward) * self.rounds as u32;
         let in_flight = if is_growing { 1 } else { STEPS_IN_FLIGHT_AIM };
-        let overlap_spacing = if is_one_sequence_too_large { Duration::ZERO } else { step_waits / in_flight };
+        let is_one_sequence_large = self.context > wanted.min(scaled(STEP_TOKENS_MIN));
+        let overlap_spacing = if is_one_sequence_large { Duration::ZERO } else { step_waits / in_flight };
         let (spacing, limit) = (link_spacing, Limit::Full(self.controller.bottleneck()))
             .max((cpu_spacing, Limit::Full(Resource::OwnProcessor)))
             .max((message_spacing, Limit::Messages))
@@ -292,6 +292,15 @@ mod tests {
         let plan = planner.plan(Resources { hosts: 4000, ..resources(10.0, 1.0) });
         let round_bytes = (plan.sequences * spec.context / spec.rounds) as f64 * planner.token_bytes;
         assert!(round_bytes / (10.0 * MBPS) < hivemesh_protocol::CALL_DEADLINE.as_secs_f64());
+    }
+
+    #[test]
+    fn a_card_on_500_mbps_overlaps_enough_steps_to_take_its_share_of_the_link() {
+        let mut planner = StepPlanner::new(&ModelSpec::loom(), None);
+        planner.note_step(&stats(1024, Duration::from_millis(40)), 2.0);
+        (0..200).for_each(|_| planner.controller.note_lag(Duration::ZERO, 2.0));
+        let plan = planner.plan(Resources { hosts: 200, ..resources(500.0, 2.0) });
+        assert_eq!((plan.sequences, plan.limit), (3, Limit::Full(Resource::OwnLink)));
     }
 
     #[test]
