@@ -19,7 +19,7 @@ use hivemesh_world::Task;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::reference::{DISTANCE_MOVED, Reference};
 use super::{ShardState, TrunkExchange};
@@ -34,6 +34,8 @@ const UNTRAINED_PAUSE: Duration = Duration::from_secs(5);
 const LENDERS_PER_OWNER: u32 = 12;
 /// Enough shards of the largest size to fill 50 Mbps at a round trip of a second.
 const TRANSFERS_MAX: usize = 48;
+/// Before training has begun an owner only confirms the initial weights, so this many pulls count as one transfer.
+const CONFIRMATIONS_PER_TRANSFER: usize = 8;
 const BORROW_TIMEOUT: Duration = Duration::from_secs(4);
 /// Each attempt to fetch a save costs its council a question.
 const SAVE_ASKED_EVERY: Duration = Duration::from_secs(10);
@@ -64,8 +66,10 @@ struct CatchUp {
 /// Lends our copies to others, and fetches again those that fall behind, for as long as it is polled.
 pub async fn run(exchange: Arc<TrunkExchange>) {
     lend(&exchange);
-    let (backpressure, transfers) =
-        (Backpressure::new(exchange.client.clone()), Semaphore::new(TRANSFERS_MAX));
+    let (backpressure, transfers) = (
+        Backpressure::new(exchange.client.clone()),
+        Semaphore::new(TRANSFERS_MAX * CONFIRMATIONS_PER_TRANSFER),
+    );
     let catch_up = Arc::new(CatchUp {
         exchange,
         transfers,
@@ -156,8 +160,12 @@ impl CatchUp {
     ) -> Result<(), CallError> {
         let (client, base, is_borrowed) = (&self.exchange.client, held.fingerprint, lender.is_some());
         let lent = lender.map(|lender| (lender, held.weights.clone()));
-        let _turn = self.take_turn().await;
-        let is_small = is_borrowed || self.was_unchanged.load(Ordering::Relaxed);
+        let mut turn = self.take_turn().await;
+        let was_unchanged = self.was_unchanged.load(Ordering::Relaxed);
+        if was_unchanged && !self.is_trained.load(Ordering::Relaxed) {
+            drop(turn.as_mut().and_then(|turn| turn.split(CONFIRMATIONS_PER_TRANSFER - 1)));
+        }
+        let is_small = is_borrowed || was_unchanged;
         let pull = ShardPull {
             part,
             held: Some(held),
@@ -298,8 +306,8 @@ impl CatchUp {
         Some((version, weights))
     }
 
-    async fn take_turn(&self) -> impl Sized {
-        let turn = self.transfers.acquire().await;
+    async fn take_turn(&self) -> Option<SemaphorePermit<'_>> {
+        let turn = self.transfers.acquire_many(CONFIRMATIONS_PER_TRANSFER as u32).await.ok();
         while self.exchange.is_congested() {
             self.exchange.client.world().sleep(RETRY_PAUSE).await;
         }

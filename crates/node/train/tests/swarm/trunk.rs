@@ -70,6 +70,19 @@ fn a_large_trunk_is_followed_through_its_deltas() {
 }
 
 #[test]
+fn an_untrained_trunk_is_confirmed_hundreds_of_shards_at_a_time() {
+    hivemesh_testbed::run(6, |bed| async move {
+        let spec = ModelSpec { shard_params: Some(512), ..wide_spec() };
+        assert!(spec.shards() > 1000);
+        let swarm = Swarm::start(&bed, spec, HOSTS, 1).await;
+        let trainer = start_trainer(&swarm.members[HOSTS]);
+        let took_s = until_training(&bed, &trainer).await;
+        println!("it took {took_s} s");
+        assert!(took_s < 9.0, "it took {took_s} s");
+    });
+}
+
+#[test]
 fn a_large_trunk_that_nobody_has_trained_yet_is_not_sent() {
     hivemesh_testbed::run(6, |bed| async move {
         let spec = ModelSpec { width: 1024, heads: 8, head_width: 64, ..small_spec() };
