@@ -8,7 +8,7 @@ use hivemesh_world::World;
 
 /// Once this share of its rows is back, a round waits until `ROUND_GRACE` times as long as that took. Losing a tenth
 /// of the calls doesn't raise the loss, and waiting out a resend doubles the round.
-const ROUND_QUORUM: f32 = 0.9;
+pub const ROUND_QUORUM: f32 = 0.9;
 const ROUND_GRACE: f32 = 1.15;
 /// With half of its rows back, a round also stops at this many times the usual round: more than a
 /// tenth of the hosts may have crashed together.

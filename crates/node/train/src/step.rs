@@ -418,7 +418,9 @@ impl<'a> Step<'a> {
         self.end_phase(if op == Op::Forward { "forward_rounds" } else { "backward_rounds" });
         self.trainer.planner.lock().note_round(op, round.took);
         world.meter().observe("round_s", round.took.as_secs_f64());
-        world.meter().observe("round_missed_share", round.missed_share.into());
+        if op == Op::Forward {
+            world.meter().observe("round_missed_share", round.missed_share.into());
+        }
         round.results
     }
 

@@ -225,6 +225,8 @@ impl TrunkExchange {
         usual_round: Option<Duration>,
     ) -> ShardTickets {
         let (PendingPulls { stage, parts, mut replies, began }, world) = (pulls, self.client.world());
+        // A later stage's stragglers have had a whole round already.
+        let enough = if stage == 0 || usual_round.is_none() { 1.0 } else { round::ROUND_QUORUM };
         let results = round::gather(
             world,
             &mut replies,
@@ -232,7 +234,7 @@ impl TrunkExchange {
             began,
             usual_round,
             Duration::ZERO,
-            1.0,
+            enough,
         )
         .await
         .results;
