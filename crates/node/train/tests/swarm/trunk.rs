@@ -77,7 +77,6 @@ fn an_untrained_trunk_is_confirmed_hundreds_of_shards_at_a_time() {
         let swarm = Swarm::start(&bed, spec, HOSTS, 1).await;
         let trainer = start_trainer(&swarm.members[HOSTS]);
         let took_s = until_training(&bed, &trainer).await;
-        println!("it took {took_s} s");
         assert!(took_s < 9.0, "it took {took_s} s");
     });
 }
