@@ -2,7 +2,7 @@
 
 **Decision.** Steps are spaced so that they seldom queue for the processor. While the model is young, a backward round waits only for
 its nearer hosts. A round is handed to the network layer whole, and the client's pacer is gone. Together with
-[stages on several cores](sharing-the-cores.md) and `nemotron_h`, a step of the stand-in takes 16.5 s where it took 24.5.
+stages on several cores and `nemotron_h`, a step of the stand-in takes 16.5 s where it took 24.5.
 **Halving a young model's sequences lost,** though it gave the shortest steps.
 
 ## The account
