@@ -17,6 +17,9 @@ use crate::limits::POLL_EVERY;
 
 /// A swarm of a dozen forms in about half a minute, and one of a thousand in a few.
 const FORMING_MAX: Duration = Duration::from_secs(300);
+/// After these, which are about 75, a stand-in's nodes come K times as far apart, since its founder has a K-th of a link to
+/// let them in with. The first come together, or the founder would start alone and keep most parts.
+const FIRST_LAUNCHES: Duration = Duration::from_millis(2500);
 
 impl Swarm {
     pub fn councils(&self) -> u16 {
@@ -46,8 +49,8 @@ impl Swarm {
     async fn form_within(&self, limit: Duration, nemesis: &mut Nemesis) -> Result<(), String> {
         let launched = self.bed().now();
         for (after, host, start) in nemesis.launch() {
-            // A stand-in's founder has a K-th of its link to let newcomers in with.
-            self.bed().sleep_until(launched + after * hivemesh_ids::stand_in::scale()).await;
+            let slowed = after.saturating_sub(FIRST_LAUNCHES) * (hivemesh_ids::stand_in::scale() - 1);
+            self.bed().sleep_until(launched + after + slowed).await;
             self.apply(Action::Start(host, start));
         }
         let unformed = async || {
