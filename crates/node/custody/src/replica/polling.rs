@@ -4,7 +4,7 @@
 //! members is seconds of a home uplink. Raft, the marks and the heirs must not wait behind that, so only a window of such news is
 //! under way at a time. The rest go with later polls.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +33,29 @@ pub struct Polling {
     behind: BTreeSet<PeerId>,
     /// Of the polls under way that had to fit in the window.
     bytes_in_flight: usize,
+    sent_contacts: BTreeMap<PeerId, SentContacts>,
+}
+
+/// The contacts that one member has been sent, of the peers that its assignment names. They would be three quarters of
+/// each new assignment, which mostly names the same peers as the last.
+#[derive(Default)]
+struct SentContacts {
+    /// The member forgets them when it restarts.
+    life: u64,
+    sequences: BTreeMap<PeerId, u64>,
+}
+
+impl SentContacts {
+    fn has(&self, life: u64, peer: PeerId, sequence: u64) -> bool {
+        self.life == life && self.sequences.get(&peer) == Some(&sequence)
+    }
+
+    /// In this `life`, the member has answered a poll that `named` these peers and brought the contacts that were `sent`.
+    fn note(&mut self, life: u64, named: &BTreeSet<PeerId>, sent: impl IntoIterator<Item = (PeerId, u64)>) {
+        let is_same_life = std::mem::replace(&mut self.life, life) == life;
+        self.sequences.retain(|peer, _| is_same_life && named.contains(peer));
+        self.sequences.extend(sent);
+    }
 }
 
 impl Polling {
@@ -86,6 +109,7 @@ impl Replica {
         for peers in [&mut polling.shown, &mut polling.behind] {
             peers.retain(|&peer| scheduler.is_listed(peer));
         }
+        polling.sent_contacts.retain(|&peer, _| scheduler.is_listed(peer));
         if scheduler.hears_a_majority(configuration) {
             for due in scheduler.plan_spares(council_state) {
                 self.world().spawn(self.clone().ask_for_spare(leader_certificate.term, due));
@@ -104,6 +128,9 @@ impl Replica {
                 contacts: self.directory.contacts(named),
                 assignment: due.assignment,
             };
+            if let Some((sent, (life, _))) = polling.sent_contacts.get(&due.peer).zip(due.echo) {
+                poll.contacts.retain(|contact| !sent.has(life, contact.id(), contact.sequence()));
+            }
             let bytes = polling.fit(due.peer, &mut poll, net.uplink_bytes_per_s());
             self.world().spawn(self.clone().poll(due.peer, poll, bytes));
         }
@@ -121,6 +148,14 @@ impl Replica {
                 Some(PollReply::MemberReport(report))
                     if report.running.len() <= self.layout.parts as usize =>
                 {
+                    if let Some((_, assignment)) = &poll.assignment {
+                        let sent = poll.contacts.iter().map(|contact| (contact.id(), contact.sequence()));
+                        polling.sent_contacts.entry(peer).or_default().note(
+                            report.life,
+                            &peers_named(assignment),
+                            sent,
+                        );
+                    }
                     scheduler.on_report(peer, report);
                     polling.behind.remove(&peer);
                     polling.shown.extend((shown == Some(leader_certificate.precedence())).then_some(peer));
@@ -169,4 +204,16 @@ fn news_for_500_members_leaves_a_window_at_a_time_with_room_for_pressing_news() 
     // Each takes 3.1 KB, and a quarter of a second is 312 KB.
     let counts = [None, None, Some(1)].map(&mut told);
     assert!(matches!(counts, [99..=101, 0, 99..=101]), "{counts:?}");
+}
+
+#[test]
+fn a_contact_is_sent_again_only_if_it_has_changed_or_the_member_may_have_forgotten_it() {
+    let ([voter, partner], mut sent) = ([1, 2].map(|byte| PeerId([byte; 32])), SentContacts::default());
+    sent.note(7, &[voter, partner].into(), [(voter, 1), (partner, 1)]);
+    sent.note(7, &[voter].into(), []);
+    assert!(sent.has(7, voter, 1));
+    assert_eq!([sent.has(7, voter, 2), sent.has(7, partner, 1), sent.has(8, voter, 1)], [false; 3]);
+    // It restarted while a poll without the contact was on its way.
+    sent.note(8, &[voter].into(), []);
+    assert!(!sent.has(8, voter, 1));
 }
