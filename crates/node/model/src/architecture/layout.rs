@@ -12,6 +12,9 @@ use crate::{ModelSpec, Sublayer};
 
 /// The first tokens of a vocabulary are its bytes, in no order of frequency.
 const FREQUENT_TOKENS: usize = 256;
+/// Of the bytes that it shares with the embedding. Every token moves all of its rows, and one of the embedding's
+/// (journal/few-late-steps.md).
+const HEAD_SHARE: f64 = 0.75;
 
 /// A shard of this size is 0.1 s of a 10 Mbps uplink, so it never holds up a call for long.
 pub const SHARD_PARAMS_MAX: usize = 1 << 17;
@@ -146,7 +149,8 @@ impl ModelSpec {
         let need = |block: Block| match block.weight {
             Weight::Embedding | Weight::Head => {
                 let octave = (1 + block.rows.start / FREQUENT_TOKENS).ilog2();
-                (1, f64::from(1u32 << octave).sqrt().recip())
+                let share = if block.weight == Weight::Head { HEAD_SHARE } else { 1.0 - HEAD_SHARE };
+                (1, 2.0 * share / f64::from(1u32 << octave).sqrt())
             }
             Weight::HeadBias => (1, (FREQUENT_TOKENS as f64 / self.vocab as f64).sqrt().min(1.0)),
             _ => (0, 1.0),

@@ -31,6 +31,9 @@ fn frequent_tokens_get_the_largest_pushes_until_their_owner_would_drown() {
     let spec = ModelSpec::loom();
     let shares = spec.shard_shares();
     assert!((shares.iter().sum::<f64>() - 1.0).abs() < 1e-9);
-    let kilobytes = |hosts| [0, 255].map(|shard| push_bytes(&spec, shares[shard], 1024, hosts) / 1000);
-    assert_eq!([20, 200, 4000].map(kilobytes), [[20, 1], [20, 1], [1, 1]]);
+    // The head's first and last shards, which the bias's 16 follow, and the embedding's first.
+    let head = shares.len() - 16 - 256;
+    let kilobytes =
+        |hosts| [head, head + 255, 0].map(|shard| push_bytes(&spec, shares[shard], 1024, hosts) / 1000);
+    assert_eq!([20, 200, 4000].map(kilobytes), [[30, 2, 10], [20, 2, 10], [1, 1, 1]]);
 }
