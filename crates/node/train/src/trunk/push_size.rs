@@ -6,8 +6,9 @@ use hivemesh_model::ModelSpec;
 
 use super::TrunkExchange;
 
-/// A step pushes one byte of the trunk's gradient for this many numbers that it sends to experts.
-const NUMBERS_PER_PUSHED_BYTE: usize = 4;
+/// A step pushes one byte of the trunk's gradient for this many numbers of the residual stream that go to experts. They are
+/// counted before the projection down, since narrower experts leave the trunk's gradient as large.
+const NUMBERS_PER_PUSHED_BYTE: usize = 8;
 /// Enough for all of `tiny`'s trunk at 4 bits.
 const PUSHED_BYTES_MIN: usize = 96_000;
 /// What one push from every member may bring a shard's owner. Where thousands add up, each need send little.
@@ -21,7 +22,7 @@ impl TrunkExchange {
 
 fn push_bytes(spec: &ModelSpec, share: f64, tokens: usize, hosts: usize) -> usize {
     let share_of = |bytes: usize| (bytes as f64 * share) as usize;
-    share_of(tokens * spec.visits_per_token() * spec.expert_width / NUMBERS_PER_PUSHED_BYTE)
+    share_of(tokens * spec.visits_per_token() * spec.width / NUMBERS_PER_PUSHED_BYTE)
         .min(scaled(SWARMS_BYTES_MAX) / hosts.max(1))
         .max(share_of(scaled(PUSHED_BYTES_MIN)))
 }
@@ -36,4 +37,10 @@ fn frequent_tokens_get_the_largest_pushes_until_their_owner_would_drown() {
     let kilobytes =
         |hosts| [head, head + 255, 0].map(|shard| push_bytes(&spec, shares[shard], 1024, hosts) / 1000);
     assert_eq!([20, 200, 4000].map(kilobytes), [[30, 2, 10], [20, 2, 10], [1, 1, 1]]);
+}
+
+#[test]
+fn a_sequence_of_loom_pushes_as_much_in_either_architecture() {
+    let bytes = [ModelSpec::loom(), ModelSpec::loom_nemotron_h()].map(|spec| push_bytes(&spec, 0.5, 1024, 1));
+    assert_eq!(bytes, [1 << 21; 2]);
 }
