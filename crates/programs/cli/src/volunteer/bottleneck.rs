@@ -8,8 +8,10 @@ use hivemesh_world::Readings;
 
 /// Rates are averaged over about this long, which covers a step.
 const WINDOW: Duration = Duration::from_secs(30);
-/// A node leaves a tenth of its cores and a fifth of its link for bursts. So it is held back from about this share on.
-const FULL_SHARE: f64 = 0.6;
+/// A node leaves room for bursts, so it is held back well before anything is full. Those under a low limit on upload
+/// were seen to use just over half of it.
+const PROCESSOR_FULL_SHARE: f64 = 0.7;
+const LINK_FULL_SHARE: f64 = 0.4;
 
 /// Sums over the recent past, in which older moments weigh less.
 #[derive(Default)]
@@ -63,11 +65,11 @@ impl RecentUse {
         let processor = share(self.processor_s, room.cores);
         let upload = share(self.bytes_sent, room.upload_bytes_per_s);
         let download = share(self.bytes_received, room.download_bytes_per_s);
-        let fullest = processor.max(upload).max(download).max(FULL_SHARE);
+        let fullest = upload.max(download).max(LINK_FULL_SHARE);
         let causes = [
             (room.is_short_of_memory, "its memory limit, which has no room for training"),
             (room.is_crowded_out, "other programs, which have the processor"),
-            (processor == fullest, "its share of the processor"),
+            (processor >= PROCESSOR_FULL_SHARE, "its share of the processor"),
             (upload == fullest, "its upload"),
             (download == fullest, "its download"),
         ];
@@ -99,7 +101,7 @@ fn the_bottleneck_is_whatever_has_lately_been_fullest_if_anything_is_full() {
         after(2.7, 70, 20, room),
         "its share of the processor (it uses 90% of 3 cores, 70% of its upload and 10% of its download)"
     );
-    assert!(after(1.0, 70, 70, room).starts_with("its upload"));
+    assert!(after(1.7, 50, 70, room).starts_with("its upload"));
     assert!(after(1.0, 70, 160, room).starts_with("its download"));
     assert!(after(1.0, 30, 70, room).starts_with("nothing"));
     assert!(after(0.1, 3, 3, Room { is_crowded_out: true, ..room }).starts_with("other programs"));
