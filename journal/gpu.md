@@ -1,9 +1,9 @@
-# The trunk on a graphics card
+# The trunk and the experts on a graphics card
 
 **Decision.** Every download can train on a card, through `wgpu` on Vulkan and shaders of our own, in 32-bit floats. The driver
 runs in a child process. [The guide](../docs/graphics-cards.md) says how it behaves. **We had no card for this work. Its speed on
 one is not measured, and the tile sizes are guesses.** Every figure here is from Mesa's software driver, on a machine that had
-two to three times more work than cores. Experts and optimizers are not on the card.
+two to three times more work than cores.
 
 The problem: a token cost 29 ms of processor, a quarter of it in the trunk, and [the first attempt](#the-first-attempt-with-burn) used
 under 1% of an H200, in a build that nobody was given.
@@ -72,6 +72,36 @@ Four trainers on `tiny` at a width of 128, so that pushes have a low rank. Held-
 **Real nodes missed our aim of 0.02.** The software driver is about a hundred times slower than the processor, so at 3 Mbps its nodes' steps took 3.4 and
 4.6 s against 1.9, and at 12 Mbps one call in 200 was refused as stale. The last row takes that delay away and the gap goes with it, so we blame the delay and not the
 arithmetic. A node refuses a card so slow unless it is forced. Nobody was suspected in any run. The last row's program is in the commit "Compare swarms with and without cards on virtual time".
+
+We later tried to show that on real nodes, at 3 Mbps and 140,000 to 148,000 tokens. The control waits for the driver, and sends the
+processor's results (the commit "Add a control that has a card's delay and the processor's results").
+
+| two of the four nodes | runs | mean |
+| --- | --- | --- |
+| on the processor | 2.568, 2.581, 2.557 | 2.569 |
+| on the driver | 2.581, 2.593 | 2.587 |
+| the control | 2.535, 2.571 | 2.553 |
+| on the driver, with their experts | 2.615 | |
+
+**That settles nothing.** The gap is 0.018 this time, and like runs differ by up to 0.036. The control is no worse than the processor,
+which doesn't support the delay as the cause. The evidence for the arithmetic is still the runs on virtual time, and that checked
+steps agree. Repeat this on a real card, with more runs.
+
+## Experts
+
+A call has 3 s, a hang takes 30 s to see, and a game takes the card at any time. So the card holds only a copy of the served weights,
+and each job is a pure function: a call, or Muon's iterations. A backward call returns its gradient's factors, and the processor sums
+them, so an acknowledged gradient can't die with the driver. **That rules out our aim of ten times one core.** The sums are two of
+a visit's seven products, and the rest of the optimizer stays too, so even an instant card gains about three times.
+
+- **A call of 8 rows takes a core half a millisecond,** and a trip through the driver's pipes may take as long. So speed is judged for each kind and size of job.
+- **No thread waits long.** A late result is left to arrive, and the card gets no more jobs until it has.
+- **Checks are against floats.** The processor's usual integers are themselves off by up to the thousandth that we allow. At `loom`'s size the
+  software driver differs by 8e-7, and takes 25 to 135 times as long as a core.
+- **Weights are kept as floats,** at 11.5 MB an expert. A product that read the codes would move a quarter of the bytes. We didn't write one that we couldn't time.
+
+The stand-in with a fifth on fibre and three cores made 153, 148 and 170 useful tokens/s a node, with steps of 13 to 15 s (at K = 16, from 100 to 300 s).
+**Its cards' speed was assumed:** 2,000 tokens/s, a tenth of our aim.
 
 ## Seeing a game
 
