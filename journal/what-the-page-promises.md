@@ -66,7 +66,3 @@ also caps `--memory-mb`, since the system would kill the process first.
 | Kill the process during `hivemesh leave`. | It says to keep the folder. |
 | Ctrl-C, with the output in a pipe whose reader has gone. | It hands over. |
 | Close the terminal while a lone founder is asked about its folder. | It exits in 6 s, and the folder stays marked as needed. |
-
-## Not mended
-
-- A member that has crashed looks like one that has left.

@@ -115,6 +115,7 @@ pub fn members(args: Args) -> Result<()> {
         let state = match member.online {
             true if member.too_slow => "too-slow",
             true => "online",
+            false if member.has_left => "left",
             false if member.unasked => "unasked",
             false => "offline",
         };

@@ -77,7 +77,7 @@ impl RollCall {
         };
         Self {
             online: members.iter().filter(|member| member.online).count(),
-            offline: those(|member| !member.online && !member.unasked),
+            offline: those(|member| !(member.online || member.unasked || member.has_left)),
             too_slow: those(|member| member.too_slow),
         }
     }

@@ -66,6 +66,8 @@ pub struct MemberRow {
     pub has_duplicate: bool,
     pub me: bool,
     pub online: bool,
+    /// It said goodbye to this node, unlike one that has crashed.
+    pub has_left: bool,
     /// It is thought to be running, and has yet to be asked.
     pub unasked: bool,
     /// It can't keep up with an even share of the experts' calls.
@@ -312,6 +314,7 @@ impl SwarmView {
             has_duplicate: profile.has_duplicate,
             me: peer == me,
             online,
+            has_left: !online && node.net().has_left(peer),
             unasked: unasked.contains(&peer),
             too_slow: online && usual.finds_too_slow(profile, spec.experts()),
             tokens: credit.get(&peer).map_or(0, |account| account.tokens_trained),

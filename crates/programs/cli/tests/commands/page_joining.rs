@@ -55,3 +55,16 @@ fn a_member_can_take_a_name_later_and_is_told_who_may_invite() {
     drop(founder);
     assert_eq!(workspace.join("founder", "").json("status")["name"], "<b>Ann");
 }
+
+#[test]
+fn a_member_that_has_left_is_told_from_one_that_has_crashed() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(2);
+    let [ann, bob] = ["ann", "bob"]
+        .map(|name| workspace.join(name, &format!("{} --port 0 --name {name}", nodes[0].invite())));
+    let mut browser = Browser::showing(&nodes[0]);
+    browser.until("['ann', 'bob'].every((name) => $('#board').textContent.includes(name))");
+    ann.json("leave");
+    drop(bob);
+    browser.until("['ann left', 'bob offline'].every((row) => $('#board').textContent.includes(row))");
+}

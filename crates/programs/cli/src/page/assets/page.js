@@ -124,7 +124,10 @@ function showTiles() {
   find("running-note").textContent = experts.length ? saves : "not known yet";
 }
 
-const standing = ({ online, unasked, too_slow }) => (too_slow ? " too slow" : online || unasked ? "" : " offline");
+function standing({ online, has_left, unasked, too_slow }) {
+  if (online) return too_slow ? " too slow" : "";
+  return has_left ? " left" : unasked ? "" : " offline";
+}
 
 function showBoard() {
   const credit = (member) => member.tokens + member.answers;
