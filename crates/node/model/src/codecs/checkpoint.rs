@@ -121,10 +121,10 @@ impl ModelSpec {
                 .expect("plain data always serializes")
         };
         self.charge_save(Kernel::SaveDiff, part);
-        let difference = self.pad(part, encode(Change::Difference(Delta::between(&base, &weights))));
+        let difference = || self.pad(part, encode(Change::Difference(Delta::between(&base, &weights))));
         let steps = (!self.is_expert(part)).then(|| steps(base.fingerprint(), weights.fingerprint()));
         let steps = steps.flatten().filter(|steps| steps.len() <= STEPS_MAX).map(Change::Steps).map(encode);
-        Ok(steps.filter(|steps| steps.len() < difference.len()).unwrap_or(difference))
+        Ok(steps.filter(|steps| steps.len() < checkpoint.len() / 2).unwrap_or_else(difference))
     }
 
     /// The checkpoint that [`Self::diff`] was given, if the base is the same. Check its hash afterwards.
