@@ -294,13 +294,8 @@ impl PartOwner {
         let (config, layout) = (&self.context.config, self.context.layout);
         let uplink_bytes_per_s = self.context.directory.net.uplink_bytes_per_s().max(1) as f64;
         let of_part = |(&part, owned): (&PartId, &OwnedPart)| {
-            // Until a save has been measured, a shard is taken to change hardly at all, and an expert all over. But a
-            // large one is rounded so that its changes take under three bits in eight.
-            let guess = match (layout.is_shard(part), size) {
-                (true, _) => 0,
-                (false, SizeClass::Small) => config.checkpoint_bytes_of(part),
-                (false, SizeClass::Large) => config.checkpoint_bytes_of(part) / 3,
-            };
+            // Until a save has been measured, an expert is taken to change all over, and a shard hardly at all.
+            let guess = if layout.is_shard(part) { 0 } else { config.checkpoint_bytes_of(part) };
             let SaveCost { sent_bytes, work } =
                 owned.cost.unwrap_or(SaveCost { sent_bytes: guess, work: Duration::ZERO });
             let copies = layout.copies_wanted(part) as u32;

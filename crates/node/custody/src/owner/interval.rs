@@ -23,7 +23,7 @@ const INTERVAL_MIN: Duration = Duration::from_secs(2);
 /// The time from the start of one save to the start of the next. A save keeps the link and the processor busy for `cost`,
 /// the parts have been learning here for `age`, the last save `took` this long to commit, and serving takes `load`.
 pub(super) fn save_interval(cost: Duration, age: Duration, took: Duration, load: f32) -> Duration {
-    let young = Duration::from_secs_f64(std::env::var("HM_YOUNG").map_or(2.0, |factor| factor.parse().unwrap_or(2.0)) * (cost.as_secs_f64() * age.as_secs_f64()).sqrt());
+    let young = Duration::from_secs_f64(2.0 * (cost.as_secs_f64() * age.as_secs_f64()).sqrt());
     let negligible = cost.div_f32(load.max(*NEGLIGIBLE_SHARE.start()).min(*NEGLIGIBLE_SHARE.end()));
     let affordable = cost.div_f32(SHARE_MAX).min(UNSAVED_AGE_LONG.max(cost.div_f32(SHARE_WHEN_LONG)));
     let aim = UNSAVED_AGE_AIM.saturating_sub(took).max(affordable);

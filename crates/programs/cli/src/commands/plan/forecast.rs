@@ -67,7 +67,7 @@ impl Forecast {
         let rows = [bits.input, bits.output, bits.output_gradient, bits.input_gradient]
             .map(|bits| spec.row_bytes_per_token(bits) as f64);
         let call_bytes = rows.iter().sum::<f64>() + calls * CALL_BYTES;
-        let push_bytes = visits * spec.expert_width as f64 / 4.0;
+        let push_bytes = visits * spec.width as f64 / 8.0;
         let token_bytes = WIRE_OVERHEAD * (call_bytes + push_bytes);
         let deltas = (trunk * DELTA_BYTES_PER_WEIGHT_S).min(hivemesh_protocol::trunk::delta_bytes_per_s());
         let steady = UPKEEP_BYTES_PER_S + WIRE_OVERHEAD * (deltas + hosted_weights * SAVE_BYTES_PER_WEIGHT_S);
