@@ -34,3 +34,7 @@ Only the first option in each row was built. The others were reasoned about.
 
 On virtual time, with every link at 1,280 bytes, all 81 pairs of three choices of family and three kinds of router connect. Every pair that
 shares IPv6 ends up direct. `scripts/ipv6-drill` does the like with real processes behind Linux's NAT and firewall.
+Twenty whole nodes, half with both families and a fifth with only IPv6, had no late join among 72.
+
+One test failed when nodes began to move a second connection to IPv4, to find out whether their NAT is symmetric. A
+dial-back whose connection changes family goes to the wrong address. So none is moved during a test, and a result counts only in its own family.
