@@ -9,6 +9,8 @@ use crate::Host;
 
 /// A row's arithmetic for each of its expert's weights, there and back, with its share of reading them.
 const FLOPS_PER_WEIGHT: f64 = 14.0;
+/// A core is taken to be this fast until calls have measured it, so that a newcomer is given experts.
+const FAST_CORE_FLOPS_PER_S: f64 = 1e11;
 /// What a row and its gradient take of one direction of the link, for each of their numbers, with headers and parity.
 const BYTES_PER_NUMBER: f64 = 1.0;
 /// A member's own training takes as much of its link as its experts' calls do.
@@ -21,13 +23,15 @@ impl Host {
         let owned =
             self.parts.lock().range(..PartId(self.spec.experts())).next().map(|(_, one)| one.part.len);
         let weights = owned.unwrap_or(self.spec.expert_params()) as f64;
-        let thousand_rows = self.cpu.time_for(Lane::Calls, 1000.0 * FLOPS_PER_WEIGHT * weights);
-        let rows_per_s = 1000.0 * self.cpu.cores() / thousand_rows.as_secs_f64();
+        let dropped_share = self.dropped_rows.lock().recent_share(self.world.now());
+        let measured = dropped_share.map(|_| 1e9 / self.cpu.time_for(Lane::Calls, 1e9).as_secs_f64());
+        let rows_per_s =
+            self.cpu.cores() * measured.unwrap_or(FAST_CORE_FLOPS_PER_S) / (FLOPS_PER_WEIGHT * weights);
         let row_bytes = BYTES_PER_NUMBER * self.spec.expert_width as f64;
         Throughput {
             processor_bytes_per_s: (rows_per_s * row_bytes / HOSTING_LINK_SHARE) as u64,
             pressure: self.pressure(),
-            dropped_share: self.dropped_rows.lock().recent_share(self.world.now()),
+            dropped_share,
         }
     }
 

@@ -18,6 +18,8 @@ const HALF_LIFE: Duration = Duration::from_secs(5);
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// Nobody's rows count for more than this many times the median member's, as with gradients.
 const WEIGHT_MAX: f32 = 3.0;
+/// Among many trainers each reports only a call or two, so leaving out more would hide true losses.
+const LEFT_OUT_MAX: usize = 2;
 /// With no report for this long, the counts say nothing of the present.
 const FRESH_FOR: Duration = Duration::from_secs(10);
 
@@ -59,7 +61,7 @@ impl DroppedRows {
         self.dropped_share = self.pooled_share();
     }
 
-    /// The member that has dropped the most is left out unless it is alone. It may be lying, or have a bad link itself.
+    /// The members that have dropped the most are left out, up to half of all. They may be lying, or have bad links themselves.
     fn pooled_share(&self) -> f32 {
         let mut sent = Vec::from_iter(self.members.values().map(|counts| counts.sent));
         sent.sort_by(f32::total_cmp);
@@ -70,7 +72,7 @@ impl DroppedRows {
         };
         let mut members = Vec::from_iter(self.members.values().map(bounded));
         members.sort_by(|(_, dropped), (_, other)| dropped.total_cmp(other));
-        members.truncate((members.len() - 1).max(1));
+        members.truncate(members.len() - LEFT_OUT_MAX.min(members.len() / 2));
         let (sent, dropped) = members.iter().fold((0.0, 0.0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
         dropped / sent
     }
@@ -119,6 +121,11 @@ mod tests {
         assert!((bench.run(20, &[(25, 75); 3]).unwrap() - 0.75).abs() < 0.001);
         assert!((bench.run(10, &[(100, 0); 3]).unwrap() - 0.18).abs() < 0.01);
         assert_eq!(bench.run(10, &[]), None);
+    }
+
+    #[test]
+    fn two_trainers_of_four_whose_own_links_are_bad_cost_a_host_nothing() {
+        assert_eq!(Bench::new().run(20, &[(100, 0), (100, 0), (50, 50), (40, 60)]), Some(0.0));
     }
 
     #[test]

@@ -50,9 +50,7 @@ fn far_hosts_whose_uplinks_fall_learn_from_their_rows() {
     slow_two_hosts([100, 1000], 3.0);
 }
 
-/// See `journal/bug-hosts-near-the-limit.md`.
 #[test]
-#[should_panic(expected = "learn from too few of their rows")]
-fn known_bug_hosts_that_are_only_just_too_slow_learn_from_their_rows() {
+fn hosts_that_are_only_just_too_slow_learn_from_their_rows() {
     [3.5, 4.0, 3.75, 3.25].into_iter().for_each(|up_mbps| slow_two_hosts([10, 10], up_mbps));
 }
