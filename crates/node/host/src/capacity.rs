@@ -1,9 +1,10 @@
 //! What this host tells its councils of how much it can serve.
 
+use std::time::Duration;
+
 use hivemesh_custody::Throughput;
 use hivemesh_ids::PartId;
 use hivemesh_protocol::trunk::is_sent_whole;
-use hivemesh_world::Lane;
 
 use crate::Host;
 
@@ -18,15 +19,38 @@ const HOSTING_LINK_SHARE: f64 = 0.5;
 /// The weight of the average shard.
 const WEIGHT_USUAL: f64 = 16.0;
 
+/// One core's speed over the last minute's calls. Without calls it lasts some minutes, and then gives way to the guess.
+#[derive(Default)]
+pub struct CoreSpeed {
+    flops: f64,
+    seconds: f64,
+}
+
+impl CoreSpeed {
+    /// The guess counts as much as calls that took this long.
+    const GUESS_S: f64 = 1e-3;
+
+    pub fn note(&mut self, flops: f64, took: Duration) {
+        (self.flops, self.seconds) = (self.flops + flops, self.seconds + took.as_secs_f64());
+    }
+
+    /// Call it once a second.
+    pub fn decay(&mut self) {
+        (self.flops, self.seconds) = (0.98 * self.flops, 0.98 * self.seconds);
+    }
+
+    pub fn flops_per_s(&self) -> f64 {
+        (self.flops + Self::GUESS_S * FAST_CORE_FLOPS_PER_S) / (self.seconds + Self::GUESS_S)
+    }
+}
+
 impl Host {
     pub(crate) fn measure_throughput(&self) -> Throughput {
         let owned =
             self.parts.lock().range(..PartId(self.spec.experts())).next().map(|(_, one)| one.part.len);
         let weights = owned.unwrap_or(self.spec.expert_params()) as f64;
         let dropped_share = self.dropped_rows.lock().recent_share(self.world.now());
-        let measured = dropped_share.map(|_| 1e9 / self.cpu.time_for(Lane::Calls, 1e9).as_secs_f64());
-        let rows_per_s =
-            self.cpu.cores() * measured.unwrap_or(FAST_CORE_FLOPS_PER_S) / (FLOPS_PER_WEIGHT * weights);
+        let rows_per_s = self.cpu.flops_per_s() / (FLOPS_PER_WEIGHT * weights);
         let row_bytes = BYTES_PER_NUMBER * self.spec.expert_width as f64;
         Throughput {
             processor_bytes_per_s: (rows_per_s * row_bytes / HOSTING_LINK_SHARE) as u64,
@@ -41,4 +65,18 @@ impl Host {
         let share = share.filter(|_| !is_sent_whole(self.spec.shard_len(shard)));
         (share.map_or(1.0, |share| share * self.shard_shares.len() as f64) * WEIGHT_USUAL).ceil() as u32
     }
+}
+
+#[test]
+fn a_core_is_taken_for_fast_until_it_is_measured_and_the_measure_outlasts_a_pause() {
+    let mut speed = CoreSpeed::default();
+    let mut gflops_after = |seconds, busy_ms| {
+        for _ in 0..seconds {
+            speed.note(5e6 * f64::from(busy_ms), Duration::from_millis(1) * busy_ms);
+            speed.decay();
+        }
+        (speed.flops_per_s() / 1e9).round()
+    };
+    let story = [(10, 0), (60, 500), (120, 0), (1200, 0)];
+    assert_eq!(story.map(|(seconds, busy_ms)| gflops_after(seconds, busy_ms)), [100.0, 5.0, 5.0, 100.0]);
 }

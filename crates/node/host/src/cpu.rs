@@ -6,11 +6,15 @@ use std::time::{Duration, Instant};
 use hivemesh_world::{Lane, World};
 use parking_lot::Mutex;
 
+use crate::capacity::CoreSpeed;
+
 /// Shorter jobs run in place: a hop to another thread and back costs about a tenth of this.
 const INLINE_JOB_MAX: Duration = Duration::from_micros(500);
 /// A message may have a thousand such jobs. After this much of them, the thread's other tasks and deadlines have a turn.
 const INLINE_TURN: Duration = Duration::from_millis(1);
 
+/// Anything longer was the machine sleeping, not the job.
+const JOB_TIME_MAX: Duration = Duration::from_secs(2);
 /// A slow core's speed, used only until this machine's own has been measured.
 const SECONDS_PER_FLOP_GUESS: f64 = 1e-10;
 /// A smaller job isn't worth the two system calls that read the thread's clock.
@@ -29,6 +33,7 @@ struct CpuAccount {
     calls: LaneAccount,
     shards: LaneAccount,
     optimizer: LaneAccount,
+    core_speed: CoreSpeed,
     /// The time of the jobs that have run in place since one last gave way.
     inline_time: Duration,
     /// The cores that hosting may use.
@@ -116,8 +121,8 @@ impl Drop for RunningJob<'_> {
 impl CpuScheduler {
     pub fn new(world: World) -> Self {
         let [calls, shards, optimizer] = ["experts", "shards", "optimizer"].map(LaneAccount::new);
-        let (inline_time, paid_at) = (Duration::ZERO, world.now());
-        let account = CpuAccount { calls, shards, optimizer, inline_time, cores: 1.0, paid_at };
+        let (core_speed, inline_time, paid_at) = (CoreSpeed::default(), Duration::ZERO, world.now());
+        let account = CpuAccount { calls, shards, optimizer, core_speed, inline_time, cores: 1.0, paid_at };
         Self { world, account: Mutex::new(account) }
     }
 
@@ -125,9 +130,10 @@ impl CpuScheduler {
         self.account.lock().cores = f64::from(cores).max(0.01);
     }
 
-    /// How many cores hosting may use.
-    pub fn cores(&self) -> f64 {
-        self.account.lock().cores
+    /// What calls could have of all the cores that hosting may use.
+    pub fn flops_per_s(&self) -> f64 {
+        let account = self.account.lock();
+        account.cores * account.core_speed.flops_per_s()
     }
 
     pub fn time_for(&self, lane: Lane, flops: f64) -> Duration {
@@ -156,7 +162,8 @@ impl CpuScheduler {
     /// Decays the measured speeds toward the guess. Otherwise a speed measured during a stall could refuse all work
     /// for good, and so never be corrected.
     pub fn decay(&self) {
-        let CpuAccount { calls, shards, .. } = &mut *self.account.lock();
+        let CpuAccount { calls, shards, core_speed, .. } = &mut *self.account.lock();
+        core_speed.decay();
         for lane in [calls, shards] {
             lane.recent_seconds = 0.8 * lane.recent_seconds + 1e7 * SECONDS_PER_FLOP_GUESS;
             lane.recent_flops = 0.8 * lane.recent_flops + 1e7;
@@ -221,14 +228,16 @@ impl CpuScheduler {
         let began = now.checked_sub(spent).unwrap_or(now);
         account.paid_at = account.paid_at.max(began) + spent.div_f64(account.cores);
 
+        if lane == Lane::Calls {
+            account.core_speed.note(flops, took.min(JOB_TIME_MAX).max(spent));
+        }
         let of_lane = account.lane(lane);
         meter.count("jobs", of_lane.label, 1);
         meter.count("job_cpu_us", of_lane.label, spent.as_micros() as u64);
         meter.count("job_elapsed_us", of_lane.label, took.as_micros() as u64);
         // An expert's step without gradients takes no time, and must not make the next one seem short.
         if lane != Lane::Optimizer {
-            // Anything longer was the machine sleeping, not the job.
-            of_lane.recent_seconds += took.min(Duration::from_secs(2)).as_secs_f64();
+            of_lane.recent_seconds += took.min(JOB_TIME_MAX).as_secs_f64();
             of_lane.recent_flops += flops;
         }
     }
