@@ -165,6 +165,9 @@ impl OwnerPlanner {
         // Until members know how many councils to serve, each is only at its first, so most have yet to arrive.
         let unsure = members.available().filter(|(_, report)| report.councils_served == 0).count();
         let have_come = self.layout.councils() == 1 || 2 * unsure <= members.available().count();
+        if !have_come {
+            self.await_arrivals(members);
+        }
         let calm = have_come && members.now - members.last_arrival >= quiet;
         let spreading = calm || members.now - self.last_spread >= quiet * SPREAD_AFTER_QUIETS;
         let mut intake = INTAKE_MAX.div_ceil(self.layout.councils().into()) * hosts.all.len();

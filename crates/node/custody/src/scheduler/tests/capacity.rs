@@ -175,7 +175,7 @@ fn a_newcomer_fetches_four_large_experts_at_a_time() {
 fn one_of_several_councils_places_nothing_until_its_other_members_have_come() {
     let mut harness = Harness::of(16, 1024, 0);
     let others = harness.reports.split_off(&peer(5));
-    harness.run(A_WHILE);
+    harness.run(2 * A_WHILE);
     harness.reports.extend(others);
     harness.reports.values_mut().for_each(|report| report.councils_served = 2);
     harness.run(A_WHILE);
