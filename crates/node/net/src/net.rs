@@ -241,6 +241,13 @@ impl Net {
         self.read(|transport| transport.link.up.rate()) as u64
     }
 
+    /// The same, unless bursts have shown the link to be slower.
+    pub fn uplink_burst_bytes_per_s(&self) -> u64 {
+        self.read(|transport| {
+            transport.link.up.bursts.found().unwrap_or(f64::MAX).min(transport.link.up.rate())
+        }) as u64
+    }
+
     pub fn downlink_bytes_per_s(&self) -> u64 {
         self.read(|transport| transport.link.down.rate()) as u64
     }

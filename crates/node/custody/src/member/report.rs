@@ -29,7 +29,6 @@ impl Member {
         let parts_elsewhere: usize = others.map(|other| self.owner.parts(other.council).len()).sum();
         let super::Preferences { parts_max, councils, .. } = *self.preferences.lock();
         let address = net.contact().address().map(|address| network_of(address.ip()));
-        let capacity = self.capacity();
         MemberReport {
             life: context.life,
             clock_ms: context.uptime().as_millis() as u64,
@@ -52,11 +51,11 @@ impl Member {
             round_trip_ms: usual_round_trip(net).as_millis().try_into().unwrap_or(u16::MAX),
             rating: context.link.lock().review(
                 self.world().now(),
-                capacity.link_bytes_per_s,
+                net.uplink_bytes_per_s().min(net.downlink_bytes_per_s()),
                 context.config.checkpoint_bytes.1,
             ),
             is_starved: self.starvation.lock().is_starved(self.world().now()),
-            capacity,
+            capacity: self.capacity(),
             shares: membership.shares(),
         }
     }
@@ -64,7 +63,7 @@ impl Member {
     fn capacity(&self) -> Capacity {
         let (net, host) = (&self.context.directory.net, self.context.host.throughput());
         Capacity {
-            link_bytes_per_s: net.uplink_bytes_per_s().min(net.downlink_bytes_per_s()),
+            link_bytes_per_s: net.uplink_burst_bytes_per_s().min(net.downlink_bytes_per_s()),
             processor_bytes_per_s: host.processor_bytes_per_s,
             is_busy: host.pressure > BUSY_PRESSURE || net.link_used() > BUSY_LINK_USED,
             is_backing_off: net.is_backing_off(),

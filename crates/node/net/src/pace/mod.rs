@@ -2,6 +2,7 @@
 
 mod affected;
 mod back_off;
+mod burst_rate;
 mod choke;
 mod downlink;
 mod estimate;

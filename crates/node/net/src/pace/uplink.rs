@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use hivemesh_ids::stand_in::scaled;
 
 use super::affected::AffectedConnections;
+use super::burst_rate::{BurstRate, OVERRUN_QUEUE};
 use super::estimate::RateEstimate;
 use super::{LeakyBucket, Witnesses, time_for};
 use crate::handles::ConnectionNumber;
@@ -35,6 +36,7 @@ const REVIEW_SLOTS: u64 = 4;
 
 pub struct Uplink {
     estimate: RateEstimate,
+    pub bursts: BurstRate,
     limit: Option<f64>,
     /// The share of the estimate that the node may use.
     share: f64,
@@ -71,6 +73,7 @@ impl Uplink {
     pub fn new(now: Instant) -> Self {
         Self {
             estimate: RateEstimate::default(),
+            bursts: BurstRate::default(),
             limit: None,
             share: 1.0,
             bucket: LeakyBucket::new(now),
@@ -178,11 +181,14 @@ impl Uplink {
         let lossy = acked * 100 < tracked * 96 && self.losing.could_be_ours(&self.acknowledging, now);
         // Each sign has other causes: a busy processor, a dead peer. Two together seldom do.
         let saturated = [backlogged, standing, lossy].into_iter().filter(|sign| *sign).count() >= 2;
+        let overrun = second().filter(|slot| slot.least_queued > Some(slot.queue + OVERRUN_QUEUE));
+        let overrun_share = overrun.map(|slot| slot.tracked).sum::<usize>() as f64 / tracked as f64;
+        let carried = self.best_bound(first, first + SLOTS_A_SECOND);
+        self.bursts.note(carried, if witnesses.is_one_caller { 0.0 } else { overrun_share }, self.rate());
         if !saturated {
             self.estimate.unsaturated();
             return false;
         }
-        let carried = self.best_bound(first, first + SLOTS_A_SECOND);
         let all_were_late = standing && witnesses.others_were_late && !witnesses.some_were_prompt;
         let is_doubtful = witnesses.is_one_caller || witnesses.some_are_choked && !all_were_late;
         let least = if is_doubtful { scaled(DOUBTFUL_RATE_MIN) } else { 0.0 };
