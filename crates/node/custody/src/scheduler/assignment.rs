@@ -169,13 +169,15 @@ pub struct Room {
 }
 
 impl Capacity {
-    /// Under 5 Mbps. An estimate starts at 10, and doubtful evidence may have halved it.
-    const SURELY_SLOW_BYTES_PER_S: f64 = 600_000.0;
+    /// 4.4 Mbps. On a slower link even one expert's answers wait too long behind the member's own training. No estimate
+    /// falls this low on doubtful evidence.
+    const SURELY_SLOW_BYTES_PER_S: f64 = 550_000.0;
 
     /// What it has for parts of a kind, beyond the trunk's exchange. A shard takes next to no processor.
     pub fn bytes_per_s(self, is_shard: bool) -> f32 {
         let link = self.link_bytes_per_s as f64;
-        let spare = (link - scaled(SLOW_BYTES_PER_S as f64)).max(link / 1000.0);
+        let is_too_slow = !is_shard && link < scaled(Self::SURELY_SLOW_BYTES_PER_S);
+        let spare = if is_too_slow { 0.0 } else { link - scaled(SLOW_BYTES_PER_S as f64) }.max(link / 1000.0);
         if is_shard { spare } else { spare.min(self.processor_bytes_per_s as f64) }.max(1.0) as f32
     }
 

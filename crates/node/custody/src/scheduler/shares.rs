@@ -171,9 +171,13 @@ impl Standing {
         let off = measured / share;
         // A processor that serves no calls may only seem fast.
         let is_a_trial = !is_shard && off > 1.0 && capacity.dropped.is_none();
+        // Every trainer waits for a slow host's shards, and they are small.
+        let soonest = if is_shard { 0.0 } else { 0.5 };
         let borne = match is_ordinary(off) || is_a_trial {
             true => SMALL_DIFFERENCE_BORNE,
-            false => usual.borne.mul_f32((off / ORDINARY.0).min(ORDINARY.1 / off)).max(DIP_BORNE),
+            false => {
+                usual.borne.mul_f32((off / ORDINARY.0).min(ORDINARY.1 / off).max(soonest)).max(DIP_BORNE)
+            }
         };
         if (right / share).max(share / right) <= TOLERATED {
             self.borne[kind] =
