@@ -143,6 +143,15 @@ fn a_host_that_is_still_near_the_limit_with_fewer_experts_loses_the_rest() {
 }
 
 #[test]
+fn a_slower_link_that_drops_rows_is_relieved_of_shards_before_large_experts() {
+    let mut harness = Harness::formed(4, 40, 21, 3_000_000);
+    harness.measure([20.0, 20.0, 20.0, 11.2].map(|link| (link, UNLIMITED)));
+    harness.drop_percent([0, 0, 0, 30]);
+    harness.run(MINUTE + A_WHILE);
+    assert_eq!((harness.counts(false), harness.counts(true)), (vec![10; 4], vec![6, 6, 6, 3]));
+}
+
+#[test]
 fn the_heaviest_shard_has_the_nearest_open_host_to_itself() {
     let mut harness = Harness::of(5, 5, 13);
     let weights = (5..18).map(|part| (PartId(part), if part == 9 { 80 } else { 16 })).collect();
