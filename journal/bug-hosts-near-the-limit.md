@@ -1,5 +1,7 @@
 # Hosts that stayed near the limit for dropped rows, and swarms of mostly slow hosts
 
+[Placing by measured capacity](work-follows-capacity.md) has since replaced these rules.
+
 **Decision.** A host that drops over 15% of its rows for 20 s, not all in a row, at least halves its share of the experts.
 Each further cut puts its next trial off by five minutes. A leader compares shares with the upper quartile's.
 A host whose link is only just too slow can still need over two minutes, and [three of the tests fail again](#it-did-not-last).

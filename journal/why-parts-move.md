@@ -1,7 +1,7 @@
 # Why parts kept moving in the whole `loom`
 
 **Finding.** Just after two nodes of [the whole run](the-whole-loom.md) crashed, experts changed owner about 300 times in 300 s. About 70 of
-those are the crashes and the returns. We found a bug that adds more, and **have not fixed it.** That run's record is gone, so we can't say that it
+those are the crashes and the returns. We found a bug that adds more, which [was fixed later](work-follows-capacity.md). That run's record is gone, so we can't say that it
 explains all the rest.
 
 Leaders now log why they move each part (`HIVEMESH_LOG=hivemesh_custody::scheduler=debug`).
