@@ -110,7 +110,8 @@ impl Ring {
     }
 
     /// Orders the partners so that, for each of the owner's kinds and for the crowd that it started with, one copy is
-    /// outside it. The second place is filled first, since in a handover the heir takes the third partner's copy.
+    /// outside it. The crowd has the first claim on the second place, since in a handover
+    /// the heir takes the third partner's copy.
     fn bring_outsiders_forward(&self, partners: &mut [&RingMember], kinds: [Kind; 3], began_ms: i64) {
         let within_ms = CROWD_WITHIN.as_millis() as i64;
         let crowd = began_ms.saturating_sub(within_ms)..began_ms.saturating_add(within_ms);
@@ -132,8 +133,10 @@ impl Ring {
             groups.retain(|group| !is_outside(partners[place - 1], group));
             let left =
                 |&other: &usize| groups.iter().filter(|group| is_outside(partners[other], group)).count();
+            let leaves_crowd = |&other: &usize| groups.contains(&None) && is_outside(partners[other], &None);
             let sought = (place..partners.len()).filter(|&other| other == place || !partners[other].is_slow);
-            let best = sought.min_by_key(|other| Reverse(left(other))).unwrap_or(place);
+            let best =
+                sought.min_by_key(|other| Reverse((leaves_crowd(other), left(other)))).unwrap_or(place);
             partners[place..=best].rotate_right(1);
         }
     }
