@@ -16,8 +16,8 @@ use crate::admission::CALLERS_MAX;
 const HALF_LIFE: Duration = Duration::from_secs(5);
 /// A member that reports nothing for this long has stopped training.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
-/// Nobody's rows count for more than this many times the median member's, as with gradients.
-const WEIGHT_MAX: f32 = 3.0;
+/// Nobody's rows count for more than this many times the median member's, so one liar can't hide the rest.
+const WEIGHT_MAX: f32 = 1.5;
 /// Among many trainers each reports only a call or two, so leaving out more would hide true losses.
 const LEFT_OUT_MAX: usize = 2;
 /// With no report for this long, the counts say nothing of the present.
