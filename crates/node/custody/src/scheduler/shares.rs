@@ -173,9 +173,11 @@ impl Standing {
         let is_a_trial = !is_shard && off > 1.0 && capacity.dropped.is_none();
         // Every trainer waits for a slow host's shards, and they are small.
         let soonest = if is_shard { 0.0 } else { 0.5 };
+        let is_halfway_to_a_cut =
+            self.losing_for >= LOSS_BORNE && self.lost_s >= usual.borne.as_secs_f32() / 4.0;
         let borne = match is_ordinary(off) || is_a_trial {
             // Shards are the cheapest load to take off a link that can't keep up.
-            true if is_shard && off < 1.0 && self.losing_for >= LOSS_BORNE => DIP_BORNE,
+            true if is_shard && off < 1.0 && is_halfway_to_a_cut => DIP_BORNE,
             true => SMALL_DIFFERENCE_BORNE,
             false => {
                 usual.borne.mul_f32((off / ORDINARY.0).min(ORDINARY.1 / off).max(soonest)).max(DIP_BORNE)

@@ -147,7 +147,7 @@ fn a_slower_link_that_drops_rows_is_relieved_of_shards_before_large_experts() {
     let mut harness = Harness::formed(4, 40, 21, 3_000_000);
     harness.measure([20.0, 20.0, 20.0, 11.2].map(|link| (link, UNLIMITED)));
     harness.drop_percent([0, 0, 0, 30]);
-    harness.run(MINUTE + A_WHILE);
+    harness.run(2 * MINUTE);
     assert_eq!((harness.counts(false), harness.counts(true)), (vec![10; 4], vec![6, 6, 6, 3]));
 }
 
