@@ -20,14 +20,14 @@ pub use seen::SeenSaves;
 pub use snapshots::{SnapshotInfo, SnapshotList, SnapshotReader};
 use window::FetchWindow;
 
-use crate::checkpoint::Label;
+use crate::checkpoint::{Copies, Label};
 use crate::config::council_of;
 use crate::directory::Directory;
 use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK};
-use crate::opinions::Opinion;
 use crate::retrieve::{FetchError, Retriever};
-use crate::state_machine::Copies;
-use crate::wire::{CheckSaves, Complain, Discard, GiveUp, ListWaiting, PartLocation, SaveToCheck, Survey};
+use crate::wire::{
+    CheckSaves, Complain, Discard, GiveUp, ListWaiting, Opinion, PartLocation, SaveToCheck, Survey,
+};
 use crate::{PartState, PartSurvey, Saved, SnapshotId, SnapshotName, WaitingPart};
 
 /// A reader waits this long for a council, which outlasts an election.
@@ -319,7 +319,7 @@ impl Archive {
 
     /// The date in Unix seconds, as most of this node's peers have it. `None` if too few of them answer.
     pub async fn date_s(&self) -> Option<u64> {
-        crate::snapshots::calendar::recent_date_s(&self.directory).await
+        crate::directory::calendar::recent_date_s(&self.directory).await
     }
 
     /// The highest generation of any council that this reader has heard from.

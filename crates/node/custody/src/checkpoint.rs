@@ -2,13 +2,15 @@
 
 use bytes::Bytes;
 use hivemesh_ids::stand_in::scaled;
-use hivemesh_ids::{Fingerprint, PartId, Version};
+use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
 use hivemesh_world::World;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode;
 use crate::{PartHost, PartState};
 
+/// The version of every imported part. No owner has epoch 0, and step 0 would mean the seed's weights.
+pub const IMPORTED: Version = Version { generation: 0, epoch: 0, step: 1 };
 /// Hashing this much takes about 0.2 ms, which the network's thread can spare.
 const HASH_INLINE_BYTES_MAX: usize = 256 << 10;
 
@@ -34,6 +36,13 @@ pub struct Checkpoint {
     pub part: PartId,
     pub label: Label,
     pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copies {
+    pub label: Label,
+    /// The peers that synced it and have not reported it lost. They may be away.
+    pub holders: Vec<PeerId>,
 }
 
 impl Label {

@@ -1,6 +1,5 @@
 //! The handle by which a node takes part in custody.
 
-use std::io;
 use std::sync::Arc;
 
 use hivemesh_dht::Dht;
@@ -15,43 +14,12 @@ use crate::directory::Directory;
 use crate::limits::{CHECKPOINT_BYTES_MAX, COPIES_MIN, LEASE, MEMBER_TICK, MEMBERS_MAX};
 use crate::member::{LeftBehind, Member};
 use crate::membership::CouncilMembership;
-
-use crate::scheduler::Notices;
-use crate::snapshots::SnapshotStore;
-use crate::{AbandonedCopy, CustodyConfig, CustodyStatus, Gathering, Outage, PartHost, SnapshotOrders};
-
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error("could not read this node's folder ({0}); check that it is there and is yours")]
-    Disk(#[from] io::Error),
-    #[error("a checkpoint of {0} bytes is too large to save; make the run's experts smaller")]
-    TooLarge(usize),
-    #[error("that key is not this run's; only its organiser can found it")]
-    NotOrganiser,
-    #[error("can't read the weights that this run starts from: {0}")]
-    Import(io::Error),
-    #[error("this node's folder holds the weights of another run; give this one a folder of its own")]
-    OtherImport,
-    #[error(
-        "the founder must keep the {megabytes} MB of weights that this run starts from until others have them; \
-         raise its disk limit, or free some space"
-    )]
-    NoRoomForImport { megabytes: u64 },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RecoverError {
-    #[error("that key did not found this run; use the organiser's")]
-    NotOrganiser,
-    #[error("this run's councils are numbered from 0 to {last}; name one of those")]
-    NoSuchCouncil { last: u16 },
-    #[error("that council is already in generation {0}; choose a higher one")]
-    GenerationUsed(u32),
-    #[error("this node could not write the new council's log; check that its disk has room")]
-    Disk,
-    #[error("the order has lapsed, since going on could lose saves; {0}")]
-    Waiting(Outage),
-}
+use crate::snapshot_store::SnapshotStore;
+use crate::wire::Notices;
+use crate::{
+    AbandonedCopy, CustodyConfig, CustodyStatus, Gathering, Outage, PartHost, RecoverError, SnapshotOrders,
+    StartError,
+};
 
 /// Cheap to clone. It runs until the node ends.
 #[derive(Clone)]

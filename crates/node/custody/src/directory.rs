@@ -1,5 +1,10 @@
 //! Finding a council's leader, and reaching peers by their ids.
 
+pub mod calendar;
+pub mod contents;
+pub mod opinions;
+mod seals;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,10 +21,10 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use crate::codec::{decode, encode};
 use crate::consensus::era_of;
 use crate::limits::CALL_TIME;
-use crate::snapshots::calendar::Calendar;
 use crate::wire::FindLeader;
 use crate::witness::{Ballot, SignedMark};
 use crate::{Gathering, Outage};
+use calendar::Calendar;
 
 /// How often a node may look one peer up in the DHT.
 const LOOKUP_EVERY: Duration = Duration::from_secs(4);

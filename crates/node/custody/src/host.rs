@@ -1,6 +1,7 @@
 //! What custody asks of the host, which runs the parts on this node.
 
 use std::time::Instant;
+use std::{fmt, io};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -127,4 +128,11 @@ pub struct Throughput {
     pub pressure: f32,
     /// The share of its rows that training goes without. `None` while no trainer reports any.
     pub dropped_share: Option<f32>,
+}
+
+/// Where a founder reads the weights that its run starts from.
+#[async_trait]
+pub trait Import: fmt::Debug + Send + Sync + 'static {
+    /// A checkpoint that the host can install, and the hash of its weights.
+    async fn read(&self, part: PartId) -> io::Result<(Fingerprint, Bytes)>;
 }

@@ -5,33 +5,21 @@
 //! save or waits for it, and repairs it because it is short of copies.
 
 use std::collections::BTreeMap;
-use std::{fmt, io};
 
-use async_trait::async_trait;
-use bytes::Bytes;
-use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_trust::Chain;
 use hivemesh_world::format::Format;
 
-use crate::checkpoint::{Checkpoint, Label, hashing};
+use crate::checkpoint::{Checkpoint, Copies, IMPORTED, Label, hashing};
 use crate::checkpoint_store::Bundle;
 use crate::context::Context;
 use crate::limits::{BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX};
-use crate::state_machine::{Copies, CouncilState, PartRecord};
+use crate::state_machine::CouncilState;
 use crate::wire::PartCopy;
-use crate::{PartState, StartError};
-
-/// The version of every imported part. No owner has epoch 0, and step 0 would mean the seed's weights.
-pub const IMPORTED: Version = Version { generation: 0, epoch: 0, step: 1 };
+use crate::{Import, PartState, StartError};
 
 const FOUNDING_FILE: &str = "import-founder";
 const FOUNDING: Format<Chain> = Format::new("import founder", 1);
-
-#[async_trait]
-pub trait Import: fmt::Debug + Send + Sync + 'static {
-    /// A checkpoint that the host can install, and the hash of its weights.
-    async fn read(&self, part: PartId) -> io::Result<(Fingerprint, Bytes)>;
-}
 
 impl Context {
     /// Copies the import into the checkpoint store, a bundle at a time. After a crash it goes on with what is not there.
@@ -100,13 +88,6 @@ impl CouncilState {
                 (record.saved, record.salvaged) = (Some(Copies { label, holders: vec![founder] }), true);
             }
         }
-    }
-}
-
-impl PartRecord {
-    /// Whether its next owner must fetch it from the founder.
-    pub fn is_imported(&self) -> bool {
-        self.saved.as_ref().is_some_and(|saved| saved.label.version == IMPORTED)
     }
 }
 

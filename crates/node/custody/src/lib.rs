@@ -6,8 +6,21 @@
 //! **A node** is a `member`, which has three roles. As an `owner` it runs parts and saves them. As a `holder` it keeps other
 //! owners' checkpoints, in its `checkpoint_store`. And it has a `membership` of each council, with a replica if it votes there.
 //!
-//! To follow a save, read `owner/save.rs`, `holder/store.rs` and `replica/commit.rs`. `snapshots` keeps older states of the
-//! whole model, and `archive` reads saves from outside the swarm.
+//! **Snapshots** are older states of the whole model. `snapshots` says what one is, the state machine has their catalog, a leader
+//! runs the `snapshot_planner`, and a holder the `snapshot_store`. `archive` reads saves and snapshots from outside the swarm.
+//!
+//! Each layer imports only from itself and from those below it:
+//!
+//! | layer | modules |
+//! | --- | --- |
+//! | the crate's face | `custody`, `archive`, `offline` |
+//! | a node's roles | `member`, over `owner` and `holder`, over `membership`, over `replica`, over `context` |
+//! | disks and peers | `checkpoint_store`, `snapshot_store`, `directory`, `retrieve` |
+//! | decisions, with no I/O | `scheduler` and `snapshot_planner`, over `state_machine` |
+//! | messages | `wire` |
+//! | what they carry, with no I/O | `witness`, `consensus`, `snapshots`, `receipt`, `lineage`, `checkpoint` |
+//!
+//! To follow a save, read `owner/save.rs`, `holder/store.rs` and `replica/commit.rs`.
 
 mod allowance;
 mod archive;
@@ -19,6 +32,7 @@ mod consensus;
 mod context;
 mod custody;
 mod directory;
+mod errors;
 mod gathering;
 mod holder;
 mod host;
@@ -27,17 +41,19 @@ mod host;
 mod hostile;
 mod import;
 mod limits;
+mod lineage;
 mod link_rating;
 mod member;
 mod membership;
 mod offline;
-mod opinions;
 mod outage;
 mod owner;
 mod receipt;
 mod replica;
 mod retrieve;
 mod scheduler;
+mod snapshot_planner;
+mod snapshot_store;
 mod snapshots;
 mod state_machine;
 mod status;
@@ -48,19 +64,19 @@ mod witness;
 extern crate self as hivemesh_custody;
 
 pub use archive::{Archive, ArchiveError, SeenSaves, SnapshotInfo, SnapshotList, SnapshotReader};
+pub use checkpoint::IMPORTED;
 pub use checkpoint_store::{DISK_BYTES_DEFAULT, read_checkpoint};
 pub use config::{CustodyConfig, council_of};
-pub use custody::{Custody, RecoverError, StartError};
+pub use custody::Custody;
+pub use errors::{RecoverError, StartError};
 pub use gathering::{Gathering, ROOM_SLACK};
-pub use host::{InstallError, PartHost, PartState, Throughput, Training};
-pub use import::{IMPORTED, Import};
+pub use host::{Import, InstallError, PartHost, PartState, Throughput, Training};
 pub use limits::{COPIES, COUNCILS_MAX};
 pub use member::LeftBehind;
 pub use offline::{FoundOnDisk, OfflineArchive};
 pub use outage::{Lack, Outage};
-pub use snapshots::calendar::DATE_SLACK_S;
 pub use snapshots::{
-    Manifests, NameError, Retention, RetentionError, Rollback, SNAPSHOTS_MAX, SnapshotId, SnapshotName,
-    SnapshotOrders, Tier,
+    DATE_SLACK_S, Manifests, NameError, Retention, RetentionError, Rollback, SNAPSHOTS_MAX, SnapshotId,
+    SnapshotName, SnapshotOrders, Tier,
 };
 pub use status::{AbandonedCopy, CustodyStatus, PartSurvey, ReplicaStatus, Saved, WaitingPart};

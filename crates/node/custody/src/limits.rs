@@ -125,5 +125,4 @@ const _: () = {
     assert!(MEMBER_LATE.as_millis() < MEMBER_DOUBTED.as_millis());
     assert!(MEMBER_DOUBTED.as_millis() < MEMBER_DEAD.as_millis());
     assert!(MEMBER_AWAITED.as_millis() < MEMBER_UNPOLLED.as_millis());
-    assert!(crate::consensus::ELECTION_TICKS as u128 * TICK.as_millis() * 4 < LEASE.as_millis());
 };

@@ -11,17 +11,16 @@ use hivemesh_ids::{PartId, Version};
 use hivemesh_trust::Chain;
 use hivemesh_world::Disk;
 
-use crate::PartState;
 use crate::checkpoint::{Checkpoint, Label};
 use crate::checkpoint_store::{Bundle, is_checkpoint_file};
 use crate::config::council_of;
 use crate::consensus::{AppliedState, PersistentState};
 use crate::membership::{peek_fence, peek_record};
-use crate::replica;
-use crate::snapshots::{is_snapshot_file, read_snapshot_file};
+use crate::snapshot_store::{is_snapshot_file, read_snapshot_file};
 use crate::state_machine::{CouncilState, PartRecord};
 use crate::witness::list::restart_quorum;
 use crate::witness::{Place, WitnessRecord};
+use crate::{PartState, replica};
 
 /// What the disks have of one part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -299,7 +298,7 @@ fn is_of_the_last_era(log: &PersistentState<CouncilState>, signed: &[WitnessReco
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::state_machine::Copies;
+    use crate::checkpoint::Copies;
 
     fn label(generation: u32, epoch: u32, step: u64) -> Label {
         let version = Version { generation, epoch, step };

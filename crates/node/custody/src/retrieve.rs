@@ -13,12 +13,11 @@ use hivemesh_net::CallError;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::checkpoint::{Checkpoint, Label, hashing};
+use crate::checkpoint::{Checkpoint, Copies, Label, hashing};
 use crate::directory::Directory;
 use crate::limits::{
     FETCH_BYTES_AT_ONCE, HEDGE_AFTER, RESTORES_AT_ONCE, SLOW_CALL_TIME, TRANSFER_BYTES_PER_S_MIN,
 };
-use crate::state_machine::Copies;
 use crate::wire::FetchCheckpoint;
 
 /// At most one expert's bytes of second copies are fetched at once, in case the first holder is slow.

@@ -6,13 +6,12 @@ use futures::future::try_join_all;
 use hivemesh_ids::PartId;
 use parking_lot::Mutex;
 
-use super::ARCHIVE_ATTEMPTS;
-use super::{Archive, ArchiveError};
+use super::{ARCHIVE_ATTEMPTS, Archive, ArchiveError};
+use crate::checkpoint::Copies;
+use crate::directory::calendar::{own_date_s, recent_date_s};
 use crate::retrieve::FetchError;
-use crate::snapshots::calendar::{DATE_SLACK_S, own_date_s, recent_date_s};
-use crate::snapshots::wire::{CheckListing, Contents, List, Listed, Summary};
-use crate::snapshots::{Elsewhere, ManifestId};
-use crate::state_machine::Copies;
+use crate::snapshots::{DATE_SLACK_S, Elsewhere, ManifestId};
+use crate::wire::{CheckListing, Contents, List, Listed, Summary};
 use crate::{Manifests, PartState, SnapshotId, SnapshotName, council_of};
 
 /// What all the councils say of their snapshots.

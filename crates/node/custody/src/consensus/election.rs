@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::quorum::{self, LogTrust};
 use super::{Configuration, ReplicaId};
+use crate::limits::{LEASE, TICK};
 
 /// One second.
 pub const HEARTBEAT_TICKS: usize = 4;
@@ -18,6 +19,8 @@ pub const LEADER_SILENT_TICKS: usize = 2 * HEARTBEAT_TICKS;
 
 /// The time that a voter has to answer a RequestVote: the longest planned round trip (1 s), and a tick.
 const ANSWER_TICKS: usize = 5;
+
+const _: () = assert!(ELECTION_TICKS as u128 * TICK.as_millis() * 4 < LEASE.as_millis());
 
 /// The election timeout of `replica`.
 ///

@@ -47,7 +47,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use configuration::{ConfChange, Configuration, ReplicaId, Role, era_of, era_start};
-pub use election::ELECTION_TICKS;
 pub use log_file::{AppliedState, Base, DiskWrite, LogTail, PersistentState, frame, take_frame};
 pub use message::{LogId, RaftMessage, StateDigest};
 pub use quorum::{LogTrust, is_met_after};

@@ -1,7 +1,7 @@
 //! This node as a holder of other members' saves, and of parts of snapshots.
 //!
 //! [`store`] decides what it takes, and [`audit`] what it may drop. The files are in the
-//! [checkpoint store](crate::checkpoint_store) and the [snapshot store](crate::snapshots::SnapshotStore).
+//! [checkpoint store](crate::checkpoint_store) and the [snapshot store](crate::snapshot_store::SnapshotStore).
 
 mod audit;
 mod snapshots;
@@ -23,7 +23,7 @@ use crate::checkpoint_store::READ_RETRY;
 use crate::context::Context;
 use crate::limits::BUNDLE_BYTES_MAX;
 use crate::membership::{CouncilMembership, Memberships};
-use crate::snapshots::SnapshotStore;
+use crate::snapshot_store::SnapshotStore;
 use crate::wire::{Challenge, DiskInventory, FetchCheckpoint, HeldCopies};
 use audit::AuditState;
 

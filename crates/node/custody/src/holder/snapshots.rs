@@ -10,17 +10,15 @@ use futures::{FutureExt, StreamExt};
 use hivemesh_ids::{PartId, PeerId};
 
 use super::CopyHolder;
-use crate::checkpoint::{Checkpoint, hashing};
+use crate::checkpoint::{Checkpoint, Copies, hashing};
+use crate::directory::calendar::{own_date_s, recent_date_s};
+use crate::directory::contents::REPLICAS_ASKED_MAX;
 use crate::limits::{
     AUDIT_EVERY, BUNDLE_PARTS_MAX, CALL_TIME, CHECKPOINT_SLACK_BYTES, HOLDERS_MAX, MEMBERS_MAX,
     SAVE_BATCH_BYTES_MAX, SAVE_BATCH_PARTS_MAX, SCRUB_AFTER, SCRUB_BYTES_PER_S, TICK,
 };
-use crate::snapshots::calendar::{own_date_s, recent_date_s};
-use crate::snapshots::contents::REPLICAS_ASKED_MAX;
-use crate::snapshots::wire::{CheckItems, Holdings, Keep, Kept, Standing};
 use crate::snapshots::{Item, MANIFESTS_PER_CALL, SNAPSHOT_COPIES, Sealed};
-use crate::state_machine::Copies;
-use crate::wire::AskHeld;
+use crate::wire::{AskHeld, CheckItems, Holdings, Keep, Kept, Standing};
 
 /// A new leader may ask for a later save than the last one did, before either is entered.
 const UNENTERED_MAX: usize = 2;

@@ -11,7 +11,7 @@ use crate::checkpoint::Checkpoint;
 use crate::checkpoint_store::Bundle;
 use crate::codec::{decode, encode};
 use crate::consensus::{PersistentState, RaftNode};
-use crate::state_machine::{Command, CouncilState, Owner, Save, SaveBatch};
+use crate::state_machine::{Command, CouncilState, Owner};
 use crate::wire::*;
 
 fn decode_call<R: Rpc>(bytes: &[u8]) {

@@ -11,8 +11,7 @@ use crate::checkpoint::{Checkpoint, Label};
 use crate::codec::decode;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
 use crate::replica::attack::Usurper;
-use crate::scheduler::Assignment;
-use crate::state_machine::{Command, Owner, Save, SaveBatch};
+use crate::state_machine::{Command, Owner};
 use crate::wire::*;
 use crate::{PartState, Training};
 

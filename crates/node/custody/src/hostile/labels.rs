@@ -5,9 +5,8 @@ use hivemesh_testbed::run;
 use super::claims::{call, forgery, offer, store_copy};
 use super::swarm::Swarm;
 use crate::checkpoint::Label;
-use crate::opinions::Opinion;
-use crate::state_machine::{Command, Owner, Save, SaveBatch};
-use crate::wire::{CheckSaves, Commit, SaveToCheck, Survey};
+use crate::state_machine::{Command, Owner};
+use crate::wire::{CheckSaves, Commit, Opinion, Save, SaveBatch, SaveToCheck, Survey};
 
 #[test]
 fn an_owner_cannot_record_a_label_that_no_copy_bears() {

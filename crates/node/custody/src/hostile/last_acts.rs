@@ -13,13 +13,14 @@ use super::last_resort::{
 };
 use super::swarm::Swarm;
 use crate::SnapshotId;
-
-use crate::scheduler::{Assignment, PartTask, TaskKind};
-use crate::snapshots::calendar::own_date_s;
-use crate::snapshots::wire::{List, Listed};
+use crate::checkpoint::Copies;
+use crate::directory::calendar::own_date_s;
 use crate::snapshots::{Change, Target};
-use crate::state_machine::{Command, Copies, PartRecord};
-use crate::wire::{AskHeld, Certify, Poll, RaftCall, RaftCallReply, StoreCopies, StoreReply};
+use crate::state_machine::{Command, PartRecord};
+use crate::wire::{
+    AskHeld, Assignment, Certify, List, Listed, PartTask, Poll, RaftCall, RaftCallReply, StoreCopies,
+    StoreReply, TaskKind,
+};
 
 /// With no other order.
 pub async fn roll_back(swarm: &mut Swarm, id: SnapshotId, states: &States) {

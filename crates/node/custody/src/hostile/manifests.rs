@@ -16,11 +16,12 @@ use super::last_resort::{council_state, export, list, order_snapshot, reader};
 use super::neglect::leader_of;
 use super::swarm::Swarm;
 use crate::checkpoint::Checkpoint;
+use crate::directory::calendar::own_date_s;
 use crate::receipt::{StorageReceipt, Voucher};
-use crate::snapshots::calendar::own_date_s;
-use crate::snapshots::wire::{CheckItems, Holdings, Keep, Kept, Proposal, Second, SignManifest, Standing};
 use crate::snapshots::{Change, Header, Item, Manifest, Seal, Sealed};
-use crate::wire::{AskHeld, Held};
+use crate::wire::{
+    AskHeld, CheckItems, Held, Holdings, Keep, Kept, Proposal, Second, SignManifest, Standing,
+};
 use crate::{ArchiveError, SnapshotId};
 
 pub fn manifest_of(header: Header, items: impl IntoIterator<Item = Item>) -> Manifest {

@@ -10,12 +10,11 @@ use super::claims::call;
 use super::last_acts::roll_back;
 use super::last_resort::{States, export, list, order_snapshot, reader, with_snapshot};
 use super::swarm::Swarm;
+use crate::directory::calendar::own_date_s;
 use crate::replica::Replica;
 use crate::snapshots::Change;
-use crate::snapshots::calendar::own_date_s;
-use crate::snapshots::wire::{AskContents, Contents, List, Second};
 use crate::state_machine::Command;
-use crate::wire::{AskHeld, Held};
+use crate::wire::{AskContents, AskHeld, Contents, Held, List, Second};
 use crate::{SnapshotId, Tier};
 
 #[test]

@@ -11,10 +11,11 @@ use hivemesh_testbed::run;
 use super::claims::{forgery, villain};
 use super::last_resort::council_state;
 use super::swarm::Swarm;
+use crate::checkpoint::Copies;
 use crate::codec::encode;
 use crate::consensus::Configuration;
 use crate::replica::attack::Usurper;
-use crate::state_machine::{Command, Copies, CouncilState};
+use crate::state_machine::{Command, CouncilState};
 use crate::wire::{AskStance, FetchCheckpoint, FetchState};
 use crate::witness::{Ballot, Mark, OfferedState, Place, SignedMark, Stance};
 

@@ -14,12 +14,11 @@ use super::last_resort::{
 };
 use super::manifests::{claim_to_hold, false_seals, manifest_of};
 use super::swarm::Swarm;
-use crate::checkpoint::Checkpoint;
-use crate::snapshots::calendar::own_date_s;
-use crate::snapshots::wire::{Keep, List, Proposal, Second};
+use crate::checkpoint::{Checkpoint, Copies};
+use crate::directory::calendar::own_date_s;
 use crate::snapshots::{Change, Header, Item, statement};
-use crate::state_machine::{Command, Copies};
-use crate::wire::{DiskInventory, RaftCall, RaftCallReply, Search};
+use crate::state_machine::Command;
+use crate::wire::{DiskInventory, Keep, List, Proposal, RaftCall, RaftCallReply, Search, Second};
 use crate::{ArchiveError, SnapshotId, Tier};
 
 fn header(id: SnapshotId, rate_scale: f32) -> Header {
@@ -199,7 +198,7 @@ fn a_leader_can_neither_hide_a_snapshot_nor_say_that_parts_have_gone_back() {
                 let (summaries, rolled_back) = (summaries.clone(), rolled_back.clone());
                 let (located, contacts) = Default::default();
                 let now_s = truth.now_s;
-                std::future::ready(Some(crate::snapshots::wire::Listed {
+                std::future::ready(Some(crate::wire::Listed {
                     since_s: truth.since_s,
                     now_s,
                     summaries,

@@ -14,9 +14,9 @@ use hivemesh_ids::{PartId, PeerId};
 
 use super::Member;
 use super::other_copies::{Confirmed, OtherCopies};
+use crate::directory::calendar::own_date_s;
 use crate::limits::{CALL_TIME, COPIES_MIN, LEADER_MISSED, MEMBER_TICK, MEMBERS_MAX};
 use crate::membership::CouncilMembership;
-use crate::snapshots::calendar::own_date_s;
 use crate::wire::{AskRecorded, AskToVouch, HeldCopies, Recorded};
 
 /// A node that leaves goes after this long, whatever is left, unless steps are being held back.

@@ -30,7 +30,7 @@ use crate::limits::MEMBER_TICK;
 use crate::membership::{CouncilMembership, Memberships};
 use crate::owner::PartOwner;
 use crate::replica::{COPIES_COUNTED_EVERY, LEADER_WATCHED_EVERY, Replica};
-use crate::snapshots::SnapshotStore;
+use crate::snapshot_store::SnapshotStore;
 
 /// Half of the shortest time between two saves, so that a snapshot asks for a save before its holders drop it.
 const SNAPSHOTS_PLANNED_EVERY: Duration = Duration::from_secs(1);

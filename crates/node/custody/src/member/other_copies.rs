@@ -137,7 +137,8 @@ mod tests {
     use super::*;
     use crate::PartState;
     use crate::checkpoint::Checkpoint;
-    use crate::state_machine::{Copies, Lineage};
+    use crate::checkpoint::Copies;
+    use crate::lineage::Lineage;
 
     const PART: PartId = PartId(0);
 

@@ -9,8 +9,7 @@ use hivemesh_trust::LeaderCertificate;
 use super::Member;
 use crate::limits::{COPIES, MEMBERS_MAX};
 use crate::membership::{CouncilMembership, LeaderRank, ReplicaNews};
-use crate::scheduler::Assignment;
-use crate::wire::{Poll, PollReply};
+use crate::wire::{Assignment, Poll, PollReply};
 
 impl Member {
     pub(super) fn answer_poll(&self, from: PeerId, poll: Poll) -> Option<PollReply> {

@@ -7,7 +7,7 @@ use hivemesh_net::{Net, Reachability, network_of};
 
 use super::Member;
 use crate::membership::CouncilMembership;
-use crate::scheduler::{Capacity, MemberReport};
+use crate::wire::{Capacity, MemberReport};
 
 /// A node is busy above this pressure on its host, or this share of its link in use beside its own training. Calls come
 /// in bursts, which then fill the link often enough to measure it.

@@ -9,7 +9,7 @@ use super::{Member, Preferences};
 use crate::Gathering;
 use crate::gathering::ROOM_SLACK;
 use crate::membership::CouncilMembership;
-use crate::scheduler::Room;
+use crate::wire::Room;
 
 /// When what is free is too little to share, each council is offered it for this long: three polls.
 const TURN: Duration = Duration::from_secs(6);

@@ -7,16 +7,15 @@ use hivemesh_net::{Contact, Rpc};
 use hivemesh_trust::{Chain, LeaderCertificate};
 
 use super::Member;
+use crate::directory::calendar::own_date_s;
 use crate::membership::{CouncilMembership, ReplicaNews};
-use crate::opinions::Opinion;
 use crate::replica::Replica;
-use crate::snapshots::calendar::own_date_s;
-use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second, SignManifest};
 use crate::wire::{
-    AskGiven, AskHeld, AskRecorded, AskSaveStatus, AskStance, Audit, BeginEra, Certify, CheckReplica,
-    CheckSaves, Commit, Complain, Confirm, ConfirmOwner, Cosign, Countersign, CreateReplica, Discard,
-    DiskInventory, Enrol, FetchState, FindLeader, GiveUp, Held, ListWaiting, Ping, Promise, RaftCall,
-    RaftCallReply, Search, Survey, Unseat, Witness,
+    AskContents, AskDate, AskGiven, AskHeld, AskRecorded, AskSaveStatus, AskStance, Audit, BeginEra, Certify,
+    CheckItems, CheckListing, CheckReplica, CheckSaves, Commit, Complain, Confirm, ConfirmOwner, Cosign,
+    Countersign, CreateReplica, Discard, DiskInventory, Enrol, FetchState, FindLeader, GiveUp, Held, List,
+    ListWaiting, Opinion, Ping, Promise, RaftCall, RaftCallReply, Search, Second, SignManifest, Survey,
+    Unseat, Witness,
 };
 
 impl Member {

@@ -20,7 +20,7 @@ pub use witness::peek_record;
 
 use crate::context::Context;
 use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED, VOTERS_MIN};
-use crate::scheduler::{Assignment, Notices};
+use crate::wire::{Assignment, Notices};
 use crate::{Gathering, Outage};
 use replica_slot::ReplicaSlot;
 
@@ -167,7 +167,7 @@ impl CouncilMembership {
         leader.assignment.lacks_voters || (is_new && leader.assignment.voters.len() >= COPIES_MIN)
     }
 
-    pub fn shares(&self) -> Option<crate::scheduler::Shares> {
+    pub fn shares(&self) -> Option<crate::wire::Shares> {
         self.leader.lock().assignment.shares
     }
 

@@ -10,8 +10,8 @@ use super::due::{SaveJob, SizeClass};
 use super::ignored_save::IgnoredSave;
 use crate::limits::{MEMBER_TICK, SAVE_RETRY};
 use crate::receipt::{CLOCK_SLACK, CREDIT_MAX, RECEIPTS_MIN, StorageReceipt};
-use crate::state_machine::{Command, Origin, Owner, Save, SaveBatch};
-use crate::wire::{CheckSaves, Commit, CommitReply};
+use crate::state_machine::{Command, Owner};
+use crate::wire::{CheckSaves, Commit, CommitReply, Origin, Save, SaveBatch};
 
 /// After this many refusals by one leader, which take about a minute, the owner gives the part back. Those that waiting
 /// can cure are not counted: while the owner looks for other holders or for a new certificate's signatures, and while the

@@ -9,10 +9,9 @@ use super::PartOwner;
 use super::due::SaveJob;
 use super::part::{OwnedPart, PartPhase, SavedCheckpoint, Submission, version_in};
 use super::setback::Hindrance;
-use crate::checkpoint::{Checkpoint, hashing};
+use crate::checkpoint::{Checkpoint, Copies, hashing};
 use crate::limits::{BUNDLE_PARTS_MAX, COPIES_MIN};
 use crate::receipt::Voucher;
-use crate::state_machine::Copies;
 use crate::wire::{CopyOffer, LastSave, PartCopy};
 use crate::{PartHost, PartState, Training};
 

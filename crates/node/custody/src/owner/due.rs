@@ -12,7 +12,7 @@ use super::part::{OwnedPart, PartPhase};
 use super::setback::Hindrance;
 use super::{CouncilParts, PartOwner};
 use crate::limits::{BUNDLE_BYTES_MAX, CALL_TIME, COPIES_MIN, SAVE_BATCH_BYTES_MAX, SAVE_BATCH_PARTS_MAX};
-use crate::scheduler::TaskKind;
+use crate::wire::TaskKind;
 
 /// A batch of handovers is one full-size shard, or 15 of `tiny`'s experts. Four such shards together stood still for 20 s on a slow link.
 const HANDOVER_BYTES_MAX: usize = 128 << 10;

@@ -10,8 +10,7 @@ use super::draft::{Draft, SaveCost};
 use super::setback::Setback;
 use crate::checkpoint::{Checkpoint, Digest, Label};
 use crate::limits::STEP_BELIEVED_MAX;
-use crate::scheduler::TaskKind;
-use crate::wire::SaveToCheck;
+use crate::wire::{SaveToCheck, TaskKind};
 
 /// It is dropped when the epoch ends, and an epoch that has ended never comes back, whatever a leader says.
 pub struct OwnedPart {
@@ -21,12 +20,12 @@ pub struct OwnedPart {
     pub rollback: u64,
     /// What the leader last told this node to do with it.
     pub task: TaskKind,
-    /// See [`PartTask::unsaved_s`](crate::scheduler::PartTask).
+    /// See [`PartTask::unsaved_s`](crate::wire::PartTask).
     pub unsaved_s: u32,
     pub phase: PartPhase,
     /// The host has its weights. It is still loading until the council has confirmed the epoch.
     pub is_installed: bool,
-    /// Where the part's present branch begins: its [`Lineage::since`](crate::state_machine::Lineage).
+    /// Where the part's present branch begins: its [`Lineage::since`](crate::lineage::Lineage).
     pub branch_start: Version,
     pub leased_until: Option<Instant>,
     pub proof: OwnershipProof,

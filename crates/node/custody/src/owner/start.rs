@@ -11,8 +11,7 @@ use super::part::{OwnedPart, PartPhase, SavedCheckpoint, version_in};
 use super::wasted_work::Reign;
 use super::{CouncilParts, PartOwner};
 use crate::limits::RESTORE_RETRY;
-use crate::scheduler::{PartTask, TaskKind};
-use crate::wire::CheckSaves;
+use crate::wire::{CheckSaves, PartTask, TaskKind};
 
 /// The highest epochs of a part that this life has begun. A lower one may follow, if those were of a history that it has left.
 #[derive(Default)]

@@ -8,7 +8,7 @@
 //! - Raft commits the entry, and every replica applies it by the rules of [`CouncilState::would_accept`].
 //! - A majority of the witnesses signs for that (`marking.rs`). The saves that those rules accept now count as saved.
 //! - The leader tells the owner which saves the new state lacks, and which holders to replace. The owner has a second
-//!   replica confirm the rest: it asks in `opinions.rs`, and is answered in `cross_checks.rs`.
+//!   replica confirm the rest: it asks in `directory/opinions.rs`, and is answered in `cross_checks.rs`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,8 +19,8 @@ use super::{Replica, ReplicaState};
 use crate::limits::{PARTNERS, SAVE_BATCH_PARTS_MAX};
 use crate::receipt::StorageReceipt;
 use crate::scheduler::Scheduler;
-use crate::state_machine::{Command, CouncilState, Owner, PartRecord, SaveBatch, SignedCommand};
-use crate::wire::{Commit, CommitReply};
+use crate::state_machine::{Command, CouncilState, Owner, PartRecord, SignedCommand};
+use crate::wire::{Commit, CommitReply, SaveBatch};
 
 impl Replica {
     /// `None` tells the owner to ask again.

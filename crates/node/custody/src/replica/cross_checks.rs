@@ -12,10 +12,10 @@ use hivemesh_trust::{Signers, Statement};
 use super::{Replica, ReplicaState};
 use crate::consensus::{Configuration, RaftNode};
 use crate::limits::{CALL_TIME, COPIES_MIN, SAVE_BATCH_PARTS_MAX, TICK};
-use crate::opinions::Opinion;
 use crate::state_machine::{CouncilState, Owner, PartRecord};
 use crate::wire::{
-    AskSaveStatus, Certify, CheckReplica, CheckSaves, ConfirmOwner, Confirmed, Ping, SaveStatus, SaveToCheck,
+    AskSaveStatus, Certify, CheckReplica, CheckSaves, ConfirmOwner, Confirmed, Opinion, Ping, SaveStatus,
+    SaveToCheck,
 };
 
 /// How long a replica waits for an entry that its caller knows to be committed, and for its confirmation: three round trips.

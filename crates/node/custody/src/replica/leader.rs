@@ -14,15 +14,17 @@ use hivemesh_world::history::Event;
 
 use super::marking::Marking;
 use super::polling::Polling;
+use super::receipt_check::ReceiptCheck;
 use super::snapshots::Snapshots;
 use super::{Replica, ReplicaState};
 use crate::Gathering;
+use crate::checkpoint::Copies;
 use crate::codec::encode;
 use crate::consensus::{Configuration, RaftNode};
 use crate::limits::{COPIES_MIN, MEMBERS_MAX, POLL_EVERY, SEARCH_EVERY, SLOW_CALL_TIME, TICK};
-use crate::receipt::{ReceiptCheck, Voucher};
+use crate::receipt::Voucher;
 use crate::scheduler::{Scheduler, SearchResults};
-use crate::state_machine::{Command, Copies, CouncilState, Effect, PartRecord, SignedCommand};
+use crate::state_machine::{Command, CouncilState, Effect, PartRecord, SignedCommand};
 use crate::wire::{FirstCouncil, Search};
 
 /// Commands gather for this long, so that a voter syncs its disk at most twice a second.

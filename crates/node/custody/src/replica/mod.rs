@@ -37,6 +37,7 @@ mod leader;
 mod marking;
 mod neglect;
 mod polling;
+mod receipt_check;
 mod reconfiguration;
 mod requests;
 

@@ -16,9 +16,9 @@ use super::leader::LeaderState;
 use crate::codec::encode;
 use crate::consensus::Configuration;
 use crate::limits::CALL_TIME;
-use crate::scheduler::{Assignment, DuePoll, TaskKind};
+use crate::scheduler::DuePoll;
 use crate::state_machine::CouncilState;
-use crate::wire::{Poll, PollReply};
+use crate::wire::{Assignment, Poll, PollReply, TaskKind};
 use crate::witness::EraPlace;
 
 /// The window holds what the uplink sends in this long: half of a usual round trip.

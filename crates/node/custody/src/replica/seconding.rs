@@ -13,14 +13,13 @@ use hivemesh_trust::Statement;
 
 use super::Replica;
 use super::snapshots::ELSEWHERE_ASKED_EVERY;
+use crate::directory::calendar::{date_s_within, recent_date_s};
 use crate::limits::{MEMBERS_MAX, SAVE_BATCH_PARTS_MAX};
-use crate::opinions::Opinion;
 use crate::receipt::Voucher;
-use crate::snapshots::calendar::{DATE_SLACK_S, date_s_within, recent_date_s};
-use crate::snapshots::wire::{CheckListing, Contents, Proposal, Second, Seconded, Standing};
-use crate::snapshots::{CHANGES_MAX, Change, Elsewhere, Item, ManifestId, Rules, statement};
+use crate::snapshot_planner::Rules;
+use crate::snapshots::{CHANGES_MAX, Change, DATE_SLACK_S, Elsewhere, Item, ManifestId, statement};
 use crate::state_machine::CouncilState;
-use crate::wire::AskHeld;
+use crate::wire::{AskHeld, CheckListing, Contents, Opinion, Proposal, Second, Seconded, Standing};
 use crate::{Archive, Retention, SnapshotOrders};
 
 /// It leaves time to answer the leader's call.

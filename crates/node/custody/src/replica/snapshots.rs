@@ -14,18 +14,17 @@ use hivemesh_trust::{Endorsement, Statement};
 use rand::Rng as _;
 
 use super::{Replica, ReplicaState};
-use crate::checkpoint::hashing;
+use crate::checkpoint::{Copies, hashing};
+use crate::directory::calendar::recent_date_s;
 use crate::limits::{AUDIT_EVERY, SAVE_RETRY, SLOW_CALL_TIME};
 use crate::receipt::Voucher;
 use crate::retrieve::{Retriever, transfer_time};
-use crate::snapshots::calendar::recent_date_s;
-use crate::snapshots::wire::{Keep, Kept, List, Listed, Proposal, Second, Seconded, SignManifest};
+use crate::snapshot_planner::{Planner, Rules, View};
 use crate::snapshots::{
-    Change, Elsewhere, Item, KeptOrder, ManifestId, Planner, Rules, SNAPSHOT_COPIES, Seal, SnapshotOrders,
-    View, statement,
+    Change, Elsewhere, Item, KeptOrder, ManifestId, SNAPSHOT_COPIES, Seal, SnapshotOrders, statement,
 };
-use crate::state_machine::{Command, Copies, CouncilState};
-use crate::wire::{Challenge, Recorded};
+use crate::state_machine::{Command, CouncilState};
+use crate::wire::{Challenge, Keep, Kept, List, Listed, Proposal, Recorded, Second, Seconded, SignManifest};
 use crate::{Archive, CustodyConfig};
 
 /// The other councils are asked this often while a snapshot's time is up.

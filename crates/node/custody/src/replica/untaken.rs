@@ -8,11 +8,12 @@ use hivemesh_ids::PeerId;
 use rand::seq::IteratorRandom as _;
 
 use super::Replica;
+use crate::directory::calendar::{own_date_s, recent_date_s};
 use crate::limits::CALL_TIME;
-use crate::snapshots::calendar::{own_date_s, recent_date_s};
-use crate::snapshots::wire::AskDate;
-use crate::snapshots::{Rules, SnapshotId};
+use crate::snapshot_planner::Rules;
+use crate::snapshots::SnapshotId;
 use crate::state_machine::PartRecord;
+use crate::wire::AskDate;
 use crate::{Retention, SnapshotOrders};
 
 /// Three minutes' worth. That is longer than a new leader waits for its members, and leaves the next one time to finish.

@@ -10,8 +10,8 @@ use hivemesh_world::{Offence, Suspicion};
 
 use super::{Replica, ReplicaState};
 use crate::consensus::{RaftMessage, ReplicaId};
+use crate::directory::calendar::has_come;
 use crate::limits::REPLICAS_MAX;
-use crate::snapshots::calendar::has_come;
 use crate::state_machine::SignedCommand;
 use crate::wire::{Credential, RaftCall, RaftCallReply};
 use crate::{Retention, SnapshotOrders};

@@ -9,13 +9,13 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use super::complaints::Complaints;
 use super::shares::Standing;
 use super::spares::Spares;
-use super::{Assignment, MemberReport};
 use crate::config::Layout;
 use crate::limits::{
     MEMBER_AWAITED, MEMBER_CONGESTED, MEMBER_DEAD, MEMBER_DOUBTED, MEMBER_LATE, MEMBER_UNPOLLED, MEMBERS_MAX,
     POLL_EVERY,
 };
 use crate::state_machine::Owner;
+use crate::wire::{Assignment, MemberReport};
 use crate::{Gathering, ROOM_SLACK};
 
 /// Replicas are told of so many silent members at most: 4 KB.

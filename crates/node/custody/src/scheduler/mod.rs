@@ -10,12 +10,10 @@
 //! - `complaints.rs` takes shards from an owner that answers no pulls.
 //! - `stagnation.rs` moves parts away from an owner that no longer saves them.
 //! - `voter_planner.rs` chooses voters and learners, and `witness_planner.rs` witnesses.
-//! - `assignment.rs` has what a poll carries each way.
 //!
 //! Nothing here is replicated, and no promise depends on these decisions being good. They become commands, which the
 //! state machine checks.
 
-mod assignment;
 mod complaints;
 mod cut_off;
 mod directness;
@@ -40,21 +38,21 @@ use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
-pub use assignment::{Assignment, Capacity, MemberReport, Notices, PartTask, Room, TaskKind};
 pub use members::SILENCES_MAX;
 pub use placement::ShardWeights;
 pub use salvage::SearchResults;
-pub use shares::Shares;
 pub use spares::DueSpare;
 pub use voter_planner::VoterPlan;
 
+use crate::checkpoint::Copies;
 use crate::config::Layout;
 use crate::consensus::{Configuration, ReplicaId};
 use crate::limits::{
     COPIES_MIN, MEMBER_AWAITED, MEMBER_DOUBTED, MEMBER_LATE, SEARCH_EVERY, TICK, VOTERS_MIN,
 };
-use crate::snapshots::MemberStatus;
-use crate::state_machine::{Command, Copies, CouncilState, Owner, PartRecord};
+use crate::snapshot_planner::MemberStatus;
+use crate::state_machine::{Command, CouncilState, Owner, PartRecord};
+use crate::wire::{Assignment, MemberReport, Notices, PartTask, TaskKind};
 use crate::{AbandonedCopy, Gathering, WaitingPart};
 use cut_off::CutOff;
 use members::MemberTable;

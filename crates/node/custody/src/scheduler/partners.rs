@@ -7,10 +7,10 @@ use std::time::Duration;
 use hivemesh_ids::PeerId;
 use hivemesh_ids::stand_in::scaled;
 
-use super::MemberReport;
 use super::directness::Directness;
 use super::members::MemberTable;
 use crate::limits::{COPIES, PARTNERS};
+use crate::wire::MemberReport;
 
 /// How far along the ring to look for partners at other addresses.
 const SITES_SOUGHT_WITHIN: usize = 2 * PARTNERS;

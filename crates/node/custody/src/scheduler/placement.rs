@@ -9,8 +9,8 @@ use std::sync::Arc;
 use hivemesh_ids::stand_in::scale;
 use hivemesh_ids::{PartId, PeerId};
 
-use super::Room;
 use crate::config::Layout;
+use crate::wire::Room;
 
 /// The share for experts beyond a host's limit. It gets one only if the others have no room.
 const SHARE_BEYOND_LIMIT: f32 = 1e-4;

@@ -8,11 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hivemesh_ids::{PartId, PeerId};
 
-use crate::checkpoint::{Digest, Label};
-use crate::import::IMPORTED;
+use crate::checkpoint::{Copies, Digest, IMPORTED, Label};
 use crate::limits::COPIES_OF_SHARD;
 use crate::receipt::Voucher;
-use crate::state_machine::{Command, Copies, CouncilState, PartRecord};
+use crate::state_machine::{Command, CouncilState, PartRecord};
 use crate::wire::{DiskInventory, FirstCouncil};
 
 /// What the members say that they have.

@@ -6,17 +6,13 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use super::members::MemberTable;
-use super::{Capacity, MemberReport};
 use crate::config::Layout;
 use crate::state_machine::CouncilState;
+use crate::wire::{Capacity, MemberReport, SHARE_MAX, Shares};
 
 /// Routing biases even out the differences between these shares with no move. They span links of 10 to 50 Mbps.
 const ORDINARY: (f32, f32) = (0.25, 3.0);
-/// The most that a member gets, however fast it is or claims to be.
-const SHARE_MAX: f32 = 3.0;
 /// A share is kept while it is within this factor of the right one.
 const TOLERATED: f32 = 1.5;
 /// A difference that is not large must last this long. A shard's move takes about half of it to pay for itself.
@@ -36,27 +32,6 @@ const LOSS_BORNE: Duration = Duration::from_secs(20);
 const PROBATION: Duration = Duration::from_secs(45);
 /// Only rows show that a host is in time again, so its limit doubles this often.
 const LIMIT_DOUBLES_IN: Duration = Duration::from_secs(600);
-
-/// What a leader has decided of a member. The member shows it to the next leader, so that an election moves nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shares {
-    /// Of the experts and of the shards, as eighths of a doubling from the usual member's.
-    steps: [i8; 2],
-    /// It is given more experts only if nobody else has room.
-    pub experts_max: Option<u32>,
-}
-
-impl Shares {
-    pub const EVEN: Self = Self { steps: [0; 2], experts_max: None };
-
-    pub fn get(self, is_shard: bool) -> f32 {
-        (f32::from(self.steps[usize::from(is_shard)]) / 8.0).exp2().min(SHARE_MAX)
-    }
-
-    fn set(&mut self, is_shard: bool, share: f32) {
-        self.steps[usize::from(is_shard)] = (8.0 * share.log2()).round() as i8;
-    }
-}
 
 /// A member's shares, and the evidence against them.
 pub struct Standing {

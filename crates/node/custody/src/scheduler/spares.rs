@@ -12,9 +12,9 @@ use hivemesh_ids::{PartId, PeerId};
 use super::Scheduler;
 use super::members::MemberTable;
 use super::placement::lottery_number;
-use crate::checkpoint::Digest;
+use crate::checkpoint::{Copies, Digest};
 use crate::limits::{COPIES_MIN, HOLDERS_MAX, MEMBER_AWAITED, MEMBER_LATE};
-use crate::state_machine::{Copies, CouncilState};
+use crate::state_machine::CouncilState;
 
 /// An owner that runs has this long to get back to three copies. A part that doesn't run gets its fourth after as long,
 /// since most heirs have begun by then.

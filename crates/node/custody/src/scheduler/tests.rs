@@ -5,6 +5,7 @@ use hivemesh_trust::FoundingKey;
 
 use super::*;
 use crate::limits::MEMBER_DEAD;
+use crate::wire::{Capacity, Room};
 
 fn peer(number: u8) -> PeerId {
     PeerId([number; 32])

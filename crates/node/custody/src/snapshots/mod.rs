@@ -2,35 +2,25 @@
 //!
 //! A snapshot is one saved checkpoint of each part. Each council lists its own in a `manifest`, which it closes once, and
 //! the snapshot's `name` has a hash of those. The replicated `catalog` has the manifests. Where the copies are is not
-//! replicated: the leader's `planner` asks the members, and has them make missing copies. Each keeps its copies and their
-//! manifests in a `store` until the run file's `retention` and its council both let them go.
+//! replicated: the leader's `snapshot_planner` asks the members, and has them make missing copies. Each keeps its copies
+//! and their manifests in a `snapshot_store` until the run file's `retention` and its council both let them go.
 //! No step rests on the leader's word: another replica checks it by the same `rules`.
 
-pub mod calendar;
-mod catalog;
-pub mod contents;
+mod change;
 mod manifest;
 mod name;
-mod planner;
 mod retention;
-mod rules;
-mod running_time;
-mod store;
-pub mod wire;
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use hivemesh_ids::{PartId, PeerId};
 use serde::{Deserialize, Serialize};
 
-pub use catalog::{Catalog, Change, KeptOrder, Target, statement};
-pub use contents::Elsewhere;
+pub use change::{Change, KeptOrder, Target, statement};
 pub use manifest::{Manifest, ManifestId, Seal, Sealed};
 pub use name::{Manifests, NameError, SnapshotName};
-pub use planner::{MemberStatus, Planner, View};
 pub use retention::{Retention, RetentionError, Tier};
-pub use rules::Rules;
-pub use store::{SnapshotStore, is_snapshot_file, read_snapshot_file};
 
 use crate::checkpoint::Label;
 use crate::codec::encode;
@@ -40,9 +30,11 @@ pub const SNAPSHOT_COPIES: usize = 5;
 /// The most snapshots of each kind, automatic and ordered. Both together then take 700 KB of a council's state.
 pub const SNAPSHOTS_MAX: usize = 16;
 /// A snapshot takes saves for this much running time after it has begun. It outlasts several elections and the slowest save.
-const TAKING_S: u64 = 600;
+pub const TAKING_S: u64 = 600;
 /// Keeps a proposal to a quarter of what one entry of the log may hold. The rest follow in the next.
 pub const CHANGES_MAX: usize = 512;
+/// Two readings of the date may differ by this much. A guess.
+pub const DATE_SLACK_S: u64 = 60;
 /// Fewer are sent if their seals have a long chain.
 pub const MANIFESTS_PER_CALL: usize = 4;
 
@@ -129,4 +121,14 @@ impl Item {
     pub fn rank(&self, holder: PeerId) -> [u8; 32] {
         blake3::hash(&encode(&(self, holder))).into()
     }
+}
+
+/// What the run's other councils have said of their shares.
+#[derive(Clone, Default)]
+pub struct Elsewhere {
+    /// The snapshots of which each of them has entered every part, by the word of one of two replicas, and of both.
+    pub maybe_full: BTreeSet<SnapshotId>,
+    pub full: BTreeSet<SnapshotId>,
+    /// Those of which two running members hold each of those parts.
+    pub complete: BTreeSet<SnapshotId>,
 }

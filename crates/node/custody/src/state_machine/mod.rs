@@ -4,9 +4,12 @@
 //! lie, so these rules hold whatever it proposes. `signed.rs` says whose signature each command needs.
 
 mod authority;
+pub mod catalog;
+mod command;
 mod era;
-mod lineage;
+mod record;
 mod retired;
+mod running_time;
 mod signed;
 #[cfg(test)]
 mod tests;
@@ -14,21 +17,24 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_trust::{Chain, Endorsement, SignersCertificate};
+use hivemesh_trust::Chain;
 use serde::{Deserialize, Serialize};
 
 pub use authority::Authority;
+pub use catalog::Catalog;
+pub use command::{Command, Effect};
 pub use era::{Era, RestartPoint, offered_from};
-pub use lineage::Lineage;
+pub use record::{Owner, PartRecord};
 #[cfg(test)]
 pub use retired::StoredState;
 pub use signed::SignedCommand;
 
-use crate::checkpoint::{Digest, Label};
+use crate::checkpoint::{Copies, Label};
 use crate::consensus::{PersistentState, StateMachine};
 use crate::limits::{COPIES_MIN, HOLDERS_MAX};
-use crate::snapshots::{Catalog, Change};
-use crate::wire::{Discard, GiveUp, SaveStatus};
+use crate::lineage::Lineage;
+use crate::snapshots::Change;
+use crate::wire::{Origin, Save, SaveStatus};
 use crate::witness::{Basis, EraPlace, WitnessList};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,225 +50,6 @@ pub struct CouncilState {
     /// Where each restart went on from, the oldest first. One that is certain to have passed over nothing has its era's last
     /// possible term, and so covers every mark. A year of nightly ones takes 5 KB.
     pub era_ends: Vec<EraPlace>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PartRecord {
-    pub epoch: u32,
-    pub owner: Option<Owner>,
-    /// The owner was assigned while one voter could sign alone, so its ownership certificate may have only one
-    /// signature.
-    pub named_by_sole: bool,
-    /// The number of the last save that was accepted in this epoch.
-    pub serial: u32,
-    pub saved: Option<Copies>,
-    /// The save before `saved`. A reader may just have been told of it, and be asking another replica to confirm it.
-    pub previous: Option<Digest>,
-    /// `saved` is only what the part goes on from, and is to be saved again: the best that a search found, which
-    /// may never have been committed, or what a rollback restores.
-    pub salvaged: bool,
-    /// The part has gone back past a save, and has not been saved since. Readers wait for that, or they
-    /// would see its version fall. Such a part is `salvaged` too, even if it begins from its initial weights.
-    pub rewound: bool,
-    /// The part has gone on without a save. Every member warns of that until the organiser discards the save.
-    pub has_lost: bool,
-    /// The council has yet to learn what was saved: the organiser has given up its log, and it searches the members' disks.
-    pub in_census: bool,
-    /// Only [retired] commands use it.
-    pub inherited: [Option<Version>; 2],
-    pub lineage: Lineage,
-    /// The organiser has ordered the part to go on without waiting for `saved`, or for the census to find anything.
-    pub given_up: bool,
-    /// The number of the last rollback that the part has been through, or zero.
-    pub rollback: u64,
-}
-
-/// One life of a peer, from the start of its process to the end. A restarted peer is a new owner, so no epoch is ever
-/// begun twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Owner {
-    pub peer: PeerId,
-    pub life: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Copies {
-    pub label: Label,
-    /// The peers that synced it and have not reported it lost. They may be away.
-    pub holders: Vec<PeerId>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Command {
-    /// Ends the given epoch of each part, and begins the next with `to` as its owner.
-    Assign {
-        /// The leader.
-        by: PeerId,
-        to: Owner,
-        parts: Vec<(PartId, u32)>,
-    },
-    Save {
-        by: Owner,
-        batch: SaveBatch,
-    },
-    /// A holder reports that it no longer has these copies.
-    ReportLostCopies {
-        holder: PeerId,
-        copies: Vec<(PartId, Digest)>,
-    },
-    /// It is [retired].
-    ReportMissedSaves {
-        saves: Vec<(PartId, Version)>,
-    },
-    /// The organiser's order to stop waiting for these saves. It applies only to parts that are still at them.
-    GiveUp {
-        order: GiveUp,
-        saves: Vec<(PartId, Option<Version>)>,
-    },
-    /// The organiser's order to drop all older copies. It applies only to parts that have not branched again since.
-    Discard(Discard),
-    /// Ends a census, or the search for a save that is lost or given up. The part goes on from `from`, or from its
-    /// initial weights.
-    Resume {
-        part: PartId,
-        epoch: u32,
-        serial: u32,
-        from: Option<Copies>,
-    },
-    Snapshots(Change),
-    /// Ends the named epoch of each part, and leaves it without an owner.
-    Unassign {
-        parts: Vec<(PartId, u32)>,
-    },
-    Certify(SignersCertificate),
-    /// The same, but it never replaces the chain's last certificate.
-    CertifyAppended(SignersCertificate),
-    /// Changes of the catalog that two replicas have found right at this date.
-    Seconded {
-        now_s: u64,
-        changes: Vec<Change>,
-        endorsements: Vec<Endorsement>,
-    },
-    /// It is [retired].
-    Doubt {
-        epoch: u32,
-    },
-    /// It is [retired].
-    Reviewed {
-        part: PartId,
-        epoch: u32,
-        later: Option<Box<retired::LaterSave>>,
-    },
-    /// For parts in a census: the last generation never saved these. Only earlier releases say which parts `had_lost` a save.
-    CensusFindings {
-        had_lost: Vec<PartId>,
-        never_saved: Vec<PartId>,
-    },
-    /// The part has just gone on from a later checkpoint than this save, which was given up. Nobody confirmed that one, so
-    /// the save is reported and its copies are kept, as after any give-up.
-    KeepGivenUp {
-        part: PartId,
-        save: Version,
-    },
-    /// One step of a change of witnesses: see [`WitnessList::change`].
-    ChangeWitnesses {
-        revision: u64,
-        to: Vec<PeerId>,
-    },
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SaveBatch {
-    /// The parts of a batch mostly share their holders.
-    pub holders: Vec<PeerId>,
-    pub saves: Vec<Save>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Save {
-    pub part: PartId,
-    pub serial: u32,
-    pub label: Label,
-    /// Indexes into the batch's `holders`.
-    pub held_by: Vec<u16>,
-    /// Needed with an epoch's first save, if the part had been saved before.
-    pub origin: Option<Origin>,
-}
-
-/// Shows that an heir began from the recorded save, and that two replicas confirmed its ownership.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin {
-    pub from: Digest,
-    /// The signatures of its ownership certificate.
-    pub endorsements: Vec<Endorsement>,
-}
-
-/// What applying a command has done. The state machine does no I/O, so its replica logs and records these, in
-/// `Replica::report`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Effect {
-    Saved(PartId, Copies),
-    Lost {
-        part: PartId,
-        lost: Version,
-        resumed: Option<Version>,
-    },
-    /// The part has no owner in the epoch that begins with this version.
-    Vacated(PartId, Version),
-    /// An owner or a certificate was recorded. Followers are about to be asked for their signatures, so the leader
-    /// tells them the commit index at once.
-    SignaturesDue,
-}
-
-impl Command {
-    pub fn name(&self) -> &'static str {
-        match self {
-            Self::Assign { .. } => "grant",
-            Self::Save { .. } => "save",
-            Self::ReportLostCopies { .. } => "report of a lost copy",
-            _ => "command",
-        }
-    }
-}
-
-impl PartRecord {
-    pub fn saved_digest(&self) -> Option<Digest> {
-        Some(self.saved.as_ref()?.label.digest)
-    }
-
-    /// Whether only a search of the members can say what the part goes on from.
-    pub fn needs_search(&self) -> bool {
-        let is_lost = self.saved.as_ref().is_some_and(|saved| saved.holders.is_empty());
-        self.in_census || self.given_up || is_lost
-    }
-
-    pub fn saved_version(&self) -> Option<Version> {
-        Some(self.saved.as_ref()?.label.version)
-    }
-
-    /// Whether `saved` is what a rollback restored. A part that is rewound for a loss may have to go further back.
-    pub fn is_just_rolled_back(&self) -> bool {
-        self.rewound && self.saved.as_ref().is_none_or(|saved| saved.label.rollback < self.rollback)
-    }
-
-    /// Whether the part may go on from the version `from`.
-    ///
-    /// Going back past the last save takes the organiser's order, or a report from every holder that its copy is
-    /// lost. The holders' reports are not enough for a save that a census found, which may not have been the last.
-    /// Nor are they for an import, before which there were only random weights.
-    ///
-    /// A part that has just been rolled back goes on from nothing else without the order. Its holders are only those whom a
-    /// leader named, and the newer copies are the ones that were thrown away.
-    pub fn may_resume(&self, from: Option<Version>, generation: u32) -> bool {
-        if self.is_just_rolled_back() {
-            return self.given_up || (from.is_some() && from == self.saved_version());
-        }
-        let is_lost =
-            |saved: &Copies| saved.holders.is_empty() && saved.label.version.generation == generation;
-        self.given_up
-            || (self.saved.as_ref().is_some_and(is_lost) && !self.is_imported())
-            || (from.is_some() && from >= self.saved_version())
-    }
 }
 
 impl CouncilState {

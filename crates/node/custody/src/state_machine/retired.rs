@@ -10,13 +10,12 @@ use hivemesh_ids::{PartId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::era::LEAPS_END;
-use super::{Authority, Copies, CouncilState, PartRecord};
-use crate::checkpoint::Label;
+use super::{Authority, Catalog, CouncilState, PartRecord};
+use crate::checkpoint::{Copies, Label};
 use crate::codec::decode;
 use crate::consensus::{AppliedState, Base, Configuration, LogId, LogTail, PersistentState, ReplicaId};
 use crate::limits::PARTNERS;
 use crate::receipt::Voucher;
-use crate::snapshots::Catalog;
 
 const EPOCH_LEAP_MIN: u32 = 1 << 16;
 const EPOCH_LEAP_SPREAD: u32 = 1 << 20;

@@ -8,9 +8,10 @@ use hivemesh_net::{Identity, Signature};
 use hivemesh_trust::{Endorsement, SIGNERS, Scope, Statement};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Save};
+use super::Command;
 use crate::codec::encode;
 use crate::snapshots::{Change, Target, statement};
+use crate::wire::Save;
 use crate::{Retention, SnapshotOrders};
 
 /// A command as it is stored in the log.

@@ -1,8 +1,10 @@
 use hivemesh_net::Identity;
-use hivemesh_trust::{FoundingKey, Signers, Statement};
+use hivemesh_trust::{Endorsement, FoundingKey, Signers, SignersCertificate, Statement};
 
 use super::*;
 use crate::SnapshotId;
+use crate::checkpoint::Digest;
+use crate::wire::{GiveUp, SaveBatch};
 
 const PART: PartId = PartId(0);
 const ANN: Owner = Owner { peer: PeerId([1; 32]), life: 1 };

@@ -1,13 +1,12 @@
 //! When a snapshot may begin, close and go. A leader plans by these rules, and another replica checks them against its
 //! own state, its own orders and its own reading of the date.
 
-use super::calendar::DATE_SLACK_S;
-use super::catalog::{Entry, PLACES};
-use super::{
-    Catalog, Elsewhere, Header, Manifest, ManifestId, Retention, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders,
-    TAKING_S, Tier,
+use crate::snapshots::{
+    DATE_SLACK_S, Elsewhere, Header, Manifest, ManifestId, Retention, SNAPSHOTS_MAX, SnapshotId,
+    SnapshotOrders, TAKING_S, Tier,
 };
-use crate::state_machine::CouncilState;
+use crate::state_machine::catalog::{Entry, PLACES};
+use crate::state_machine::{Catalog, CouncilState};
 
 /// The run's last snapshot waits this long for steps that are not saved. An owner may claim to have some for ever.
 const LAST_SAVES_AWAITED_S: u64 = 24 * 3600;

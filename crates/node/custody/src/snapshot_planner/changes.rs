@@ -4,10 +4,10 @@ use bytes::Bytes;
 use hivemesh_ids::PartId;
 
 use super::{Planner, View};
-use crate::snapshots::catalog::Target;
-use crate::snapshots::wire::Proposal;
-use crate::snapshots::{CHANGES_MAX, Change, Header, Item, KeptOrder, Rollback, SnapshotId};
-use crate::state_machine::{Copies, PartRecord};
+use crate::checkpoint::Copies;
+use crate::snapshots::{CHANGES_MAX, Change, Header, Item, KeptOrder, Rollback, SnapshotId, Target};
+use crate::state_machine::PartRecord;
+use crate::wire::Proposal;
 
 impl Planner {
     /// The changes of the catalog that are due. Another replica must second them.

@@ -4,25 +4,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 use hivemesh_net::Rpc;
-use serde::{Deserialize, Serialize};
 
-use crate::directory::Directory;
+use super::Directory;
 use crate::limits::{CALL_TIME, HEDGE_AFTER};
+use crate::wire::Opinion;
 
 /// Once this many agree, the slower replicas aren't waited for.
 const AGREEING_ENOUGH: usize = 3;
-
-/// One replica's opinion of something that a leader has said.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Opinion {
-    Agrees,
-    /// The replica's state doesn't show it. Only a voter that has caught up since it started doubts. If its own log
-    /// rules the thing out, it denies.
-    Doubts,
-    Denies,
-    #[default]
-    Abstains,
-}
 
 #[derive(Default)]
 pub struct Count {

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use hivemesh_ids::{PeerId, Version};
 
 use super::{Planner, SnapshotHolder, View};
-use crate::snapshots::wire::Proposal;
 use crate::snapshots::{Change, ManifestId};
 use crate::state_machine::PartRecord;
+use crate::wire::Proposal;
 
 impl View<'_> {
     /// Only a council that has been founded anew, or has restarted, can have lost a snapshot.

@@ -6,9 +6,8 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Contact, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Item, ManifestId, Seal, Sealed, SnapshotId};
-use crate::checkpoint::Label;
-use crate::state_machine::Copies;
+use crate::checkpoint::{Copies, Label};
+use crate::snapshots::{Change, Item, ManifestId, Seal, Sealed, SnapshotId};
 
 /// Anyone to anyone: the date by your calendar, in Unix seconds.
 #[derive(Debug, Serialize, Deserialize)]

@@ -9,8 +9,8 @@ use super::{Planner, SnapshotHolder, View};
 use crate::limits::{
     AUDIT_EVERY, BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX, COPIES_MIN, SAVE_BATCH_PARTS_MAX, SAVE_RETRY,
 };
-use crate::snapshots::wire::Keep;
 use crate::snapshots::{Item, SNAPSHOT_COPIES};
+use crate::wire::Keep;
 
 /// A call that is due.
 pub struct DueCall {

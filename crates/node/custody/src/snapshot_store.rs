@@ -11,11 +11,11 @@ use hivemesh_world::format::Format;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::wire::Holdings;
-use super::{Header, Item, Manifest, ManifestId, Sealed, SnapshotId};
 use crate::checkpoint::{Checkpoint, Digest, hashing};
 use crate::checkpoint_store::CheckpointStore;
 use crate::codec::{decode, encode};
+use crate::snapshots::{Header, Item, Manifest, ManifestId, Sealed, SnapshotId};
+use crate::wire::Holdings;
 
 const PREFIX: &str = "snapshot-";
 /// Version 1 has a header and a checkpoint, and may go on with notes that nothing needs any more.

@@ -3,8 +3,8 @@
 use hivemesh_ids::PartId;
 
 use super::{Planner, View};
-use crate::snapshots::catalog::Entry;
 use crate::snapshots::{Manifest, SnapshotId};
+use crate::state_machine::catalog::Entry;
 
 impl Planner {
     pub(super) fn expired(&self, view: &View<'_>) -> Vec<SnapshotId> {

@@ -7,6 +7,7 @@ mod copying;
 mod expiry;
 mod inheriting;
 mod listing;
+mod rules;
 mod sealing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,11 +16,13 @@ use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId};
 
-use super::wire::{Holdings, Kept, Proposal};
-use super::{Change, Elsewhere, Item, ManifestId, Rules, SNAPSHOT_COPIES, Seal, Sealed, SnapshotId};
+pub use rules::Rules;
+
 use crate::checkpoint::Label;
 use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED};
+use crate::snapshots::{Change, Elsewhere, Item, ManifestId, SNAPSHOT_COPIES, Seal, Sealed, SnapshotId};
 use crate::state_machine::CouncilState;
+use crate::wire::{Holdings, Kept, Proposal};
 
 /// By then every running member has missed the last leader, found this one and said what it holds.
 const MEMBERS_KNOWN_AFTER: Duration = LEADER_MISSED.saturating_add(MEMBER_AWAITED);

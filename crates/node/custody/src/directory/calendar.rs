@@ -9,9 +9,10 @@ use hivemesh_world::World;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
-use super::wire::AskDate;
-use crate::directory::Directory;
+use super::Directory;
 use crate::limits::CALL_TIME;
+use crate::snapshots::DATE_SLACK_S;
+use crate::wire::AskDate;
 
 /// A small swarm is asked in full. In a large one where a tenth of the calendars are wrong alike, they make a
 /// majority of one reading in a hundred million.
@@ -22,9 +23,6 @@ const READINGS_MIN: usize = 3;
 const STRAGGLERS_AWAITED: Duration = Duration::from_secs(1);
 /// Between two readings this node's own clock carries the date forward.
 const DATE_READ_EVERY: Duration = Duration::from_secs(60);
-
-/// Two readings of the date may differ by this much. A guess.
-pub const DATE_SLACK_S: u64 = 60;
 
 /// The last reading of the swarm's date.
 #[derive(Default)]

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use hivemesh_ids::PeerId;
 
 use super::{Planner, SnapshotHolder, View};
-use crate::snapshots::catalog::Entry;
 use crate::snapshots::{Item, MANIFESTS_PER_CALL, ManifestId, Seal, Sealed};
+use crate::state_machine::catalog::Entry;
 
 /// A plan is made every second, so this is a fifth of the slowest uplink that is planned for.
 const PLAN_BYTES_MAX: usize = 256 << 10;

@@ -1,23 +1,10 @@
 //! Asking a council which snapshots it has, before dropping one on the strength of that.
 
-use std::collections::BTreeSet;
-
-use super::SnapshotId;
-use super::wire::{AskContents, Contents};
-use crate::directory::Directory;
+use super::Directory;
+use crate::wire::{AskContents, Contents};
 
 /// The nearest replica may be behind, the next may be dead, and a third may lie.
 pub const REPLICAS_ASKED_MAX: usize = 4;
-
-/// What the run's other councils have said of their shares.
-#[derive(Clone, Default)]
-pub struct Elsewhere {
-    /// The snapshots of which each of them has entered every part, by the word of one of two replicas, and of both.
-    pub maybe_full: BTreeSet<SnapshotId>,
-    pub full: BTreeSet<SnapshotId>,
-    /// Those of which two running members hold each of those parts.
-    pub complete: BTreeSet<SnapshotId>,
-}
 
 impl Directory {
     /// What two replicas have in their catalogs, or one that signs alone.

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use hivemesh_ids::PeerId;
 
 use super::{Planner, View};
-use crate::snapshots::catalog::Entry;
-use crate::snapshots::wire::{Listed, Summary};
+use crate::checkpoint::Copies;
 use crate::snapshots::{Item, ManifestId, SNAPSHOT_COPIES};
-use crate::state_machine::Copies;
+use crate::state_machine::catalog::Entry;
+use crate::wire::{Listed, Summary};
 
 impl Planner {
     /// `None` while a new leader is still finding out, since "incomplete" would then be a wrong answer.

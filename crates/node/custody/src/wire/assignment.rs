@@ -7,13 +7,14 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::Connectivity;
 use serde::{Deserialize, Serialize};
 
-use super::Shares;
-use crate::checkpoint::Digest;
+use crate::checkpoint::{Copies, Digest};
 use crate::consensus::ReplicaId;
 use crate::limits::RATING_MAX;
 use crate::link_rating::SLOW_BYTES_PER_S;
-use crate::state_machine::Copies;
 use crate::{AbandonedCopy, Gathering, WaitingPart};
+
+/// The most that a member gets, however fast it is or claims to be.
+pub const SHARE_MAX: f32 = 3.0;
 
 /// The desired state of one member: all that the council wants of it. Each assignment replaces the last, so a lost
 /// one does no harm.
@@ -196,5 +197,26 @@ impl Capacity {
 impl MemberReport {
     pub fn link_rating(&self) -> u8 {
         self.rating.clamp(1, RATING_MAX)
+    }
+}
+
+/// What a leader has decided of a member. The member shows it to the next leader, so that an election moves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shares {
+    /// Of the experts and of the shards, as eighths of a doubling from the usual member's.
+    steps: [i8; 2],
+    /// It is given more experts only if nobody else has room.
+    pub experts_max: Option<u32>,
+}
+
+impl Shares {
+    pub const EVEN: Self = Self { steps: [0; 2], experts_max: None };
+
+    pub fn get(self, is_shard: bool) -> f32 {
+        (f32::from(self.steps[usize::from(is_shard)]) / 8.0).exp2().min(SHARE_MAX)
+    }
+
+    pub fn set(&mut self, is_shard: bool, share: f32) {
+        self.steps[usize::from(is_shard)] = (8.0 * share.log2()).round() as i8;
     }
 }

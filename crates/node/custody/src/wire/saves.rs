@@ -1,0 +1,160 @@
+//! The calls of a save: from its owner to the holders, and then to the council.
+
+use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_net::{Certificate, Signature, at_most};
+use hivemesh_trust::Endorsement;
+use serde::{Deserialize, Serialize};
+
+use crate::Training;
+use crate::checkpoint::{Checkpoint, Digest, Label};
+use crate::limits::BUNDLE_PARTS_MAX;
+use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
+
+/// Owner to holder: check these, sync them and sign for them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StoreCopies {
+    #[serde(deserialize_with = "at_most::<BUNDLE_PARTS_MAX, _, _>")]
+    pub offers: Vec<CopyOffer>,
+    /// The owner's own for the whole bundle, and another holder's for each offer that is spared the check.
+    #[serde(deserialize_with = "at_most::<{ BUNDLE_PARTS_MAX + 1 }, _, _>")]
+    pub vouchers: Vec<Voucher>,
+}
+
+impl StoreCopies {
+    pub fn receipt_entries(&self) -> Vec<ReceiptEntry> {
+        self.offers.iter().map(CopyOffer::receipt_entry).collect()
+    }
+}
+
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreReply {
+    /// All of it is checked and synced. This is the signature of a [`StorageReceipt`], and the holder's certificate.
+    Signed(Signature, Option<Box<Certificate>>),
+    /// A checkpoint could not be rebuilt from the base that the holder has.
+    NeedsBase,
+    #[default]
+    Refused,
+}
+
+/// A copy, with what its holder needs to check it against its base, the last save.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyOffer {
+    pub copy: PartCopy,
+    /// In place of its bytes, the checkpoint has the delta from the base. An empty one stands for the base itself.
+    pub is_delta: bool,
+    /// For a holder that lacks it.
+    pub base: Option<Checkpoint>,
+    /// `None` spares a whole checkpoint the check, which a voucher must show that another holder has made.
+    pub training: Option<Training>,
+}
+
+impl CopyOffer {
+    pub fn receipt_entry(&self) -> ReceiptEntry {
+        let PartCopy { checkpoint, serial, .. } = &self.copy;
+        ReceiptEntry {
+            digest: checkpoint.label.hash(checkpoint.part),
+            serial: *serial,
+            base: self.copy.base(),
+            elapsed_s: self.training.map(|training| training.elapsed_s),
+        }
+    }
+}
+
+/// A checkpoint as a holder is sent it and keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartCopy {
+    pub checkpoint: Checkpoint,
+    /// The number of this attempt to save, in its epoch.
+    pub serial: u32,
+    /// What the council has as saved, by the owner's word. A holder has a replica confirm it.
+    pub last_save: Option<LastSave>,
+    /// The part's [`Lineage::since`].
+    pub since: Version,
+}
+
+impl PartCopy {
+    /// The checkpoint from which its delta is made. `None` stands for the initial weights.
+    pub fn base(&self) -> Option<Digest> {
+        self.last_save.map(|save| save.digest)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastSave {
+    pub digest: Digest,
+    pub version: Version,
+    /// Zero if it was made in an earlier epoch.
+    pub serial: u32,
+}
+
+impl LastSave {
+    pub fn of(saved: Option<Label>, serial: u32) -> Option<Self> {
+        saved.map(|Label { digest, version, .. }| Self { digest, version, serial })
+    }
+}
+
+/// Owner to leader. The reply comes once the council has decided.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub council: u16,
+    pub life: u64,
+    pub batch: SaveBatch,
+    pub receipts: Vec<StorageReceipt>,
+    /// Of the command that saves the batch.
+    pub signature: Option<Signature>,
+    /// Parts that the owner has stopped, with their epochs, for the council to give to others. One whose save in this
+    /// batch is refused stays with its owner.
+    pub released: Vec<(PartId, u32)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SaveBatch {
+    /// The parts of a batch mostly share their holders.
+    pub holders: Vec<PeerId>,
+    pub saves: Vec<Save>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Save {
+    pub part: PartId,
+    pub serial: u32,
+    pub label: Label,
+    /// Indexes into the batch's `holders`.
+    pub held_by: Vec<u16>,
+    /// Needed with an epoch's first save, if the part had been saved before.
+    pub origin: Option<Origin>,
+}
+
+/// Shows that an heir began from the recorded save, and that two replicas confirmed its ownership.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub from: Digest,
+    /// The signatures of its ownership certificate.
+    pub endorsements: Vec<Endorsement>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct CommitReply {
+    /// The parts whose saves are not on record.
+    pub refused: Vec<PartId>,
+    /// The batch's holders that this leader doesn't know to be members. It records no batch that lists one.
+    pub strangers: Vec<PeerId>,
+}
+
+/// Owner or reader to another replica than the leader's: are these the saved ones, or the ones just before?
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckSaves {
+    pub council: u16,
+    pub generation: u32,
+    pub saves: Vec<SaveToCheck>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SaveToCheck {
+    pub part: PartId,
+    pub digest: Option<Digest>,
+    /// The epoch and the serial that the record must have reached, since a repair has the digest of the save before it.
+    pub reached: (u32, u32),
+    /// What a reader was told that the save's version is. It will refuse all below that, so it must not be too high.
+    pub version: Option<Version>,
+}
