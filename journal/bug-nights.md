@@ -10,7 +10,7 @@ skipped. A swarm that is off at midnight UTC has only stand-ins for its daily an
 **Cause.** A stand-in was only a rule of thinning, and each council applied it to its own share.
 
 **Fix.** In a run whose tiers are all slower than an hour, the full hours are ids for stand-ins, and one is taken only if a review has left it wanting. A stand-in
-keeps its room for as long as the snapshot that it replaces would have. A council also keeps the first that *every* council has filled (`snapshots/rules.rs`).
+keeps its room for as long as the snapshot that it replaces would have. A council also keeps the first that *every* council has filled (`snapshot_planner/rules.rs`).
 
 **Tests.** Each failed without its fix: `a_swarm_that_is_off_every_night_has_a_snapshot_of_each_day`, `a_stand_in_is_not_dropped_to_make_room_for_an_ordered_snapshot` and
 `every_council_keeps_the_same_stand_in_when_only_one_has_skipped_a_snapshot`.

@@ -13,7 +13,7 @@ These were known from reading the code. Each now has a test that failed before i
 | called themselves DHT servers | They entered routing tables. | A pure client is a guest whatever it says. |
 | asked for relays, 70 of them | A host behind a router got none. | A member has at most four of a relay's 64 places. |
 
-The tests are in `custody/src/hostile/guests.rs`, `node/tests/peers/pure_clients.rs` and `relays.rs`.
+The tests are in `custody/tests/hostile/guests.rs`, `node/tests/peers/pure_clients.rs` and `relays.rs`.
 
 **Cost.** A member's node and its Python trainers have one share of a busy host between them.
 

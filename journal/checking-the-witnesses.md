@@ -6,7 +6,7 @@ a real swarm of an earlier release can't start under it, or the simulator excuse
 ## The model check
 
 The design came with a model that had its own copy of the rules. That shows that *some* rules are safe, and the built ones differ in two ways: a witness that refuses an offer
-still stops signing for earlier eras, and it promises one offer an era. So `witness/model_check` calls the product's `WitnessRecord`, `WitnessList` and `Electorate`.
+still stops signing for earlier eras, and it promises one offer an era. So `tests/unit/witness_model_check` calls the product's `WitnessRecord`, `WitnessList` and `Electorate`.
 Those hold vectors and hash each offer, which is too heavy to copy for each state. A state has small numbers for them instead, and each answer is worked out once.
 
 | members, first list, unreliable | eras tried | entries | states |

@@ -54,7 +54,7 @@ a founder now takes the organiser's confirmation, as a lone one does.
 ## Can an upgrade pass over a save? (run 97028)
 
 Not with the two forgetful disks of that run. `ba5fea5` called a version saved once five of nine voters had synced its entry. An upgrade needs seven promises, and a voter
-refuses a log that ends before its own. Five and seven share three voters, of whom one remembers. A unit test in `witness/tests.rs` tries that rule for 2 to 13 voters.
+refuses a log that ends before its own. Five and seven share three voters, of whom one remembers. A unit test in `tests/unit/witness.rs` tries that rule for 2 to 13 voters.
 
 The same test shows that an entry on four disks is passed over if two of them forget. No such entry was ever called saved, but `export --from-folders`
 takes it. That fits the run, whose folders are gone. It also means that the check's floor, the export of the seven sound folders, can still be too high.

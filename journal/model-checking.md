@@ -12,7 +12,7 @@ had missed four of the six safeguards when we took them out. Someone who had wri
 
 ## The model
 
-It is in `crates/node/custody/src/consensus/tests/model_check`. A voter can stand for election, vote, append any prefix
+It is in `crates/node/custody/tests/unit/consensus/model_check`. A voter can stand for election, vote, append any prefix
 of a leader's log, and restart with its own disk, a stale one or an empty one. A leader's messages may arrive after it
 has gone. Two properties must always hold: a term has one leader, and a leader has every entry that an earlier one
 commits, however late.

@@ -38,6 +38,7 @@ mod holder;
 mod host;
 #[cfg(test)]
 #[allow(dead_code, reason = "it borrows the stories' swarm")]
+#[path = "../tests/hostile/mod.rs"]
 mod hostile;
 mod import;
 mod limits;

@@ -40,6 +40,7 @@ mod probation;
 mod quorum;
 mod raft_node;
 #[cfg(test)]
+#[path = "../../tests/unit/consensus/mod.rs"]
 mod tests;
 
 use hivemesh_ids::PeerId;

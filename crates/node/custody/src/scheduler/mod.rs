@@ -28,6 +28,7 @@ mod shares;
 mod spares;
 mod stagnation;
 #[cfg(test)]
+#[path = "../../tests/unit/scheduler/mod.rs"]
 mod tests;
 mod voter_planner;
 mod voter_rank;

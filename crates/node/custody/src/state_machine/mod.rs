@@ -12,6 +12,7 @@ mod retired;
 mod running_time;
 mod signed;
 #[cfg(test)]
+#[path = "../../tests/unit/state_machine.rs"]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -9,10 +9,12 @@
 pub mod list;
 pub mod mark;
 #[cfg(test)]
+#[path = "../../tests/unit/witness_model_check/mod.rs"]
 mod model_check;
 pub mod record;
 pub mod restart;
 #[cfg(test)]
+#[path = "../../tests/unit/witness.rs"]
 mod tests;
 
 pub use list::{Electorate, WitnessList};

@@ -1,12 +1,12 @@
-//! Members that send what no honest one would. These stories need the wire's types, so they live here.
+//! Members that send what no honest one would. These stories need the wire's types, so the library includes them.
 
 mod bytes;
 mod census;
-#[path = "../../tests/stories/checker.rs"]
+#[path = "../stories/checker.rs"]
 mod checker;
 mod claims;
 mod coup;
-#[path = "../../tests/stories/fake_host.rs"]
+#[path = "../stories/fake_host.rs"]
 mod fake_host;
 mod give_up;
 mod guests;
@@ -20,6 +20,6 @@ mod omissions;
 mod restart;
 mod signers;
 mod snapshots;
-#[path = "../../tests/stories/swarm.rs"]
+#[path = "../stories/swarm.rs"]
 mod swarm;
 mod witnesses;
