@@ -27,8 +27,18 @@ has such a one, the offer says so, and no mark of the old era is doubted.
 
 The leader's sync now begins with the first reply, and so may delay a mark where its own signature is needed. That was not timed.
 
+### A holder that never signed
+
+That left out every holder that is no witness, which in a large swarm is most. Its disk was exactly as after an ordinary blackout, so it dropped its copy.
+
+| option | why not, or why |
+| --- | --- |
+| Keep every attempt that the last restart cut short, with no warning | Judged on paper. Each blackout would leave copies that nobody is told of, and their holders could not `leave`. |
+| Have the owner tell its holders of each confirmation | Judged on paper. It adds three calls and syncs to every save. |
+| **Name the last confirmed mark in each poll, and have a member that has not signed so far write it down** | Chosen. It adds about 8 bytes to a poll, and a sync every 2 s on members that are no witnesses. An honest leader raises no false alarm, since no restart passes over a confirmed mark. |
+
 Two cases remain, and are in [the limits](../docs/limits.md#old-disks). After a blackout, a mark that reached only members who miss the restart still warns falsely. And a
-holder that never signed the mark drops its copy, since its disk is exactly as after an ordinary blackout.
+holder that goes off between the confirmation and its next poll drops its copy.
 
 ## `give-up --all` wrote no `lost` line
 

@@ -24,5 +24,8 @@ for as long again as they were missing, up to 9.5 s, and is polled meanwhile.
 | Give the part back in a later epoch, from the owner's live weights | The heir is confirmed within a second or two of the heal, so the two race, and one of them loses steps anyway. |
 | Always wait 9.5 s after a lack of witnesses | A new leader lacks them for a moment while it connects, and would fail over that much later. |
 
+**What it broke.** A part whose holders were all away used to go to an heir, who waited for them. Now it stays with its silent owner, and after two minutes followers took that for neglect
+and unseated the leader. One old story happened to ask for `status` during that election. A follower now counts a part as neglected only if one of its holders answers.
+
 **What is left.** An owner that a working council has missed for about 4 s more than it has missed the others is still deposed. That is an ordinary failover, even if the council
 stalls, or the owner returns, before the heir has begun.

@@ -4,7 +4,7 @@
 [the last check](outside-check-of-witnesses.md). Do real processes still keep [the promises](../check/PROMISES.md)? The check's author wrote none of that code.
 
 **The answer.** No run lost a confirmed save, or showed a fork, a version with two sets of weights, a version that fell, or a gradient that counted twice. Both upgrades held, and slow hosts now learn from their rows.
-But **a partition that healed threw away 100 s of running owners' work** (98011), which is open. Eight of the twelve stories broke a promise of time, on a machine too crowded to say whose fault that was.
+But **a partition that healed threw away 100 s of running owners' work** (98011). Eight of the twelve stories broke a promise of time, on a machine too crowded to say whose fault that was.
 
 ## How
 
@@ -47,7 +47,7 @@ In 98011 the leader and four voters were cut off for 102 s. The other seven memb
 Within about 12 s, 43 parts of those seven owners had gone from epoch 1 to epoch 3, beginning at their last saves. One fell from step 63 to step 26 on the same host, and each lost 24 to 70 steps. None of those steps had been confirmed as saved.
 
 The likely cause is the [heirs](outside-check-of-witnesses.md#heirs-that-never-began) that such a leader names before it counts as stalled. With 14 members the other side restarts, which voids them (97050). With 12 it can't,
-so they would be confirmed once the witnesses are back, though the owners are alive. That is from the record alone, and was not traced in the code. It is not mended, and has no test yet.
+so they would be confirmed once the witnesses are back, though the owners are alive. That is from the record alone, and was not traced in the code. It has [since been mended](healed-partitions.md).
 
 ### The check asked for a shard too many
 
