@@ -17,6 +17,8 @@ for as long again as they were missing, up to 9.5 s, and is polled meanwhile.
 | three sides of four | none | none |
 | one part's owner and holders | 4 of 4 | none, of that part |
 
+The outside check's story was played again on real processes, with the same seed. It broke no promise, and no owner lost a step.
+
 | option, judged on paper | why not |
 | --- | --- |
 | Count a leader as stalled sooner than it finds members dead | Slow disks would stall councils. And at the heal the first to return end the stall, while the rest still look dead. |
