@@ -1,6 +1,6 @@
 # Where a step's time goes
 
-**Decision.** Steps are spaced so that they seldom queue for the processor. While the model is young, a backward round waits only for
+**Decision.** Steps are spaced so that they seldom queue for the processor. While a model of several rounds is young, a backward round waits only for
 its nearer hosts. A round is handed to the network layer whole, and the client's pacer is gone. Together with
 stages on several cores and `nemotron_h`, a step of the stand-in takes 16.5 s where it took 24.5.
 **Halving a young model's sequences lost,** though it gave the shortest steps.
@@ -20,6 +20,8 @@ cores at a scale of 8, in one run each. Unfinished steps add up to a tenth. The 
 | **the median step** | **24.5** | **16.5** | **9** |
 | useful tokens/s a node, from 60 s | 28.5 | 65.6 | |
 | useful share of the tokens that were begun | 62% | 91% | |
+
+A second seed, for 240 s, gave a step of 16.5 s, 56.1 tokens/s and 85% useful. Those shares count the last, unfinished steps as waste. Of the rows whose calls ended, 95% and 90% succeeded both ways.
 
 A shard's turnaround, from its owner's answer to a pull until the push arrives, was 17 s at the median. `HIVEMESH_LOG=hivemesh_net::calls=trace`
 follows each message. Before these changes, the answered ones took this long beside a round trip of 0.57 s (0.90 at p90):
@@ -66,11 +68,13 @@ other path. A sample keeps that path. Every expert still gets its own gradient, 
 | `home`, calm, 20 simulated nodes, seed 1 | useful tokens/s | step, s | saved bits per byte at 60 s |
 | --- | --- | --- | --- |
 | before | 26,627 | 2.31 | 2.273 |
-| W | 26,673 | 2.31 | 2.274 |
+| **W** | 26,673 | 2.31 | 2.274 |
 | W and N, with the sample scaled up to stand for all rows | 29,687 | 1.84 | 2.272 |
-| **W and N, unscaled** | 29,863 | 1.88 | 2.264 |
+| W and N, unscaled | 29,863 | 1.88 | 2.264 |
 
-So on `tiny` the sample costs most of what the shorter step gains. We can't measure what a month of it would do. It therefore ends after 800 optimizer
+On `hot` (calm, 16 nodes, 30 s), W ended at 2.729 and 2.691 on two seeds, and with N at 2.731 and 2.791. Before W, the first seed gave 2.701.
+So **a model of one round doesn't use N.** Deeper models use it unscaled, since it takes about 3 s off their steps. Its own effect on
+their loss has not been measured on real nodes, and we can't measure what a month of it would do. It therefore ends after 800 optimizer
 steps of the trunk, or about 40 minutes of `loom`, and **steps then grow by 2 to 3 s,** by our estimate.
 
 ## On real nodes
@@ -108,4 +112,6 @@ over a thousand it now begins after 3.5 s and not 15.1.
 - The rates of bytes and of messages now share a controller, which names what is full. But pacing has as many constants as before, and a host's
   refusal doesn't say whether its processor or its uplink was full.
 - Some real trainer gave some shard no gradient for nearly the whole run. The limit on pushes is the suspect, and it has not been traced.
+- **No trainer fills 500 Mbps.** Steps on a graphics card may now overlap by the dozen, but that gained nothing in `gaming-stand-in`, with a card assumed to be 300 times
+  a core: 152 tokens/s against 163. Its busiest trainer sent 38 Mbps of requests, and the rate of messages set half of all spacings.
 - Deltas are applied on the network's thread, for about a second in each turnaround.

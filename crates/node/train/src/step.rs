@@ -343,8 +343,9 @@ impl<'a> Step<'a> {
         for Gradient { ticket, .. } in calls.iter().flatten() {
             *rows.entry(ticket.host).or_default() += ticket.len / width;
         }
-        let is_young = self.trainer.planner.lock().is_model_young();
-        let near = match is_young {
+        // With one round, the sample costs more than the shorter step gains.
+        let is_sampled = client.spec().rounds > 1 && self.trainer.planner.lock().is_model_young();
+        let near = match is_sampled {
             true => near_hosts::choose(&rows, |host| client.net().round_trip(host)),
             false => rows.keys().copied().collect(),
         };
@@ -360,7 +361,7 @@ impl<'a> Step<'a> {
             rows: calls.iter().map(|call| call.ticket.len / width).collect(),
             hosts: calls.iter().map(|call| Some(call.ticket.host)).collect(),
             began,
-            least_wait: match is_young {
+            least_wait: match is_sampled {
                 true => round::WAIT_MIN,
                 false => round::least_wait(&client, calls.iter().map(|call| call.ticket.part)),
             },
