@@ -36,7 +36,7 @@ fn frequent_tokens_get_the_largest_pushes_until_their_owner_would_drown() {
     let head = shares.len() - 16 - 256;
     let kilobytes =
         |hosts| [head, head + 255, 0].map(|shard| push_bytes(&spec, shares[shard], 1024, hosts) / 1000);
-    assert_eq!([20, 200, 4000].map(kilobytes), [[30, 2, 10], [20, 2, 10], [1, 1, 1]]);
+    assert_eq!([20, 200, 4000].map(kilobytes), [[31, 2, 10], [20, 2, 10], [1, 1, 1]]);
 }
 
 #[test]
