@@ -48,7 +48,13 @@ Take a difference under 0.02 for noise.
 | twice the pushes | B | 4.586 | 4.476 |
 | | D | 5.305 | 5.192 |
 
-@LONG@
+The gains last. This is C from random weights, with only 8 trainers, and a rate that decays to the end:
+
+| | 40 steps | 120 | 200 |
+| --- | --- | --- | --- |
+| before | 5.630 | 4.946 | 4.595 |
+| the head's rate alone | 5.386 | 4.772 | 4.479 |
+| all four | 5.214 | 4.602 | 4.303 |
 
 On 50 real nodes, a build with the first two ended 600 s at 2.084 bits a byte, where one without had 2.203. It also made 102 tokens/s a node against 62, and saved sooner, so their share of that is not known.
 
