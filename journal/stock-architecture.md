@@ -1,8 +1,11 @@
 # An architecture that stock programs load
 
 **Decision.** A run may be a `nemotron_h`, and a new `tiny` run is one: on `home` it reached a loss 3 to 4% later.
-**`loom` keeps the old architecture by default.** At its context of 1,024, small models of bytes needed about 1.5 times
-the tokens in the stock form, and we would pay 10%. The aim had been to reach a loss 1.5 times as soon, and that was missed.
+**So is any model of words:** [fifty real nodes](a-quarter-of-the-loom.md) reached the old form's final loss in 544 s, against 600, in one run of each.
+They made 1.5 times the tokens, since the experts' inputs are half as wide, and each token taught less. The aim had been to reach a loss 1.5 times as soon, and that was missed.
+The larger presets keep the old form on bytes, where small models with a context of 1,024 needed about 1.5 times the tokens in the stock one.
+
+We first kept the old form for words too, on the toy's evidence below. That was wrong: the toy counts tokens, and the swarm's links count bytes.
 
 ## The problem
 
