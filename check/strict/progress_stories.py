@@ -69,7 +69,10 @@ def waking(rig: Rig, sleeps: str = "6,15,34") -> None:
 def absent_shard(rig: Rig, seconds: str = "60") -> None:
     """All of a shard's holders are off while a new trainer joins, which has to borrow that shard."""
     rig.found()
-    shards = (part for part in rig.saves if "trunk" in part)
+    trainers = {node for node in rig.nodes if "--host-only" not in node.flags}
+    shards = [part for part in rig.saves if "trunk" in part and trainers - set(rig.holders(part))]
+    if not shards:
+        raise RuntimeError("no trainer would be left to lend a shard: give more --trainers")
     part = min(shards, key=lambda shard: (sum(bool(node.status["votes"]) for node in rig.holders(shard)), shard))
     holders = _all_away(rig, part)
     (newcomer,) = rig.add(1, 1)
