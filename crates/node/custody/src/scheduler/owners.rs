@@ -164,7 +164,9 @@ impl OwnerPlanner {
         let quiet = ARRIVALS_QUIET + QUIET_PER_MB * expert_mb(self.layout).round() as u32;
         // Until members know how many councils to serve, each is only at its first, so most have yet to arrive.
         let unsure = members.available().filter(|(_, report)| report.councils_served == 0).count();
-        let have_come = self.layout.councils() == 1 || 2 * unsure <= members.available().count();
+        // But a founder whom nobody has joined has nobody to wait for.
+        let is_alone = members.available().all(|(peer, _)| peer == self.me);
+        let have_come = self.layout.councils() == 1 || is_alone || 2 * unsure <= members.available().count();
         if !have_come {
             self.await_arrivals(members);
         }
