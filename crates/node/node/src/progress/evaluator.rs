@@ -16,6 +16,8 @@ use crate::Node;
 const BATCH_TOKENS: usize = 1024;
 /// A model counts as whole with this share of its experts. In a large swarm some are always between owners.
 const WHOLE_SHARE: f32 = 0.9;
+/// For this long after it learns of a rollback, a scorer gives no loss. Even a toy's parts take up to 17 s to go back.
+const ROLLBACK_SETTLES_S: u64 = 20;
 
 /// Sequences from all over the held-out text. Every scorer takes the same ones at every turn, so that points
 /// differ by the model alone.
@@ -69,11 +71,13 @@ impl Evaluator {
         let (world, every_s) = (self.node.net().world(), self.curve.validation.every_s);
         let (mut eval_sets, mut tokens_before) = (Vec::new(), None);
         let last_rollback = || self.node.orders(OrderSet::snapshot_orders).rollback_number();
-        let mut rollback_before = last_rollback();
+        let (mut rollback, mut settled_from) = (last_rollback(), 0);
         loop {
             let interval = self.curve.interval() + 1;
             world.sleep(Duration::from_secs(interval * every_s).saturating_sub(self.curve.unix_time())).await;
-            let settled_rollback = std::mem::replace(&mut rollback_before, last_rollback());
+            if std::mem::replace(&mut rollback, last_rollback()) != rollback {
+                settled_from = interval + ROLLBACK_SETTLES_S.div_ceil(every_s);
+            }
             let Some(tokens) = self.node.counted_tokens() else { continue };
             // A swarm at rest has nothing new to score, once its curve shows where it stopped.
             let progress = self.node.progress();
@@ -88,8 +92,9 @@ impl Evaluator {
             world.meter().count("scores", "", 1);
             let (baseline, was_whole) = (self.node.orders(OrderSet::baseline), self.is_whole());
             // While parts go back, the mixture of old and new ones scores worse than either.
-            let loss = self.loss(&mut eval_sets).await.filter(|_| last_rollback() == settled_rollback);
-            let (loss, source_bits) = loss.unzip();
+            let loss = self.loss(&mut eval_sets).await;
+            let is_settled = interval >= settled_from && last_rollback() == rollback;
+            let (loss, source_bits) = loss.filter(|_| is_settled).unzip();
             let figures = self.figures(source_bits.filter(|all| all.len() > 1).unwrap_or_default());
             let details = Some(Details { baseline, is_whole: was_whole && self.is_whole(), figures });
             let tokens = tokens.midpoint(self.node.counted_tokens().unwrap_or(tokens));
