@@ -3,7 +3,7 @@
 from unittest.mock import patch
 
 from strict.judge import doubts, judged
-from test_strict import OTHER, PART, Record
+from test_strict import OTHER, OUTPUT, PART, Record
 
 
 class Clients(Record):
@@ -43,6 +43,30 @@ class Clients(Record):
         self.assertNotIn("homelinks fell behind", doubts(judged(self.events)))
         self.add("lag", 119, late_packets=2, overrun_packets=0, delivered_packets=100)
         self.assertIn("homelinks fell behind", doubts(judged(self.events)))
+
+    def test_a_cut_that_is_never_mended_is_no_pass(self):
+        before = set(doubts(judged(self.events)))
+        self.add("fault", 50, "c", kind="cut")
+        self.assertEqual(len(set(doubts(judged(self.events))) - before), 1)
+        self.add("fault", 60, "c", kind="mended")
+        self.assertEqual(set(doubts(judged(self.events))), before)
+
+    def test_a_client_hangs_though_its_machine_stays_up(self):
+        self.add("begin", 1)
+        self.breaks("P19")
+        self.add("fault", 50, kind="down")
+        self.breaks()
+
+    def test_a_rollback_misses_a_part_goes_too_far_is_late_or_gives_other_weights(self):
+        self.export(12, {PART: [0, 1, 5]}, snapshot="1", experts={PART: {"version": [0, 1, 5], "output": OUTPUT}})
+        self.call("saved", 40, [0, 2, 50])
+        self.add("way_back", 50, t0=45, code=0, snapshot="1")
+        self.breaks("P39")
+        restored = self.call("forward", 55, [0, 3, 5])
+        self.breaks()
+        for wrong in ({"version": [0, 3, 4]}, {"t0": 170, "t": 171}, {"output": OTHER}):
+            with self.subTest(wrong), patch.dict(restored, wrong):
+                self.breaks("P39")
 
     def test_the_folders_give_less_than_the_swarm_or_are_changed(self):
         self.add("exported", 110, t0=105, code=0, folder="model", versions={PART: [0, 2, 6]})
@@ -105,6 +129,14 @@ class Progress(Record):
         self.add("quiet", 119, t0=21, hosts=[])
         self.add("exported", 130, t0=125, code=0, folder="model", versions={PART: [0, 2, 5]})
         self.breaks("P9")
+
+    def test_only_large_parts_have_over_a_minute_to_reach_the_last_export(self):
+        self.make_an_unsaved_step()
+        self.add("quiet", 119, t0=55, hosts=[])
+        export = self.add("exported", 130, t0=125, code=0, folder="model", versions={PART: [0, 2, 5]})
+        self.breaks("P9")
+        export["expert_bytes"] = 2_900_000
+        self.breaks()
 
     def test_work_stays_unsaved_amid_faults_that_spare_a_majority(self):
         self.make_an_unsaved_step()

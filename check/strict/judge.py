@@ -12,7 +12,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from strict import client_rules, keeping_rules, plug_rules, progress_rules, telling_rules, witness_rules
+from strict import client_rules, keeping_rules, plug_rules, progress_rules, rollback_rules, telling_rules, witness_rules
 from strict.events import group, highest
 
 ENDS = {
@@ -438,6 +438,9 @@ def read(folder):
         for e in (json.loads(line) for line in path.read_text().split("\n")[:-1] if line.strip("\0 ")):
             if e["ev"] == "exported" and e["code"] == 0:
                 e["versions"] = json.loads(Path(path.parent, e["folder"], "versions.json").read_text())
+                config = json.loads(Path(path.parent, e["folder"], "config.json").read_text())
+                config = config.get("hivemesh", config)
+                e["expert_bytes"] = 2 * config["expert_width"] * config["expert_hidden"]
             events.append(e)
     return events
 
@@ -446,7 +449,15 @@ def judged(events, slack_s=0.05):
     judge = Judge(events, slack_s)
     for rule in (judge.saves, judge.versions, judge.calls, judge.gradients, judge.joins, judge.taking, judge.nodes):
         rule()
-    for module in (client_rules, keeping_rules, telling_rules, plug_rules, witness_rules, progress_rules):
+    for module in (
+        client_rules,
+        keeping_rules,
+        telling_rules,
+        plug_rules,
+        witness_rules,
+        progress_rules,
+        rollback_rules,
+    ):
         for rule in module.ALL:
             rule(judge)
     return judge
@@ -458,6 +469,9 @@ def doubts(judge):
     saves = {(e["part"], *e["version"]) for e in judge.saveds}
     if judge.notes[NEVER_THREE] > SHORT_SHARE_MAX * len(saves):
         found.append("too many saves were never seen with 3 holders")
+    for host, spells in judge.spells.items():
+        if any(kind == "cut" and end == math.inf for kind, _, end in spells):
+            found.append(f"{host} has a cut that was never mended, which excuses it from then on")
     for e in judge.ev["lag"]:
         if e["late_packets"] + e["overrun_packets"] > LATE_SHARE_MAX * e["delivered_packets"]:
             found.append("homelinks fell behind")

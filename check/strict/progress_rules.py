@@ -8,6 +8,8 @@ from verdict import JOIN_S
 
 #: What `docs/custody.md` says of the largest parts.
 UNSAVED_S_MAX = 85
+#: At 8 bits a weight. Full-size experts have 2.9 MB.
+LARGE_EXPERT_BYTES = 2_000_000
 #: Once the faults are over, training, saving and downloads all work within this time.
 WORKS_WITHIN_S = 60
 #: "An order spreads in seconds", and a step that had begun may end.
@@ -67,10 +69,16 @@ def _could_save(judge: Any, owner: str, t0: float, t1: float) -> bool:
     return owner in well and min(map(votes.count, councils), default=0) >= MAJORITY_MAX
 
 
+def _due_t(export: Event) -> float:
+    """Work from before this time must be in an export that follows a quiet time. One of large parts takes minutes."""
+    is_large = export.get("expert_bytes", 0) >= LARGE_EXPERT_BYTES
+    return float(export["t0"] - UNSAVED_S_MAX if is_large else export["t"] - WORKS_WITHIN_S)
+
+
 def unsaved_work(judge: Any) -> None:
     """A step that an owner has shown is in the last save, and in an export, 85 s later."""
     exported = [
-        {"part": part, "version": version, "t0": e["t0"]}
+        {"part": part, "version": version, "t0": e["t0"], "due_t": _due_t(e)}
         for e in judge.ev["exported"]
         for part, version in e.get("versions", {}).items()
     ]
@@ -84,7 +92,7 @@ def unsaved_work(judge: Any) -> None:
             judge.checked["P9"] += bool(old)
     for quiet in judge.ev["quiet"]:
         for e in (e for e in exported if e["t0"] > quiet["t"]):
-            if due := [c for c in judge.claims[e["part"]] if quiet["t0"] < c["t"] < quiet["t"] - UNSAVED_S_MAX]:
+            if due := [c for c in judge.claims[e["part"]] if quiet["t0"] < c["t"] < min(quiet["t"], e["due_t"])]:
                 judge.need("P9", e["version"][2] >= due[-1]["version"][2], "saving didn't resume", due[-1], e)
 
 
@@ -130,4 +138,12 @@ def waking(judge: Any) -> None:
                 judge.need("P26", e["answered"] and e["answered"] <= t1, "an owner that woke wasn't reached in 10 s", e)
 
 
-ALL = (all_is_well, unsaved_work, saved_counts, training, one_start, waking)
+def clients_finish(judge: Any) -> None:
+    """A client that hangs or dies writes nothing that another rule could object to."""
+    finished = {e["by"] for e in judge.ev["sweep"]}
+    for e in judge.ev["begin"]:
+        holds = e["by"] in finished or "down" in judge.faults_on(e["host"], e["t"], float("inf"))
+        judge.need("P19", holds, "a client never finished", e)
+
+
+ALL = (clients_finish, all_is_well, unsaved_work, saved_counts, training, one_start, waking)
