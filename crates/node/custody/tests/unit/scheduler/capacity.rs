@@ -133,6 +133,24 @@ fn a_burst_of_losses_costs_no_expert_and_a_host_that_is_in_time_again_gets_its_s
 }
 
 #[test]
+fn usual_stragglers_never_cost_a_host_an_expert() {
+    let mut harness = Harness::formed(4, 24, 0, 2000);
+    harness.drop_percent([0, 0, 0, 10]);
+    harness.run(10 * MINUTE);
+    assert_eq!(harness.moves(), 0);
+}
+
+#[test]
+fn good_moments_dont_save_the_experts_of_a_host_that_mostly_drops_too_many() {
+    let mut harness = Harness::formed(4, 24, 0, 2000);
+    for (percent, seconds) in [(50, 12), (0, 8)].repeat(4) {
+        harness.drop_percent([0, 0, 0, percent]);
+        harness.run(Duration::from_secs(seconds));
+    }
+    assert!(harness.counts(false)[3] <= 3, "{:?}", harness.counts(false));
+}
+
+#[test]
 fn a_host_that_is_still_near_the_limit_with_fewer_experts_loses_the_rest() {
     let mut harness = Harness::formed(4, 24, 0, 2000);
     for (percent, experts) in [(20, 3), (8, 0)] {
