@@ -50,3 +50,10 @@ the run had ended, an earlier snapshot was still called the best, because the la
 
 The quarter, the half bit and the five readings are guesses. The worst rise that we have seen in a healthy run is
 [13%, under overload](the-held-out-curve.md#a-busy-swarm-looked-like-a-bad-model). A loss that is not a number gives no score, and so stops nothing.
+
+## Where it goes wrong
+
+- **A healthy run came near to being stopped.** `tiny` trained on a dictionary and on Rust, until `order mix` left the Rust out. The held-out loss went from
+  2.30 to 3.05 bits, which is a third more. It went on training, probably because the first score that named the order was already 2.54.
+- **A run that is down to one trainer has no readings,** but on that trainer, so `snapshots` calls an old snapshot the best. To believe one scorer would let a liar
+  date the best after a ruin, and the true best would then expire. The test is `known_bug_the_best_snapshot_follows_a_run_that_is_down_to_one_trainer`.
