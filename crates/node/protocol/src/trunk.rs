@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::calls::MESSAGE_BYTES_MAX;
 
 /// The deltas of all shards together. Every trainer takes in all of them and the average owner sends as
-/// much, so this must suit the slowest link: it is half of 10 Mbps.
+/// much, so this must suit the slowest link: it is a quarter of 10 Mbps.
 pub fn delta_bytes_per_s() -> f64 {
-    scaled(600_000.0)
+    scaled(300_000.0)
 }
 
 /// The deltas of a shard this small would save a few packets at most.
