@@ -7,12 +7,12 @@ use hivemesh_model::{Footprint, ModelSpec};
 
 /// The share of a link's narrower direction that a node fills.
 const LINK_SHARE: f64 = 0.75;
-/// The same for the cores that it may use.
-const PROCESSOR_SHARE: f64 = 0.65;
+/// The share of its cores that arithmetic gets. The rest is for messages, or idle between bursts.
+const PROCESSOR_SHARE: f64 = 0.5;
 /// The share of tokens whose gradients the experts apply.
-const USEFUL_SHARE: f64 = 0.8;
+const USEFUL_SHARE: f64 = 0.9;
 /// Headers, parity, acknowledgements and resends multiply a message's bytes by this.
-const WIRE_OVERHEAD: f64 = 1.25;
+const WIRE_OVERHEAD: f64 = 1.2;
 /// What a call's four messages take beside its rows.
 const CALL_BYTES: f64 = 300.0;
 /// The DHT and the councils.
@@ -20,16 +20,16 @@ const UPKEEP_BYTES_PER_S: f64 = 40_000.0;
 /// The trunk's deltas take this for each weight, up to their allowance.
 const DELTA_BYTES_PER_WEIGHT_S: f64 = 0.5;
 /// The copies of an expert's saves take this for each weight.
-const SAVE_BYTES_PER_WEIGHT_S: f64 = 0.006;
+const SAVE_BYTES_PER_WEIGHT_S: f64 = 0.0053;
 /// Deltas and saves become rarer before they leave calls less than this share.
 const CALLS_SHARE_MIN: f64 = 0.15;
 /// One core's seconds for each weight: of the trunk for a token, and of an expert for a call, a row and a step.
-const TRUNK_S: f64 = 52e-12;
-const CALL_S: f64 = 370e-12;
-const ROW_S: f64 = 46e-12;
-const STEP_S: f64 = 50e-9;
+const TRUNK_S: f64 = 24e-12;
+const CALL_S: f64 = 230e-12;
+const ROW_S: f64 = 29e-12;
+const STEP_S: f64 = 28e-9;
 /// The time between an expert's steps.
-const STEP_INTERVAL_S: f64 = 15.0;
+const STEP_INTERVAL_S: f64 = 6.5;
 
 #[derive(Clone, Debug)]
 pub struct Volunteers {
