@@ -11,7 +11,7 @@ use hivemesh_ids::stand_in::scaled;
 use super::PartOwner;
 use super::draft::Draft;
 use super::setback::Hindrance;
-use crate::limits::{BUNDLE_BYTES_MAX, COPIES_MIN, TRANSFER_BYTES_PER_S_MIN};
+use crate::limits::{BUNDLE_BYTES_MAX, COPIES, COPIES_MIN, TRANSFER_BYTES_PER_S_MIN};
 use crate::receipt::{StorageReceipt, Voucher};
 use crate::retrieve::transfer_time;
 use crate::wire::{CopyOffer, StoreCopies, StoreReply};
@@ -56,12 +56,15 @@ impl PartOwner {
         let resent_bytes: usize = resent.map(|draft| draft.copy.checkpoint.bytes.len()).sum();
         let is_sparing =
             resent_bytes as u64 > context.directory.net.uplink_bytes_per_s() * SPARING_FROM.as_secs();
-        // A collapsed link hands over by deltas alone, if those make three copies. The heir makes the rest.
+        // A collapsed link hands over by deltas alone, if those make three copies. The heir makes the rest. Its shards are
+        // about to go, so their other saves make do with four, or the handover would wait behind whole checkpoints.
         let was_slow = context.link.lock().is_slow();
         let is_worth_asking = |draft: &Draft, peer| {
             let has_base = |&&peer: &&PeerId| draft.extra_bytes_for(peer) == 0;
-            let is_hurried = was_slow && !may_give_way && !draft.is_urgent;
-            !is_hurried || has_base(&&peer) || candidates.iter().filter(has_base).count() < COPIES_MIN
+            let is_hurried =
+                was_slow && !draft.is_urgent && (!may_give_way || context.layout.is_shard(draft.part()));
+            let enough = if may_give_way { COPIES } else { COPIES_MIN };
+            !is_hurried || has_base(&&peer) || candidates.iter().filter(has_base).count() < enough
         };
         let mut unsent = plan_transfers(drafts, &candidates, is_worth_asking, |draft| {
             match is_sparing && draft.is_resent && draft.is_urgent {
