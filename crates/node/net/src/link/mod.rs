@@ -205,11 +205,19 @@ impl Link {
 /// Rates.
 impl Link {
     /// Feeds one connection's acknowledgements to the estimators. A delay above its minimum RTT is taken for queueing.
-    pub fn on_acks(&mut self, now: Instant, connection: ConnectionNumber, report: &AckReport, rtt: &Rtt) {
+    pub fn on_acks(
+        &mut self,
+        now: Instant,
+        connection: ConnectionNumber,
+        report: &AckReport,
+        rtt: &Rtt,
+        is_relayed: bool,
+    ) {
         let Some(newest) = report.newest() else { return };
         let queued = |sent: Instant| (now - sent).saturating_sub(rtt.min());
+        let direct = (!is_relayed).then_some(connection);
         for &(sent, bytes) in &report.acked {
-            self.up.acked(now, sent, bytes, rtt.min_error().map(|error| queued(sent) + error));
+            self.up.acked(now, sent, bytes, rtt.min_error().map(|error| queued(sent) + error), direct);
         }
         self.down.acked(now, connection, queued(newest));
         self.standing_queue.acked(now, connection, now - newest - rtt.base());

@@ -2,7 +2,10 @@
 //!
 //! Calls come in bursts. On such a link each burst queues in the router, and none passes faster than the link.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use crate::handles::ConnectionNumber;
 
 /// A packet has overrun the link if it queued for this much longer than the estimate explains.
 pub const OVERRUN_QUEUE: Duration = Duration::from_millis(40);
@@ -12,6 +15,22 @@ const OVERRUN_SHARE_MIN: f64 = 0.2;
 const EVIDENCE_SECONDS: u32 = 6;
 /// A burst's rate is a lower bound, so one that is nearer to the estimate than this says nothing against it.
 const FOUND_SHARE_MAX: f64 = 0.8;
+/// If more than this share of the bytes that queued were for one peer, the queue may be in that peer's link.
+const ONE_PEER_SHARE_MAX: f64 = 0.8;
+/// The same for relays. It is lower, since a relay's own acknowledgements wait behind what it passes on for us.
+const RELAYED_SHARE_MAX: f64 = 0.3;
+
+/// Takes the bytes that queued, each with its connection unless that is relayed. Returns their sum, or 0 if the queue
+/// may be in another link than ours.
+pub fn own_overrun_bytes(queued: impl IntoIterator<Item = (Option<ConnectionNumber>, usize)>) -> usize {
+    let mut by_path = BTreeMap::<_, usize>::new();
+    queued.into_iter().for_each(|(direct, bytes)| *by_path.entry(direct).or_default() += bytes);
+    let all: usize = by_path.values().sum();
+    let may_be_elsewhere = by_path.into_iter().any(|(direct, bytes)| {
+        bytes as f64 > all as f64 * if direct.is_some() { ONE_PEER_SHARE_MAX } else { RELAYED_SHARE_MAX }
+    });
+    if may_be_elsewhere { 0 } else { all }
+}
 
 #[derive(Default)]
 pub struct BurstRate {
@@ -51,4 +70,16 @@ fn bursts_that_keep_queueing_show_the_rate_and_one_fast_burst_clears_the_link() 
     assert_eq!(after(60, 1.8e6, 0.5), None, "the queue was a peer's");
     assert_eq!([after(5, 4e5, 0.5), after(1, 4.2e5, 0.5)], [None, Some(4.2e5)]);
     assert_eq!(after(1, 1.8e6, 0.0), None);
+}
+
+#[test]
+fn a_queue_is_ours_only_if_several_direct_peers_show_it() {
+    let own = |one, other, relayed| {
+        own_overrun_bytes([
+            (Some(ConnectionNumber(1)), one),
+            (Some(ConnectionNumber(2)), other),
+            (None, relayed),
+        ])
+    };
+    assert_eq!([own(50, 30, 20), own(95, 5, 0), own(30, 30, 40)], [100, 0, 0]);
 }

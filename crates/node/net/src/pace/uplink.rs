@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use hivemesh_ids::stand_in::scaled;
 
 use super::affected::AffectedConnections;
-use super::burst_rate::{BurstRate, OVERRUN_QUEUE};
+use super::burst_rate::{BurstRate, OVERRUN_QUEUE, own_overrun_bytes};
 use super::estimate::RateEstimate;
 use super::{LeakyBucket, Witnesses, time_for};
 use crate::handles::ConnectionNumber;
@@ -65,6 +65,8 @@ struct SendSlot {
     /// Some were acknowledged on a connection whose minimum RTT isn't known, so `passed` is no bound.
     untimed: bool,
     least_queued: Option<Duration>,
+    /// The first connection without a relay on which any of it was acknowledged.
+    direct: Option<ConnectionNumber>,
     /// More was waiting than the estimate allowed.
     backlogged: bool,
 }
@@ -137,8 +139,16 @@ impl Uplink {
         }
     }
 
-    /// `queued` is how much longer than its connection's shortest round trip the packet took.
-    pub fn acked(&mut self, now: Instant, sent: Instant, quic_bytes: usize, queued: Option<Duration>) {
+    /// `queued` is how much longer than its connection's shortest round trip the packet took. `direct` is that connection,
+    /// unless it goes through a relay.
+    pub fn acked(
+        &mut self,
+        now: Instant,
+        sent: Instant,
+        quic_bytes: usize,
+        queued: Option<Duration>,
+        direct: Option<ConnectionNumber>,
+    ) {
         let (number, current) = (self.number(sent), self.number(now));
         let slot = &mut self.slots[(number % SLOTS) as usize];
         if slot.number == number {
@@ -146,6 +156,7 @@ impl Uplink {
             let left = queued.map(|queued| sent + queued);
             slot.reached = slot.reached.into_iter().chain(left).min();
             slot.passed = slot.passed.max(left);
+            slot.direct = slot.direct.or(direct);
             slot.untimed |= left.is_none();
             slot.least_queued = slot.least_queued.into_iter().chain(queued).min();
         }
@@ -182,7 +193,8 @@ impl Uplink {
         // Each sign has other causes: a busy processor, a dead peer. Two together seldom do.
         let saturated = [backlogged, standing, lossy].into_iter().filter(|sign| *sign).count() >= 2;
         let overrun = second().filter(|slot| slot.least_queued > Some(slot.queue + OVERRUN_QUEUE));
-        let overrun_share = overrun.map(|slot| slot.tracked).sum::<usize>() as f64 / tracked as f64;
+        let overrun_share =
+            own_overrun_bytes(overrun.map(|slot| (slot.direct, slot.tracked))) as f64 / tracked as f64;
         let carried = self.best_bound(first, first + SLOTS_A_SECOND);
         self.bursts.note(carried, if witnesses.is_one_caller { 0.0 } else { overrun_share }, self.rate());
         if !saturated {

@@ -99,7 +99,7 @@ impl Transport {
             connection.path.unacked_since = None;
             connection.path.rtt.sample(self.now, self.now - newest, self.link.up.queue_at(newest));
             report.acked.iter().for_each(|&(sent, bytes)| connection.sending.tails.on_ack(sent, bytes));
-            self.link.on_acks(self.now, number, report, connection.rtt());
+            self.link.on_acks(self.now, number, report, connection.rtt(), connection.is_relayed());
             let queued = (self.now - newest).saturating_sub(connection.rtt().min());
             connection.transfers.choke.acked(self.now, queued);
             self.online.on_ack(self.now, newest);
