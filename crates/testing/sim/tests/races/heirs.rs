@@ -6,7 +6,7 @@ use hivemesh_ids::PartId;
 use hivemesh_links::Host;
 use hivemesh_scenario::{Action, DiskLeft, Roles};
 
-use crate::harness::{Harness, PART, ROW, race};
+use crate::harness::{Harness, ROW, race};
 
 /// An expert and a node to inherit it. Neither the heir nor the leader holds it, and the heir doesn't lead.
 /// Nobody but the heir has room for another part.
@@ -178,19 +178,23 @@ fn a_part_that_comes_back_to_its_old_owner_is_answered_for_while_the_council_is_
 #[test]
 fn a_deposed_owner_is_not_expected_to_answer() {
     let outcome = race(async |swarm| {
-        // No successor can start, since the only copies left are on nodes that are down.
-        let holders = swarm.holders_of(PART);
+        // An owner is deposed only while a holder is up. The heir can reach none, and then they all go down.
+        let (part, heir) = choose_an_heir(swarm).await;
+        let (holders, name) = (swarm.holders_of(part), swarm.record().setup().spec.part_name(part));
+        swarm.bed().partition(&[swarm.machine(heir)], &swarm.machines(&holders));
         swarm.apply(Action::Pause { host: holders[0], freeze_clock: false });
-        swarm.kill(&holders[1..], DiskLeft::Own);
         swarm.lose_checkpoints(holders[0]).await;
-        swarm.wait(30).await;
+        swarm.wait(15).await;
+        swarm.kill(&holders[1..], DiskLeft::Own);
+        swarm.bed().heal();
+        swarm.wait(15).await;
         swarm.apply(Action::Resume(holders[0]));
-        let is_deposed = || swarm.events("deposed").iter().any(|line| line["part"] == "0.0");
+        let is_deposed = || swarm.events("deposed").iter().any(|line| line["part"] == name.as_str());
         swarm.wait(15).await;
         assert!(is_deposed());
 
         let reached = swarm.parts_that_a_newcomer_reaches(swarm.bystander(&holders), async {}).await;
-        assert!(!reached.contains(&PART) && swarm.owner(PART) == Some(holders[0]));
+        assert!(!reached.contains(&part) && swarm.owner(part) == Some(holders[0]));
         // The newcomer records its miss only when its last call has ended, which may have begun just before 10 s.
         swarm.wait(3).await;
     });
