@@ -215,9 +215,15 @@ impl Link {
     ) {
         let Some(newest) = report.newest() else { return };
         let queued = |sent: Instant| (now - sent).saturating_sub(rtt.min());
-        let direct = (!is_relayed).then_some(connection);
         for &(sent, bytes) in &report.acked {
-            self.up.acked(now, sent, bytes, rtt.min_error().map(|error| queued(sent) + error), direct);
+            self.up.acked(
+                now,
+                sent,
+                bytes,
+                rtt.min_error().map(|error| queued(sent) + error),
+                connection,
+                is_relayed,
+            );
         }
         self.down.acked(now, connection, queued(newest));
         self.standing_queue.acked(now, connection, now - newest - rtt.base());

@@ -17,19 +17,21 @@ const EVIDENCE_SECONDS: u32 = 6;
 const FOUND_SHARE_MAX: f64 = 0.8;
 /// If more than this share of the bytes that queued were for one peer, the queue may be in that peer's link.
 const ONE_PEER_SHARE_MAX: f64 = 0.8;
-/// The same for relays. It is lower, since a relay's own acknowledgements wait behind what it passes on for us.
-const RELAYED_SHARE_MAX: f64 = 0.3;
+/// If more than this share of all bytes were relayed, the queue may be in the relays. Packets for the relays themselves
+/// are no test, since their acknowledgements wait in that queue too.
+const RELAYED_SHARE_MAX: f64 = 0.2;
 
-/// Takes the bytes that queued, each with its connection unless that is relayed. Returns their sum, or 0 if the queue
-/// may be in another link than ours.
-pub fn own_overrun_bytes(queued: impl IntoIterator<Item = (Option<ConnectionNumber>, usize)>) -> usize {
-    let mut by_path = BTreeMap::<_, usize>::new();
-    queued.into_iter().for_each(|(direct, bytes)| *by_path.entry(direct).or_default() += bytes);
-    let all: usize = by_path.values().sum();
-    let may_be_elsewhere = by_path.into_iter().any(|(direct, bytes)| {
-        bytes as f64 > all as f64 * if direct.is_some() { ONE_PEER_SHARE_MAX } else { RELAYED_SHARE_MAX }
-    });
-    if may_be_elsewhere { 0 } else { all }
+/// Takes the bytes that queued, each with its connection. Returns their sum, or 0 if the queue may be in another link
+/// than ours.
+pub fn own_overrun_bytes(
+    queued: impl IntoIterator<Item = (ConnectionNumber, usize)>,
+    relayed_share: f64,
+) -> usize {
+    let mut by_peer = BTreeMap::<_, usize>::new();
+    queued.into_iter().for_each(|(connection, bytes)| *by_peer.entry(connection).or_default() += bytes);
+    let all: usize = by_peer.values().sum();
+    let is_one_peers = by_peer.values().any(|&bytes| bytes as f64 > ONE_PEER_SHARE_MAX * all as f64);
+    if is_one_peers || relayed_share > RELAYED_SHARE_MAX { 0 } else { all }
 }
 
 #[derive(Default)]
@@ -73,13 +75,9 @@ fn bursts_that_keep_queueing_show_the_rate_and_one_fast_burst_clears_the_link() 
 }
 
 #[test]
-fn a_queue_is_ours_only_if_several_direct_peers_show_it() {
-    let own = |one, other, relayed| {
-        own_overrun_bytes([
-            (Some(ConnectionNumber(1)), one),
-            (Some(ConnectionNumber(2)), other),
-            (None, relayed),
-        ])
+fn a_queue_is_ours_only_if_several_peers_show_it_and_little_is_relayed() {
+    let own = |one, other, relayed_share| {
+        own_overrun_bytes([(ConnectionNumber(1), one), (ConnectionNumber(2), other)], relayed_share)
     };
-    assert_eq!([own(50, 30, 20), own(95, 5, 0), own(30, 30, 40)], [100, 0, 0]);
+    assert_eq!([own(60, 40, 0.1), own(95, 5, 0.0), own(60, 40, 0.3)], [100, 0, 0]);
 }

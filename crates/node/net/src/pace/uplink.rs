@@ -65,8 +65,10 @@ struct SendSlot {
     /// Some were acknowledged on a connection whose minimum RTT isn't known, so `passed` is no bound.
     untimed: bool,
     least_queued: Option<Duration>,
-    /// The first connection without a relay on which any of it was acknowledged.
-    direct: Option<ConnectionNumber>,
+    /// The last connection on which any of it was acknowledged.
+    connection: ConnectionNumber,
+    /// Of `acked`, the bytes that went through relays.
+    relayed: usize,
     /// More was waiting than the estimate allowed.
     backlogged: bool,
 }
@@ -139,15 +141,15 @@ impl Uplink {
         }
     }
 
-    /// `queued` is how much longer than its connection's shortest round trip the packet took. `direct` is that connection,
-    /// unless it goes through a relay.
+    /// `queued` is how much longer than its connection's shortest round trip the packet took.
     pub fn acked(
         &mut self,
         now: Instant,
         sent: Instant,
         quic_bytes: usize,
         queued: Option<Duration>,
-        direct: Option<ConnectionNumber>,
+        connection: ConnectionNumber,
+        is_relayed: bool,
     ) {
         let (number, current) = (self.number(sent), self.number(now));
         let slot = &mut self.slots[(number % SLOTS) as usize];
@@ -156,7 +158,8 @@ impl Uplink {
             let left = queued.map(|queued| sent + queued);
             slot.reached = slot.reached.into_iter().chain(left).min();
             slot.passed = slot.passed.max(left);
-            slot.direct = slot.direct.or(direct);
+            slot.connection = connection;
+            slot.relayed += if is_relayed { quic_bytes + HEADER_BYTES } else { 0 };
             slot.untimed |= left.is_none();
             slot.least_queued = slot.least_queued.into_iter().chain(queued).min();
         }
@@ -193,8 +196,9 @@ impl Uplink {
         // Each sign has other causes: a busy processor, a dead peer. Two together seldom do.
         let saturated = [backlogged, standing, lossy].into_iter().filter(|sign| *sign).count() >= 2;
         let overrun = second().filter(|slot| slot.least_queued > Some(slot.queue + OVERRUN_QUEUE));
-        let overrun_share =
-            own_overrun_bytes(overrun.map(|slot| (slot.direct, slot.tracked))) as f64 / tracked as f64;
+        let relayed_share = second().map(|slot| slot.relayed).sum::<usize>() as f64 / tracked as f64;
+        let overrun = own_overrun_bytes(overrun.map(|slot| (slot.connection, slot.tracked)), relayed_share);
+        let overrun_share = overrun as f64 / tracked as f64;
         let carried = self.best_bound(first, first + SLOTS_A_SECOND);
         self.bursts.note(carried, if witnesses.is_one_caller { 0.0 } else { overrun_share }, self.rate());
         if !saturated {
