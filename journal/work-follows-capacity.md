@@ -66,6 +66,25 @@ and with a full share at 5 Mbps from 93%. That is where 4.4 comes from, and it w
 
 The scheduler's own estimate of speed was no use for this. It decays to a slow guess, so an idle real node seemed eight times slower than a busy one.
 
+## Other members' queues
+
+The bursts' rate also found slow links where there were none. Two members that saved to a holder on 1 Mbps took its link for their own, and one of them
+handed a shard to that very holder. Trainers behind relays, on 10 Mbps or more, found 2 to 4 and lost their experts, though they dropped no rows. We had also suspected
+overloaded open hosts and the second cut. The leaders' logs showed neither.
+
+| a queue is not believed if | seeds of `far`, half relayed, on which nothing moves |
+| --- | --- |
+| (it always is) | 0 of 2 |
+| four fifths of it is one peer's, and relayed packets are left out | 5 of 6; not seed 1 (seed 9 not run) |
+| it is one peer's, or 30% of the bytes that queued were relayed | 7 of 8; not seed 9 |
+| it is one peer's, or a fifth of all bytes were relayed (kept) | 9 of 10; not seed 9 |
+
+The last two rows can't be told apart by these runs. On seed 9 only an eighth of the bytes are relayed, and the delay probably comes from several busy peers at once. A lower limit would hide that case,
+but most members of a mixed swarm would then never find a link that really is slow. A needless move costs less than an expert that doesn't learn.
+
+A link that had fallen to 1 Mbps also spent 15 s sending its shards whole to a fifth and a sixth holder, while their handover waited. Ending that save early when a
+handover waits gained only 1.2 s, and was dropped. Such a link now leaves those copies to the heir.
+
 ## Liars
 
 A lone member that overstates its capacity now gets three times the usual share of experts, where it used to get no more than others. Some gain is unavoidable while a leader takes capacity on trust.
