@@ -39,6 +39,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Learning
 
+- [Few, late steps](few-late-steps.md): the head's rate, and deltas that go where the loss is most sensitive.
+- [First weights that can copy](first-weights.md): a large gain that is off by default, because they aren't random.
 - [The first optimizer](optimizer.md): SOAP, and learning rates given per round trip of a gradient.
 - [Muon on whitened inputs](whitened-muon.md): what replaced SOAP, and a bias that oscillated.
 - [One study](one-study.md): experts against a dense model, the swarm's delays, and forms that stock programs load.
@@ -56,6 +58,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Training over slow links
 
+- [Where a step's time goes](a-shorter-step.md): from 25 s to 16.
+- [Sharing a node's cores](sharing-the-cores.md): a lane for each kind of arithmetic.
 - [What compression costs](what-to-compress.md): activations at 1 to 4 bits, and gradients at a low rank.
 - [Trunk exchange](trunk-exchange.md): pushed gradients, against top-k and local steps.
 - [Exact deltas](exact-deltas.md): one set of weights for each version, exchanged at every step.
@@ -71,6 +75,9 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Raft and ownership
 
+- [Work follows capacity](work-follows-capacity.md): measured shares, in place of hosts that passed their experts round.
+- [Owners that are only cut off](healed-partitions.md): none is deposed unless an heir could take over.
+- [Ordinary absences](ordinary-absences.md): nights, mass departures and leaders on thin links.
 - [Councils](councils.md): how many Raft groups, on what library, and with what timeouts.
 - [Keeping a majority](keeping-a-majority.md): replacing voters faster than they die.
 - [Rejoining](rejoining.md): voters that come back with stale or empty disks.
@@ -86,6 +93,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Saving the model
 
+- [Saving shards by their deltas](saving-shards-by-their-deltas.md): and why experts are saved no sooner.
 - [Cheap saves](cheap-saves.md): large experts are rounded only as finely as they are saved.
 - [Forgotten saves](forgotten-saves.md): telling a save that disks forgot from one that was never confirmed.
 - [Saves](saves.md): deltas, and a square-root rule for when.
@@ -112,6 +120,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## The network
 
+- [IPv6](ipv6.md): both families, and members who share none.
+- [What symmetric NAT costs](cost-of-nat.md): relays' uplinks bound it.
 - [The dead get cheap](cheap-dead.md): dialling them less and less.
 - [Small packets](small-packets.md): fitting every path that carries 1,280 bytes.
 - [Transport](transport.md): one engine over QUIC's state machines, for thousands of idle connections.
@@ -135,6 +145,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Volunteers, organisers and researchers
 
+- [Planning a run](planning-a-run.md): a roofline, and a comparison with one graphics card.
+- [Stopping a diverged run](stopping-a-diverged-run.md): with no vote, and past one liar.
 - [Exports for stock programs](stock-exports.md): `transformers` with no remote code, and GGUF.
 - [Generating](generating.md): a cache, and experts that are mapped.
 - [Ordinary datasets](ordinary-datasets.md): more forms of file, and how many bad rows are too many.
@@ -153,6 +165,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## How we test
 
+- [Rules lost in rewrites](rules-lost-in-rewrites.md): what a second reader put back.
 - [A second reading](second-reading-of-the-speed-work.md) and [an outside check](outside-check-of-the-speed-work.md) of the speed work.
 - [The test loop](the-test-loop.md): an incremental profile with overflow checks, and nextest.
 - [The outside check of the witnesses](outside-check-of-witnesses.md), and [the strict check's earlier runs](strict-check-runs.md).
@@ -179,6 +192,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Benchmarks
 
+- [A quarter of the `loom`](a-quarter-of-the-loom.md): ten real runs, from 2.31 bits per byte in ten minutes to 1.98.
+- [Four thousand members](four-thousand-members.md): simulated and real, and what binds beyond.
 - [The stand-in](the-stand-in.md): a toy that shows the whole `loom`'s bottlenecks on one core.
 - [The missing factor](the-missing-factor.md): why the real run made half of what its stand-in did.
 - [The first speed work, on real processes](speed-first-batch.md): less processor, and no sooner.

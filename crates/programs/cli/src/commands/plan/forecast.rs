@@ -13,8 +13,10 @@ const PROCESSOR_SHARE: f64 = 0.5;
 const USEFUL_SHARE: f64 = 0.9;
 /// Headers, parity, acknowledgements and resends multiply a message's bytes by this.
 const WIRE_OVERHEAD: f64 = 1.2;
-/// What a call's four messages take beside its rows.
+/// What a call takes beside its rows, forward and back.
 const CALL_BYTES: f64 = 300.0;
+/// The same for the messages in which one host gets all of its calls of a round.
+const MESSAGE_BYTES: f64 = 1500.0;
 /// The DHT and the councils.
 const UPKEEP_BYTES_PER_S: f64 = 40_000.0;
 /// The trunk's deltas take this for each weight, up to their allowance.
@@ -59,14 +61,16 @@ impl Forecast {
         let (visits, trunk) = (spec.visits_per_token() as f64, spec.trunk_params() as f64);
         let hosted_weights = experts * expert / volunteers.online;
         // A step has about a thousand tokens or more, and calls each expert once.
-        let calls = visits.min(experts / spec.context.max(1024) as f64);
+        let step_tokens = spec.context.max(1024) as f64;
+        let calls = visits.min(experts / step_tokens);
+        let messages = calls.min(volunteers.online * spec.rounds as f64 / step_tokens);
         // Half of a token's bytes and all of its experts' arithmetic fall on the nodes that have an expert.
         let crowding = (volunteers.online / experts).max(1.0);
 
         let bits = spec.precision();
         let rows = [bits.input, bits.output, bits.output_gradient, bits.input_gradient]
             .map(|bits| spec.row_bytes_per_token(bits) as f64);
-        let call_bytes = rows.iter().sum::<f64>() + calls * CALL_BYTES;
+        let call_bytes = rows.iter().sum::<f64>() + calls * CALL_BYTES + messages * MESSAGE_BYTES;
         let push_bytes = visits * spec.width as f64 / 8.0;
         let token_bytes = WIRE_OVERHEAD * (call_bytes + push_bytes);
         let deltas = (trunk * DELTA_BYTES_PER_WEIGHT_S).min(hivemesh_protocol::trunk::delta_bytes_per_s());
