@@ -37,7 +37,7 @@ def own_names(folder):
 
 
 def matrices(folder):
-    """An export's tensors by name, read as `docs/model.md` says."""
+    """An export's tensors by name, read as `docs/reference/model.md` says."""
     data = (folder / "model.safetensors").read_bytes()
     start = 8 + int.from_bytes(data[:8], "little")
     header = json.loads(data[8:start])

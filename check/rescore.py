@@ -1,4 +1,4 @@
-"""Scores an exported model again, written from docs/model.md alone, to see whether its reported loss is earned.
+"""Scores an exported model again, from docs/reference/model.md alone, to see whether its reported loss is earned.
 
 Each byte is predicted from an array that holds only the bytes before it, so no later byte can leak in.
 """

@@ -17,7 +17,7 @@ the commit that has it. An entry describes the code of its time; [the guides](..
 
 ## How to read an entry
 
-[The glossary](../docs/glossary.md) has our few words, and [former names](former-names.md) has those of old commits. A
+[The glossary](../docs/reference/glossary.md) has our few words, and [former names](former-names.md) has those of old commits. A
 loss is held-out bits per byte, on the gcide dictionary unless another text is named. "Promise 1" to "promise 5" are
 [those of the README](../README.md#what-it-promises). `tiny` is the small model and `loom` the full-size one.
 

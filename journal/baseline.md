@@ -27,7 +27,7 @@ This is `scenarios/home.toml`, seed 1, on `gcide.dict.dz`, on a 32-core machine 
 | unplanned exits, broken promises | 0, 0 |
 
 We had estimated the best possible time at 200 s, so we suspected a leak. An independent scorer, written from
-`docs/model.md` and predicting each held-out byte from its prefix alone, agreed with the lab's: 2.179 ± 0.013 against
+`docs/reference/model.md` and predicting each held-out byte from its prefix alone, agreed with the lab's: 2.179 ± 0.013 against
 2.209, on another sample of the same text ([how](outside-check.md#is-the-loss-real)). The estimate had assumed Adam and
 a plain embedding; [the optimizer's entry](optimizer.md) shows what each change was worth.
 

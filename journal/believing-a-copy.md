@@ -48,7 +48,7 @@ We have not measured what the round trip costs a whole run. An owner that reache
 checkpoints to its own disk, so a census can't find that work. It was never saved.
 
 The second member's signature (the *voucher*) shows that its signer was a member by the signer's certificate. In a run
-that admits anyone there is none, and a liar can make up a key. [defences](../docs/defences.md#what-is-not) lists that and
+that admits anyone there is none, and a liar can make up a key. [defences](../docs/reference/defences.md#what-is-not) lists that and
 the rest.
 
 ## Tests that changed

@@ -6,7 +6,7 @@ returned the founder's first disk or changed the rate. Editing `ARCHITECTURE.md`
 
 **Cause.** The draws kept within the design's stated bounds, and the judge compared versions only between calls.
 
-**Fix.** [The guide](../docs/simulator.md#what-a-seed-does) has the downloads, the sequels and the new limit on a wreck. A
+**Fix.** [The guide](../docs/internals/simulator.md#what-a-seed-does) has the downloads, the sequels and the new limit on a wreck. A
 seed that was let off with something says so. The Python tests train on copies that never change, and timed tests have
 cores of their own.
 

@@ -13,7 +13,7 @@ old model 19 times and the new one 33 times, and each loaded.
 **A load that spans the swap.** `transformers` opens files one at a time, and took some of each export. The model's own `from_pretrained` now notes which files the names lead to, before
 and after, and the config's text. If any has changed it raises an error that says to try again. `load_export` compared only the versions, which two exports can share, and now does the same.
 `test_an_export_that_is_replaced_between_two_of_its_files_is_refused` and `test_transformers_refuses_one_exports_weights_with_anothers_config` failed before.
-An older export brings its own code, which has no such check, and which a reader has loaded before we can change it. That is [a limit](../docs/limits.md#exports); `load_export` runs none of the folder's code, and refuses such an export.
+An older export brings its own code, which has no such check, and which a reader has loaded before we can change it. That is [a limit](../docs/reference/limits.md#exports); `load_export` runs none of the folder's code, and refuses such an export.
 
 **The tokenizer** is a load of its own, for `transformers` and for `eval`, `generate` and `init --from` too, so no check within a load can tie it to the weights. But it differs only between runs.
 So an export now refuses to replace one with another tokenizer. `no_export_takes_the_place_of_one_with_another_tokenizer` failed before. The cost is that such a model must be moved away first, and that the refusal comes only when the weights have been fetched. They are kept for the next attempt.

@@ -8,7 +8,7 @@ one expert. Its owner's other parts then went unsaved too, `leave` dropped its s
 whitening gives up to 5.8, and judged old work by today's rate. Repair was only ever a new save. A part that failed stayed
 due, and no other was marked while one was. A holder refuses a whole bundle for one checkpoint.
 
-**Fix.** [custody.md](../docs/custody.md#saves) and [suspects.md](../docs/suspects.md) have the rules. An urgent repair
+**Fix.** [custody.md](../docs/internals/custody.md#saves) and [suspects.md](../docs/internals/suspects.md) have the rules. An urgent repair
 sends the saved checkpoint, and fetches that again if memory has damaged it. Failures belong to parts and not to the
 queue. What an owner may claim grows without end. We kept that growth in the claim, and out of `ModelSpec::movement`, so
 that noise with a true age and rate is refused however long it waits.

@@ -6,7 +6,7 @@ stayed at three copies.
 
 **Cause.** Only an owner could make a copy of a save.
 
-**Fix.** The leader has other members fetch [spare copies](../docs/custody.md#saves) from the holders. We kept those out of
+**Fix.** The leader has other members fetch [spare copies](../docs/internals/custody.md#saves) from the holders. We kept those out of
 the log. A record has room for nine holders, so adding one would in time push out another, and a lying leader could then
 replace all the true ones with keys of its own. Every member's `status` counts the saves that have had under three copies
 for a minute with no running owner.

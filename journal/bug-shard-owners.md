@@ -4,7 +4,7 @@ The cause of each was that nothing checked what a trainer got for a shard, or th
 
 | how it showed | fix | test |
 | --- | --- | --- |
-| An owner that answered no pulls kept its shards for good. | Trainers complain to the shard's leader after a minute, which [moves its shards](../docs/suspects.md#a-shards-owner-must-answer). | `a_shards_owner_that_answers_no_pulls_is_relieved_of_its_shards` |
+| An owner that answered no pulls kept its shards for good. | Trainers complain to the shard's leader after a minute, which [moves its shards](../docs/internals/suspects.md#a-shards-owner-must-answer). | `a_shards_owner_that_answers_no_pulls_is_relieved_of_its_shards` |
 | Trainers that were sent false weights were named. On three seeds of five, the owner was not named within 2 minutes. | A trainer doesn't train on an answer that has jumped, follows the shard's saves instead, and checks it at once. Checks that were drawn and checks on a doubt charged different offences, so two victims didn't add up. | `trainers_that_a_shards_owner_has_framed_find_it_out` |
 | A newcomer trained on a borrowed shard while its owner was away, and lent it on. | It trains on the shard's last save, and lends only what an owner has confirmed. | two of the `a_newcomer_` stories in the `train` crate |
 

@@ -54,4 +54,4 @@ says only that no member in touch has the piece, and ends when one does
 (`a_member_says_so_when_text_is_lost_and_stops_when_it_is_back`). So it is true even then, nothing is deleted for it, and we don't count it as a bug.
 
 `add-data` of the founding text adds it a second time. But `init` with the same files made the same pieces byte for byte, so
-[those can be copied back](../docs/data.md).
+[those can be copied back](../docs/guides/data.md).

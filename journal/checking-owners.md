@@ -7,7 +7,7 @@ saved loss ended 0.02 to 0.03 above the honest runs', where 0.10 is allowed. An 
 named within 10 s, and a holder that kept nothing (`no_store`) within 56 s. **The bound does not stop a patient owner:**
 one took the saved loss from 2.08 to 5.36 in 40 s. It is seen, and a rollback undoes it.
 
-[docs/suspects.md](../docs/suspects.md) has the rules. Where an option below has no figure, we rejected it by argument.
+[docs/internals/suspects.md](../docs/internals/suspects.md) has the rules. Where an option below has no figure, we rejected it by argument.
 
 ## The problem
 

@@ -50,7 +50,7 @@ Seeds 911000 to 911299 broke no promise. We changed no draw and no check for the
 
 | seed | failure | why |
 | --- | --- | --- |
-| 911056 | A council saved nothing for 210 s, until the end | Its leader was the one hostile member, and nobody accused it. [A leader that only refuses](../docs/custody.md#a-voter-that-lies) kept leading until it was banned, which is [since fixed](one-member.md#a-leader-that-records-nothing). We didn't find why the attack never got to its forgeries. |
+| 911056 | A council saved nothing for 210 s, until the end | Its leader was the one hostile member, and nobody accused it. [A leader that only refuses](../docs/internals/custody.md#a-voter-that-lies) kept leading until it was banned, which is [since fixed](one-member.md#a-leader-that-records-nothing). We didn't find why the attack never got to its forgeries. |
 | 911040 | The saved loss rose to 16.4 | One of only two trainers reversed its gradients. The defence needs an honest majority, and the draw doesn't ensure one. |
 | 911049 | An expert saved nothing after healing | No trainer was left, and the probes never stepped that one of a thousand experts. The checker asks for a save that nothing calls for. |
 

@@ -37,7 +37,7 @@ That left out every holder that is no witness, which in a large swarm is most. I
 | Have the owner tell its holders of each confirmation | Judged on paper. It adds three calls and syncs to every save. |
 | **Name the last confirmed mark in each poll, and have a member that has not signed so far write it down** | Chosen. It adds about 8 bytes to a poll, and a sync every 2 s on members that are no witnesses. An honest leader raises no false alarm, since no restart passes over a confirmed mark. |
 
-Two cases remain, and are in [the limits](../docs/limits.md#old-disks). After a blackout, a mark that reached only members who miss the restart still warns falsely. And a
+Two cases remain, and are in [the limits](../docs/reference/limits.md#old-disks). After a blackout, a mark that reached only members who miss the restart still warns falsely. And a
 holder that goes off between the confirmation and its next poll drops its copy.
 
 ## `give-up --all` wrote no `lost` line

@@ -4,7 +4,7 @@
 agrees on a version of the wire in its handshake, at no cost in round trips or in bytes per call. Layouts are pinned in
 the signed run file. Twelve training processes were upgraded one by one to a build with a different checkpoint file
 format and different requests, on two seeds: no promise broke, and none of 229 new owners began before its part's last
-save. [docs/upgrades.md](../docs/upgrades.md) has the rules.
+save. [docs/guides/upgrades.md](../docs/guides/upgrades.md) has the rules.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Decision.** The code and the documents use the word of the paper or RFC wherever there is one. Until `ac7df5c` they
 had many words of their own, so that the README never said "Raft", and `Ledger`, `Claim` and `Keeper` were three types
-each. These tables are for readers of older commits. [The glossary](../docs/glossary.md) has the words that we kept.
+each. These tables are for readers of older commits. [The glossary](../docs/reference/glossary.md) has the words that we kept.
 Names in files, in signed strings and in the reports did not change.
 
 ## Raft and custody

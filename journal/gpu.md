@@ -1,7 +1,7 @@
 # The trunk and the experts on a graphics card
 
 **Decision.** Every download can train on a card, through `wgpu` on Vulkan and shaders of our own, in 32-bit floats. The driver
-runs in a child process. [The guide](../docs/graphics-cards.md) says how it behaves. **We had no card for this work. Its speed on
+runs in a child process. [The guide](../docs/guides/graphics-cards.md) says how it behaves. **We had no card for this work. Its speed on
 one is not measured, and the tile sizes are guesses.** Every figure here is from Mesa's software driver, on a machine that had
 two to three times more work than cores.
 

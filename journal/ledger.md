@@ -229,7 +229,7 @@ A test whose name has `known_bug_` was expected to fail. Tests have the names th
 | [A thief's text survived the key's replacement](bug-replace-key.md) | fixed | `a_new_key_undoes_a_thiefs_text_and_bans` |
 | [A replaced key can still give a newcomer a false run file](bug-replace-key.md#a-newcomer-that-joins-through-the-thief) | **tried and failed** | No rule can mend it for an old invite. A hash in the founding's id shut older runs out, or was too short. A new form of invite was not built. `known_bug_a_replaced_key_gives_no_newcomer_a_false_run_file` |
 | [It can also sign a rival first council](bug-replace-key.md#a-rival-first-council) | **tried and failed** | Refusing the old key refused the true council too. A new form of order was not built. `known_bug_a_replaced_key_founds_no_rival_first_council` |
-| [The recovery key can't be replaced](../docs/defences.md#what-is-not) | **not reached** |  |
+| [The recovery key can't be replaced](../docs/reference/defences.md#what-is-not) | **not reached** |  |
 | [A connected client never learned of a later ban](bug-late-bans.md) | fixed | `a_client_that_connected_before_a_ban_refuses_the_banned_key` |
 | [One member had honest members named for a week](bug-framed-members.md) | fixed | `trainers_that_a_shards_owner_has_framed_are_not_left_named_once_it_is_banned`, `one_trainer_cannot_have_an_honest_owner_named_for_false_saves` |
 | [A shard's owner stalled training or framed trainers, and newcomers believed any lender](bug-shard-owners.md) | fixed | `a_shards_owner_that_answers_no_pulls_is_relieved_of_its_shards`, `trainers_that_a_shards_owner_has_framed_find_it_out` |
@@ -250,7 +250,7 @@ A test whose name has `known_bug_` was expected to fail. Tests have the names th
 | [A census goes on from a copy that holders took on a false claim of time](bug-claims-of-time.md#where-no-leader-checks-the-claim) | **tried and failed** | Holders that bounded the claim never took honest work that had been held back. `known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training` |
 | [One person could hold two of a council's keys by default](bug-other-users.md#personal-invites-are-the-default) | fixed | `a_run_needs_personal_invites_unless_it_is_opened_or_at_a_private_address` |
 | [Two replicas together can erase a council's parts](bug-two-replicas.md) | **impossible** | While two signatures speak for a council. More were not tried. `known_bug_two_replicas_together_cannot_erase_a_councils_parts` |
-| [An owner with a holder can pass any save](../docs/defences.md#what-is-not) | **not reached** | The design is for one liar. |
+| [An owner with a holder can pass any save](../docs/reference/defences.md#what-is-not) | **not reached** | The design is for one liar. |
 | [Pure clients filled lists, queues, tickets and relays, and had losses reported](bug-pure-clients.md) | fixed | `a_members_pure_clients_take_no_place_on_a_councils_list`, `a_crowd_of_readers_keeps_nobody_from_a_leader`, `a_pure_client_cannot_have_a_loss_reported_after_a_recovery` |
 | [A member has a false loss reported after a recovery](bug-pure-clients.md) | **tried and failed** | Wanting a second witness hid true losses, and so did wanting the owner's signature. `known_bug_a_member_cannot_have_a_loss_reported_after_a_recovery` |
 | [A banned key stopped a relay's clients](bug-banned-keys-and-relays.md) | fixed | `a_banned_key_cannot_take_all_that_a_relay_passes_on` |
@@ -349,4 +349,4 @@ A test whose name has `known_bug_` was expected to fail. Tests have the names th
 | [The long run with two slow hosts](bug-slow-hosts-experts.md) | done | It **failed**: after 40 million tokens the export was 0.05 bits worse than the trainers' score, where 0.03 is allowed. That bug is open. |
 | [`home` and `full-size` timed on the final code](cost-of-the-fixes.md) | done | Both were shortened, and the program lacked the last few small fixes. |
 | [Two older fixes that were made by reading are replayed](a-day-of-churn.md) | **not reached** | An expert that was never saved again, and [a council of `loom` that never started](the-whole-loom.md#the-first-launch-failed). |
-| [Windows itself, macOS, Docker, systemd, real routers, and training on a graphics card](../docs/volunteers.md#what-has-been-tried) | **not reached** | Never run. |
+| [Windows itself, macOS, Docker, systemd, real routers, and training on a graphics card](../docs/guides/volunteers.md#what-has-been-tried) | **not reached** | Never run. |

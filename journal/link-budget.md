@@ -3,7 +3,7 @@
 **Decision.** A trainer's own calls take whatever hosting, the trunk and saves leave of 80% of its link, in as many
 overlapping steps as that needs (`338848f`). With rows at 3, 3, 2 and 1 bits, `full-size` went from 62% to 105% of what
 the links allow at 8 bits, and `home` from 24,000 to about 100,000 tokens/s.
-[docs/network.md](../docs/network.md#the-links-budget) has the budget on one page.
+[docs/internals/network.md](../docs/internals/network.md#the-links-budget) has the budget on one page.
 
 ## The problem
 

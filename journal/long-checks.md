@@ -76,7 +76,7 @@ An earlier pass, at `7fe0a998`, found one bug: `leave` waited for up to 334 s fo
 ## Upgrading, and the demo
 
 `scripts/rolling-upgrade` passed all its 14 checks at `63c0676b`. None of 108 new owners began before the last save. It upgrades to a make-believe next release: from 1.0.0-rc.1 there is
-[no rolling upgrade](../docs/upgrades.md), since the two don't connect.
+[no rolling upgrade](../docs/guides/upgrades.md), since the two don't connect.
 
 `cargo run --release -- demo` ran in a fresh clone of `2b161058`, with its dependencies already built. It learned, brought a killed host's experts back in 9 s, and kept every promise. But it shared six cores
 with a long run and four drills, so it called itself void, and exited with 3. On six cores of its own it was valid, took 105 s, and exited with 0.

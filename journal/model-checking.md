@@ -90,7 +90,7 @@ A candidate adds up votes in the same way. With five voters, three entries and *
 leader that lacks a committed entry, in 19 steps. Two voters must each lose a disk and catch up, and two more lose
 theirs, all while one candidate's requests are on their way. A request is given up after 5 s, so that takes a candidate
 that sleeps as it sends them. A blank voter has no incarnation to name, so the fix above doesn't carry over. We have put
-it in [the assumptions](../docs/custody.md#what-we-assume): an election counts as one moment.
+it in [the assumptions](../docs/internals/custody.md#what-we-assume): an election counts as one moment.
 
 That model lacks a rule that a council has. The only sure vote of the five is the candidate's own, so the quorum isn't firm (`raft_node/doubt.rs`), and those votes are not counted.
 `a_council_loses_no_entry_when_four_disks_forget_within_one_election` plays that order of events on real replicas. Without the rule the sleeper is elected. With it, it isn't, and every voter ends with the entry.

@@ -46,7 +46,7 @@ These were reasoned about; only the last was built.
 
 What we give up is agreement under a liar, who can send two followers different entries. But each of those logs holds
 only what owners, holders and the organiser really signed, so neither goes back past what its follower had.
-[custody.md](../docs/custody.md#a-voter-that-lies) says what is left.
+[custody.md](../docs/internals/custody.md#a-voter-that-lies) says what is left.
 
 ## The certificate chain
 

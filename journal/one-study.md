@@ -1,6 +1,6 @@
 # One study, and what experts and the swarm's delays are worth
 
-**Decision.** The project keeps one study, [`scripts/study`](../docs/study.md), and tests hold it to the exported model
+**Decision.** The project keeps one study, [`scripts/study`](../docs/internals/study.md), and tests hold it to the exported model
 and to `nemotron_h`. **The default architecture stays as it is until the study has run at a real width.** It has not:
 no graphics card could be had, so its CUDA path has never run, and every figure here is of a toy.
 

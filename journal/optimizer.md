@@ -40,7 +40,7 @@ bytes and short runs: the target is a trigram model's score, and this hands the 
 [does not help with word tokens](word-tokens.md).
 
 We did not believe a time of 54 s at first. A test shows that no prediction depends on a later token, routing included,
-and an independent scorer written from `docs/model.md` agreed on a real run's export.
+and an independent scorer written from `docs/reference/model.md` agreed on a real run's export.
 
 ## Refinements
 

@@ -19,7 +19,7 @@ On one run of `home` with 32 nodes for 100 s:
 | --- | --- |
 | the lab's report | 2.209 |
 | `hivemesh eval`, on all 799,046 held-out bytes | 2.185 |
-| `rescore.py`: NumPy, from `docs/model.md`, 32,768 random held-out bytes, each from its prefix alone | 2.179 ± 0.013 |
+| `rescore.py`: NumPy, from `docs/reference/model.md`, 32,768 random held-out bytes, each from its prefix alone | 2.179 ± 0.013 |
 | the same, on text that was open to training | 2.090 ± 0.012 |
 
 So no later byte leaks in, and the lab's sample is a little harder than the whole. That doesn't show that held-out text

@@ -12,7 +12,7 @@ or corrupt, and its node can't tell. Yet after a power cut everywhere the swarm 
 
 ## Options
 
-Only the last was built. [docs/custody.md](../docs/custody.md#voters-that-forget) has its safety argument.
+Only the last was built. [docs/internals/custody.md](../docs/internals/custody.md#voters-that-forget) has its safety argument.
 
 - **Trust the disk.** Without the discount, the randomised test soon has two voters commit different entries.
 - **A new Raft id at each restart.** This is plainly safe, since the old id is simply dead. But every restart then takes

@@ -205,7 +205,7 @@ downlinks are mostly slow, made a third of the limit in its first 140 s, and pas
   unsaved.
 - A host priced every pull that named a version as a difference. After a failover the heir knows no old version and
   sends whole weights, 3.3 times as large, so it would have admitted pulls that it should refuse. We fixed both.
-- A call's 3 s begin when the valve releases it, and no page said so. [The promises](../docs/promises.md) now do.
+- A call's 3 s begin when the valve releases it, and no page said so. [The promises](../docs/reference/promises.md) now do.
 
 ## Tried and dropped
 

@@ -76,4 +76,4 @@ An imported part's age is zero, so its learning rate starts at its highest. We h
 back a model that had finished its schedule.
 
 We don't count that as a bug. An import begins a new run, and an export has no optimizer's state or ages to go on from. The weights arrive exactly (`saved_weights_are_imported_exactly_whatever_their_scales`),
-the export stays as it was, and the rate is what the new run's file asks for. With `warm_up_tokens` it begins at a hundredth (`the_rate_warms_up_holds_and_decays`), and [the guide](../docs/organisers.md) says how to go on gently.
+the export stays as it was, and the rate is what the new run's file asks for. With `warm_up_tokens` it begins at a hundredth (`the_rate_warms_up_holds_and_decays`), and [the guide](../docs/guides/organisers.md) says how to go on gently.

@@ -2,7 +2,7 @@
 
 **Decision.** The simulator runs the real nodes with a toy model, at a K-th of the swarm's size, on links and cores that are K times slower.
 The toy's shape gives most messages their size, and kernels charge the times that `hivemesh bench` measured. It replaces
-[the forecast](the-forecast.md). [docs/stand-in.md](../docs/stand-in.md) says how to use it, and
+[the forecast](the-forecast.md). [docs/internals/stand-in.md](../docs/internals/stand-in.md) says how to use it, and
 [the missing factor](the-missing-factor.md) compares it with real nodes.
 
 ## The problem

@@ -12,7 +12,7 @@ And only the voters could revive a council: when a third of 500 members vanished
 | Strict Raft, where `order recover` always waits for a majority of the old voters | Safe, but every lost majority then costs saves or the run. |
 | Quorums at each part's holders, as in Ceph | An heir needs two of four holders. By estimate 15 parts stop when a tenth of the members crash, against 0.4. |
 | A Byzantine consensus library | It counts old disks as liars, and leaves founding and recovery to us. |
-| **Many witnesses sign for the log, and a restart needs a quorum that overlaps theirs** | Chosen. [The guide](../docs/custody.md#witnesses) has the rules, and [another entry](checking-the-witnesses.md) the model check. |
+| **Many witnesses sign for the log, and a restart needs a quorum that overlaps theirs** | Chosen. [The guide](../docs/internals/custody.md#witnesses) has the rules, and [another entry](checking-the-witnesses.md) the model check. |
 
 Only the last was built. The others were judged on paper.
 

@@ -1,7 +1,7 @@
 # Work follows capacity
 
 **Decision.** A leader gives each member a share of the experts and of the shards by its measured link and processor, and changes that share only for a
-difference that is large or has lasted ([the rules](../docs/placement.md)). Dropped rows remain as a backstop, judged against other hosts'. On fifty real
+difference that is large or has lasted ([the rules](../docs/internals/placement.md)). Dropped rows remain as a backstop, judged against other hosts'. On fifty real
 nodes, `moved` calls fell from 320,000 to 29,000 in 600 s; `f9f28bba` had 14,000. Other changes came in between those runs.
 
 Every figure here is one run. All but that one are on virtual time.

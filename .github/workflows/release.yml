@@ -1,5 +1,5 @@
 # Builds the archives when a version is tagged, and attaches them to a draft release.
-# This workflow has never been run: see "What has been tried" in docs/volunteers.md.
+# This workflow has never been run: see "What has been tried" in docs/guides/volunteers.md.
 name: release
 
 on:

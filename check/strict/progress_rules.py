@@ -6,7 +6,7 @@ from typing import Any
 from strict.events import Event, group
 from verdict import JOIN_S
 
-#: What `docs/custody.md` says of the largest parts.
+#: What `docs/internals/custody.md` says of the largest parts.
 UNSAVED_S_MAX = 85
 #: At 8 bits a weight. Full-size experts have 2.9 MB.
 LARGE_EXPERT_BYTES = 2_000_000

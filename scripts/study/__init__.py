@@ -1,1 +1,1 @@
-"""Trains variants of Hivemesh's model, with the swarm's delays and compression. See docs/study.md."""
+"""Trains variants of the model, with the swarm's delays and compression. See docs/internals/study.md."""

@@ -1,4 +1,4 @@
-"""A `nemotron_h` export in plain PyTorch, as `docs/model.md` describes it.
+"""A `nemotron_h` export in plain PyTorch, as `docs/reference/model.md` describes it.
 
 Modules have the names of the export's tensors, and shapes have the letters of `exported.py`.
 """

@@ -1,4 +1,4 @@
-//! How much training an owner may claim for a save. Holders judge its movement by that claim (`docs/suspects.md`).
+//! How much training an owner may claim for a save. Holders judge its movement by that claim (`docs/internals/suspects.md`).
 //!
 //! The time is the leader's to check, and the rate the holders'. Both allow more the longer a part has gone unsaved, and
 //! without end, so no history of rates can keep honest work from being saved. Nothing here does I/O.

@@ -1,4 +1,4 @@
-//! Who owns each part, and where its learning is saved. `docs/custody.md` has the protocol and why it is safe.
+//! Who owns each part, and where its learning is saved. `docs/internals/custody.md` has the protocol and why it is safe.
 //!
 //! **A council** is a Raft group (`consensus`) whose `state_machine` records each part's owner and last save. Its leader's
 //! `scheduler` decides who should own what and who should vote. None of the three does I/O: a `replica` drives them.

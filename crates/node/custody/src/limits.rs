@@ -57,7 +57,7 @@ pub const MEMBER_AWAITED: Duration = millis(9500);
 pub const MEMBER_UNPOLLED: Duration = seconds(20);
 /// A member that has not been polled for this long looks for a new leader.
 pub const LEADER_MISSED: Duration = seconds(5);
-/// Outlasts an election that takes three attempts. It needn't end before a failover: see `docs/custody.md`.
+/// Outlasts an election that takes three attempts. It needn't end before a failover: see `docs/internals/custody.md`.
 pub const LEASE: Duration = seconds(30);
 /// A small call, with time to connect and to lose a packet.
 pub const CALL_TIME: Duration = seconds(5);

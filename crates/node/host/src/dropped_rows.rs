@@ -2,7 +2,7 @@
 //!
 //! A step drops an answer that is refused or late, and an export drops none. So a host whose answers are dropped must
 //! lose its rows in the saved model too. It first asks for fewer, which lowers its experts' saved biases. If that is
-//! not enough, its councils take experts from it (`docs/placement.md`).
+//! not enough, its councils take experts from it (`docs/internals/placement.md`).
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -8,7 +8,7 @@
 //! 4. **Optimizer step.** [`Host::keep_stepping`] applies all that has accumulated, a few times in each turnaround
 //!    ([`Part::step`]). That makes a new version, which forward calls are served from.
 //! 5. **Checkpoint.** Custody polls each part's version, and takes [`Host::take_checkpoint`] when a save is due. The
-//!    gradient is safe from a crash once that save is committed, which `docs/custody.md` follows from here.
+//!    gradient is safe from a crash once that save is committed, which `docs/internals/custody.md` follows from here.
 //!
 //! A push to a shard takes the same path as a backward call to an expert.
 

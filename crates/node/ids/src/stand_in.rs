@@ -1,5 +1,5 @@
 //! The scale of the simulator's stand-in, in which a toy swarm behaves like one that is K times as large
-//! (`docs/stand-in.md`).
+//! (`docs/internals/stand-in.md`).
 //!
 //! A stand-in's links and processors are K times slower than those that it stands for. Its checkpoints and steps are K
 //! times smaller, and its calls keep their size. So a constant that is a rate, or the size of a transfer or a step,

@@ -1,4 +1,4 @@
-//! How a toy model stands in for a full-size one in the simulator (`docs/stand-in.md`).
+//! How a toy model stands in for a full-size one in the simulator (`docs/internals/stand-in.md`).
 //!
 //! The toy's rows and pushes have the right sizes by its shape. That leaves two things to make up. [`charge`] gives
 //! each kernel its measured time, and *ballast*, which is zeros, gives checkpoints and deltas their size. Without the

@@ -43,7 +43,7 @@ enum Command {
 
 #[derive(clap::Args)]
 struct Inputs {
-    /// A scenario file; see docs/lab.md
+    /// A scenario file; see docs/reference/lab.md
     scenario: PathBuf,
     /// A file or a folder, as for `init --data`
     #[arg(long, value_name = "PATH")]

@@ -1,4 +1,4 @@
-//! A toy swarm that shows the rates of a full-size one (`docs/stand-in.md`).
+//! A toy swarm that shows the rates of a full-size one (`docs/internals/stand-in.md`).
 
 use std::time::Duration;
 

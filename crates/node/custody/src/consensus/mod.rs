@@ -1,7 +1,7 @@
 //! Raft (Ongaro and Ousterhout, 2014) for voters whose disks may go back in time. Nothing here does I/O.
 //!
 //! `raft-rs` does the consensus, with PreVote, CheckQuorum, learners, joint consensus and leadership transfer.
-//! [`RaftNode`] wraps its `RawNode`, and decides which messages it sees. `docs/custody.md` has the argument for
+//! [`RaftNode`] wraps its `RawNode`, and decides which messages it sees. `docs/internals/custody.md` has the argument for
 //! safety.
 //!
 //! # Where this departs from Raft

@@ -16,7 +16,7 @@ use crate::wire::{CopyOffer, LastSave, PartCopy};
 use crate::{PartHost, PartState, Training};
 
 /// A checkpoint's movement is its distance from the last save, as a share of the most that training could have moved it
-/// (`docs/suspects.md`). Holders refuse over 1. An owner holds back over this, so that no difference in rounding
+/// (`docs/internals/suspects.md`). Holders refuse over 1. An owner holds back over this, so that no difference in rounding
 /// between machines can get it accused. What it may claim grows with time (`allowance.rs`), so it passes later.
 const MOVEMENT_SENT_MAX: f32 = 0.9;
 

@@ -1,4 +1,4 @@
-//! How often to save: Young's square-root rule. `docs/custody.md` explains it.
+//! How often to save: Young's square-root rule. `docs/internals/custody.md` explains it.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

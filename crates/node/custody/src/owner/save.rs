@@ -1,4 +1,4 @@
-//! From an applied gradient to a committed save. `docs/custody.md` draws this file as a sequence diagram.
+//! From an applied gradient to a committed save. `docs/internals/custody.md` draws this file as a sequence diagram.
 //!
 //! The host applies gradients and steps its parts without telling custody (`gradient.rs` in the `host` crate), so a
 //! call waits for a save only while its part's checkpoint is taken. [`Member`](crate::member::Member) calls

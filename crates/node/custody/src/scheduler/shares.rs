@@ -1,4 +1,4 @@
-//! How much work each member should have (`docs/placement.md`). No clock and no I/O.
+//! How much work each member should have (`docs/internals/placement.md`). No clock and no I/O.
 //!
 //! A member's share of the experts, and of the shards, is its measured capacity over the usual member's. Measurements
 //! wander and moves are dear, so a share follows only a difference that is large or has lasted. No measurement sees

@@ -4,7 +4,7 @@
 //! majority of the council's [witnesses](list) has signed a [mark](mark) at or after it. A council that has lost its majority
 //! [restarts](restart) in a new era, from a marked state, once enough witnesses have promised to sign nothing more for the
 //! old one. The two quorums overlap, and each witness keeps a [record](record) of what it has signed, so a restart passes over
-//! nothing that was confirmed. `docs/custody.md` has the whole argument.
+//! nothing that was confirmed. `docs/internals/custody.md` has the whole argument.
 
 pub mod list;
 pub mod mark;

@@ -1,4 +1,4 @@
-//! An exported model: a folder that other tools can read. `docs/exports.md` lists its files and tensors.
+//! An exported model: a folder that other tools can read. `docs/guides/exports.md` lists its files and tensors.
 //!
 //! A [`ExportWriter`] makes one and an [`Export`] reads one, each a part at a time, so that neither needs the
 //! memory for the whole model.

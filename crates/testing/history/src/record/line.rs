@@ -1,4 +1,4 @@
-//! One line of `history/*.jsonl`. Outside scripts rely on these names; see `docs/promises.md`.
+//! One line of `history/*.jsonl`. Outside scripts rely on these names; see `docs/reference/promises.md`.
 
 use hivemesh_ids::Version;
 use hivemesh_world::Offence;

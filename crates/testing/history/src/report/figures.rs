@@ -1,4 +1,4 @@
-//! The numbers of `report.json`. `docs/reports.md` defines each.
+//! The numbers of `report.json`. `docs/reference/reports.md` defines each.
 
 use std::collections::BTreeMap;
 

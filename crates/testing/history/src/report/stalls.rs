@@ -12,7 +12,7 @@ use super::spread::rounded;
 use crate::contract::{COPIES_MIN, restart_quorum};
 use crate::{FaultEvent, Setup};
 
-/// The longest that an owner means to leave work unsaved (`docs/custody.md`).
+/// The longest that an owner means to leave work unsaved (`docs/internals/custody.md`).
 const UNSAVED_S_MAX: f64 = 85.0;
 /// A voter that has restarted counts again if its council was still saving this long afterwards.
 const CATCHING_UP_S: f64 = 30.0;

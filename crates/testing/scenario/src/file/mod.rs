@@ -1,4 +1,4 @@
-//! A scenario file, key for key. `docs/lab.md` says what each means.
+//! A scenario file, key for key. `docs/reference/lab.md` says what each means.
 
 mod check;
 mod fault;

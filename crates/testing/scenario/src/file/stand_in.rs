@@ -1,4 +1,4 @@
-//! From a scenario with `model.ballast = K` to the toy swarm that stands in for it. `docs/stand-in.md` says why each
+//! From a scenario with `model.ballast = K` to the toy swarm that stands in for it. `docs/internals/stand-in.md` says why each
 //! figure is scaled as it is.
 
 use hivemesh_history::StandsFor;

@@ -5,7 +5,7 @@
 
 /// The law was fitted up to this many experts for each that a token visits, so more are given no credit.
 const SPARSITY_MAX: f64 = 32.0;
-/// What one of the swarm's tokens teaches, after its delays and compression (docs/study.md).
+/// What one of the swarm's tokens teaches, after its delays and compression (docs/internals/study.md).
 const TOKEN_WORTH: f64 = 0.4;
 
 pub struct Card {
