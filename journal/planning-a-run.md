@@ -15,9 +15,14 @@ Arithmetic is from `hivemesh bench` on a quiet EPYC core, scaled by the number o
 
 | useful tokens/s a node | measured | forecast |
 | --- | --- | --- |
-TABLE
+| the stand-in for 200 nodes of two cores | 86, 72, 92 | 73 |
+| with three cores | 94, 75, 109 | 84 |
+| 100 real nodes of three cores, against the forecast for 200 with as many experts each | 83 | 84 |
+| the stand-in for 1,000 nodes of two cores, with earlier code that made 68 among 200 | 53 | 74 |
+| `tiny` on 64 real nodes of 1.0.0-rc.1 | 1,365 | 1,616 |
 
-The first version had no cost for a message. It forecast 73 among 1,000 nodes, since each has fewer experts to save. But a round then goes to five times as many hosts, in messages that are mostly overhead.
+The first version had no cost for a message. It forecast a third more for each node among 1,000 than among 200, since each has fewer experts to save. But a round then goes to five times as many hosts, in messages that are mostly overhead.
+Even now it is level where the stand-in falls by a fifth, so it probably flatters thousands.
 It still ignores the trainers' limit on their rate of messages, which holds `tiny` back among thousands, and relays. A test holds it within a quarter of the published stand-ins, so it must be fitted again when they change.
 
 ## Which model
@@ -27,5 +32,5 @@ The best loss by a scaling law would always be the largest model that fits, for 
 
 ## Against one card
 
-The law has a closed form for the least arithmetic that matches a loss. With the swarm's tokens worth 0.4, and no credit for sparsity beyond 32, a month of 4,000 volunteers is about seven weeks of one RTX 4090.
-A month of 200 is under five days. `plan` says so in words.
+The law has a closed form for the least arithmetic that matches a loss. With the swarm's tokens worth 0.4, and no credit for sparsity beyond 32, a month of 4,000 volunteers is about eight weeks of one RTX 4090.
+A month of 200 is under six days. `plan` says so in words.

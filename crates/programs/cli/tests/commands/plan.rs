@@ -31,6 +31,32 @@ fn one_card_beats_a_club_and_not_thousands_for_a_week() {
 }
 
 #[test]
+fn the_forecast_is_within_a_quarter_of_the_published_stand_ins() {
+    let plan =
+        Workspace::new().json("plan --volunteers 200 --tokens 20B --preset loom --cores 2 --memory-mb 6000");
+    let number = |value: &Value| value.as_f64().unwrap();
+    let (mut rate, mut upload_gb) = (0.0, 0.0);
+    for seed in 1..=3 {
+        let path = format!("{}/../../../docs/results/stand-in-{seed}.json", env!("CARGO_MANIFEST_DIR"));
+        let report: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+        let scale = number(&report["stands_for_nodes"]) / number(&report["nodes"]);
+        let sent: f64 = report["bytes"].as_object().unwrap().values().map(number).sum();
+        let months = number(&report["nodes"]) * number(&report["train_s"]) / (30.0 * 86_400.0);
+        rate += number(&report["useful_tokens_per_s"]) / 3.0;
+        upload_gb += sent * scale / months / 1e9 / 3.0;
+    }
+    for (key, measured) in
+        [("useful_tokens_per_s", rate), ("upload_gb_per_month", upload_gb), ("days", 20e9 / rate / 86_400.0)]
+    {
+        assert!(
+            (0.75..1.25).contains(&(number(&plan[key]) / measured)),
+            "{key} is {} and not {measured}",
+            plan[key]
+        );
+    }
+}
+
+#[test]
 fn an_impossible_plan_is_refused_with_its_cause() {
     let workspace = Workspace::new();
     workspace.refuses("plan --volunteers 30 --days 7 --preset loom", "volunteers online at once");

@@ -6,15 +6,15 @@ use std::ops::RangeInclusive;
 use hivemesh_model::{Footprint, ModelSpec};
 
 /// The share of a link's narrower direction that a node fills.
-const LINK_SHARE: f64 = 0.75;
+const LINK_SHARE: f64 = 0.85;
 /// The share of its cores that arithmetic gets. The rest is for messages, or idle between bursts.
-const PROCESSOR_SHARE: f64 = 0.5;
+const PROCESSOR_SHARE: f64 = 0.65;
 /// The share of tokens whose gradients the experts apply.
 const USEFUL_SHARE: f64 = 0.9;
 /// Headers, parity, acknowledgements and resends multiply a message's bytes by this.
 const WIRE_OVERHEAD: f64 = 1.2;
 /// What a call takes beside its rows, forward and back.
-const CALL_BYTES: f64 = 300.0;
+const CALL_BYTES: f64 = 100.0;
 /// The same for the messages in which one host gets all of its calls of a round.
 const MESSAGE_BYTES: f64 = 1500.0;
 /// The DHT and the councils.
