@@ -40,6 +40,9 @@ That left out every holder that is no witness, which in a large swarm is most. I
 Two cases remain, and are in [the limits](../docs/reference/limits.md#old-disks). After a blackout, a mark that reached only members who miss the restart still warns falsely. And a
 holder that goes off between the confirmation and its next poll drops its copy.
 
+The 0 of 60 above was luck. Once other changes had shifted the timing, one of the sixty blackouts came just after the nearest witness had signed, and before any other had.
+We know no rule that tells that from a forgotten save. The test is unchanged, and is expected to fail. It may pass again by luck, and should be replaced by one that reads who has signed.
+
 ## `give-up --all` wrote no `lost` line
 
 1.0.0-rc.2 had members tell the leader what they remembered, and so one liar could have a loss recorded. Now each member writes the line itself, when an
