@@ -5,10 +5,10 @@ import signal
 import sys
 from pathlib import Path
 
-from strict import disk_drills, hostile_drills, keeping_drills, mix_drills, node_drills, run_drills
+from strict import disk_drills, ending_drills, hostile_drills, keeping_drills, mix_drills, node_drills, run_drills
 from strict.bench import Bench
 
-MODULES = (node_drills, run_drills, hostile_drills, keeping_drills, mix_drills, disk_drills)
+MODULES = (node_drills, run_drills, hostile_drills, keeping_drills, mix_drills, disk_drills, ending_drills)
 DRILLS = {drill.__name__: drill for module in MODULES for drill in module.ALL}
 
 parser = argparse.ArgumentParser(description=__doc__)

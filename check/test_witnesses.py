@@ -36,6 +36,12 @@ class Planted(Record):
         packets["oversized"] = 1
         self.breaks("P78")
 
+    def test_an_export_lacks_a_saved_shard(self):
+        export = self.add("trunk_export", 60, shards=9, missing=[])
+        self.breaks()
+        export["missing"] = ["trunk.3"]
+        self.breaks("P85")
+
     def test_an_upgrade_loses_a_save_or_changes_a_snapshot(self):
         self.export(12, {PART: [0, 1, 5]}, snapshot="7", trunk="same")
         after = self.export(50, {PART: [0, 1, 5]}, snapshot="7-ab", trunk="same")

@@ -121,6 +121,22 @@ def reader():
         list(pool.map(follow, (client.experts[int(index)] for index in arguments[2:])))
 
 
+def trunk_reader():
+    """Pulls every shard from its owner, and writes its last save to a file in OUT/shards."""
+    client = connect(arguments[0])
+    (out / "shards").mkdir()
+
+    def keep(part):
+        client.pull_whole(part)
+        shard = client.ask("download", part, lambda: client.swarm.shard_weights(part), describe_shard)[0]
+        (out / "shards" / part).write_bytes(shard.values.tobytes())
+
+    from recorder import describe_shard
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(keep, shards_of(client)))
+
+
 def stormer():
     """Calls the first expert with large batches at 8 Mbps, which any uplink carries, and never slows down."""
     import numpy as np

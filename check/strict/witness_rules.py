@@ -1,4 +1,4 @@
-"""Rules for minorities, running owners' work, slow hosts, narrow paths and upgrades. Each takes a `Judge`."""
+"""Rules for minorities, owners' work, slow hosts, narrow paths, large shards and upgrades. Each takes a `Judge`."""
 
 from itertools import groupby, pairwise
 from typing import Any
@@ -54,6 +54,11 @@ def packets(judge: Any) -> None:
         judge.need("P78", e["passed"] and not e["oversized"], "a packet was too large, or none was counted", e)
 
 
+def trunks(judge: Any) -> None:
+    for e in judge.ev["trunk_export"]:
+        judge.need("P85", e["shards"] and not e["missing"], "an export lacks a saved shard, or none is large", e)
+
+
 def upgrades(judge: Any) -> None:
     for e in judge.ev["upgraded"]:
         for part, save in e["saves"].items():
@@ -64,4 +69,4 @@ def upgrades(judge: Any) -> None:
         judge.need("P59", before and before == after, "an older snapshot gives other weights", e["after"])
 
 
-ALL = (running_owners, minorities, rows, packets, upgrades)
+ALL = (running_owners, minorities, rows, packets, trunks, upgrades)
