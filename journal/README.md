@@ -165,6 +165,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## How we test
 
+- [An outside check of deltas and placement](outside-check-of-deltas-and-placement.md): no lost work, but rounded answers and slower failovers.
 - [Rules lost in rewrites](rules-lost-in-rewrites.md): what a second reader put back.
 - [A second reading](second-reading-of-the-speed-work.md) and [an outside check](outside-check-of-the-speed-work.md) of the speed work.
 - [The test loop](the-test-loop.md): an incremental profile with overflow checks, and nextest.
