@@ -198,6 +198,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [The stand-in](the-stand-in.md): a toy that shows the whole `loom`'s bottlenecks on one core.
 - [The missing factor](the-missing-factor.md): why the real run made half of what its stand-in did.
 - [The first speed work, on real processes](speed-first-batch.md): less processor, and no sooner.
+- [The second, on bytes](speed-second-batch.md): half as many tokens again, and little sooner.
 - [The baseline](baseline.md): the first whole version.
 - [Earlier benchmarks](earlier-benchmarks.md): the figures that came next, with their misses.
 - [The second round's benchmarks](second-round-benchmarks.md): every scenario, before and after.
