@@ -3,15 +3,18 @@
 import hashlib
 import json
 import os
+import random
+import signal
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
+import hivemesh
 import numpy as np
 
 from record import Record, writer_arguments
-from recorder import describe_weights
+from recorder import Recorder, describe_weights
 
 #: Over ten times what the 55 MB of the large form need at 10 Mbps. After that it counts as hung.
 PATIENCE_S = 600
@@ -94,15 +97,23 @@ def export_midway(record, options):
     record.write("midway_export", **fields)
 
 
+def download(record, options):
+    signal.alarm(PATIENCE_S)
+    recorder = Recorder(hivemesh.connect(options.invite, bits=32), record, options)
+    for part in random.sample(recorder.experts, options.experts):
+        recorder.download(part)
+
+
 if __name__ == "__main__":
     parser = writer_arguments(__doc__, seconds=0)
     parser.add_argument("invite")
     parser.add_argument("--hivemesh", default="hivemesh", help="the program")
     parser.add_argument("--folder", default="model", help="the export's, inside the record's")
+    parser.add_argument("--experts", type=int, help="downloads this many in turn, and makes no export")
     parser.add_argument("--midway", action="store_true", help="the export is not the run's last")
     parser.add_argument("--snapshot", help="passed to `export`")
     parser.add_argument("--from-folders", nargs="+", help="passed to `export`")
     options = parser.parse_args()
-    take = export_midway if options.midway else export
+    take = download if options.experts else export_midway if options.midway else export
     take(Record(options.out, "exporter", options.host), options)
     os._exit(0)

@@ -51,6 +51,35 @@ class Clients(Record):
         self.add("fault", 60, "c", kind="mended")
         self.assertEqual(set(doubts(judged(self.events))), before)
 
+    def test_a_story_that_ends_with_a_blackout_must_have_put_everything_at_risk(self):
+        def missing():
+            return {doubt.removeprefix("never happened: ") for doubt in doubts(judged(self.events))}
+
+        self.add("blackout", 100)
+        self.call("lookup", 5, None, hosts=["A"])
+        self.call("forward", 70, [0, 2, 38])
+        for what, plant in {
+            "P24 was put at risk": lambda: self.call("lookup", 60, None, hosts=["B"]),
+            "a holder came back with a stale disk": lambda: self.add("fault", 50, "c", kind="up", disk="stale"),
+            "a holder came back with an empty disk": lambda: self.add("fault", 50, "d", kind="up", disk="empty"),
+            "a gradient was refused as stale": lambda: self.call("backward", 72, [0, 2, 5], "Stale", ticket="one"),
+            "a saved expert was compared with an answer": lambda: self.call("download", 11, [0, 1, 5]),
+        }.items():
+            self.assertIn(what, missing())
+            plant()
+            self.assertNotIn(what, missing())
+        self.assertNotIn("restored weights were compared with the saved", missing())
+        self.restored["version"] = [0, 2, 6]
+        self.assertIn("restored weights were compared with the saved", missing())
+
+    def test_a_leave_fails(self):
+        self.add("farewell", 20, "a", t0=19, code=1)
+        self.breaks("P12")
+
+    def test_a_download_fails_on_the_slowest_link(self):
+        self.call("download", 110, None, "Unavailable", by="exporter-slow")
+        self.breaks("P15")
+
     def test_a_client_hangs_though_its_machine_stays_up(self):
         self.add("begin", 1)
         self.breaks("P19")
@@ -169,6 +198,28 @@ class Progress(Record):
         self.breaks()
         self.stand_still("d", "tokens")
         self.breaks("P8")
+
+    def test_a_recovery_gives_every_part_that_has_a_copy_an_owner_within_45_s(self):
+        self.add("recover", 50, t0=45, code=0)
+        for since_t, broken in ((96, ["P73"]), (94, [])):
+            for status in (s for s in self.statuses if s["host"] == "b" and s["t"] >= since_t):
+                status["parts"] = [[0, [1, 1, 5], True]]
+            self.breaks(*broken)
+
+    def test_after_a_recovery_a_part_may_wait_only_for_absent_holders(self):
+        self.add("recover", 50, t0=45, code=0)
+        self.tell(waiting=[PART])
+        self.breaks("P73")
+        for host in "bcd":
+            self.add("fault", 40, host, kind="cut")
+        self.breaks()
+
+    def test_a_council_is_gone_and_nobody_says_so_or_the_order_fails(self):
+        self.add("recover", 50, t0=45, code=1)
+        self.breaks()
+        for status in (s for s in self.statuses if s["t"] < 50):
+            status["leads"] = []
+        self.breaks("P32", "P73")
 
     def test_an_owner_that_has_just_woken_is_not_excused(self):
         self.add("fault", 50, "b", kind="paused")

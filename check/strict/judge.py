@@ -13,6 +13,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from strict import client_rules, keeping_rules, plug_rules, progress_rules, rollback_rules, telling_rules, witness_rules
+from strict.coverage import never_happened
 from strict.events import group, highest
 
 ENDS = {
@@ -157,6 +158,7 @@ class Judge:
         for e in self.ev["saving"]:
             self.need("P29", e["ok"], f"saving did not go on without an order, after: {e['after']}", e)
         for e in self.ev["farewell"]:
+            self.need("P12", not e.get("code"), "a node that was told to go failed", e)
             for part, claims in self.claims.items():
                 if any(c["host"] == e["host"] and e["t0"] - 2 < c["t"] < e["t0"] for c in claims):
                     own = max(c["version"] for c in claims if c["host"] == e["host"] and c["t"] < e["t"])
@@ -354,9 +356,11 @@ class Judge:
                     list(old.items())[:3],
                 )
         for offline in (e for e in self.exports if e.get("folder") == "offline-model"):
-            for e in (e for e in self.exports if e.get("folder") == "model"):
+            for e in (e for e in self.exports if e.get("folder") in ("model", "slow-model")):
                 old = [part for part, version in e["versions"].items() if offline["versions"].get(part, []) < version]
                 self.need("P44", not old, "the folders gave older saves than the swarm", old[:3])
+        for e in (e for e in self.ev["download"] if e["by"].startswith("exporter")):
+            self.need("P15", e["outcome"] == "ok", "an expert's weights couldn't be had over the slowest link", e)
         for e in self.ev["folders_read"]:
             self.need("P44", not e["changed"], "an export changed the folders that it read", e)
         whole = False
@@ -475,7 +479,7 @@ def doubts(judge):
     for e in judge.ev["lag"]:
         if e["late_packets"] + e["overrun_packets"] > LATE_SHARE_MAX * e["delivered_packets"]:
             found.append("homelinks fell behind")
-    return found
+    return found + never_happened(judge)
 
 
 def main(folders, slack_s=0.05):

@@ -126,6 +126,7 @@ def _halt(rig):
 
 def _rest(rig, node):
     result = rig.command("pause", "--json", on=node)
+    rig.log.write("must_succeed", promise="P12", **result)
     if '"folder_needed": false' in result["said"]:
         rig.log.write("farewell", host=node.host, command="pause", **result)
 

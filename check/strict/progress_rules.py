@@ -18,6 +18,8 @@ OBEYED_WITHIN_S = 15
 COUNTS_AGREE_WITHIN_S = 30
 #: An owner that has woken may refuse calls for this long, so joins that begin then have the least time to spare.
 JUST_WOKEN_S = 3
+#: From the end of the order. The guide says "about half a minute".
+RECOVERED_WITHIN_S = 45
 #: A status this long before a moment still counts as that moment's.
 STATUS_GAP_S = 5
 #: A lone council has at most nine voters.
@@ -128,14 +130,47 @@ def one_start(judge: Any) -> None:
         judge.need("P52", not s.get("gathering"), "a run that had started was gathering again", s["host"], s["t"])
 
 
-def waking(judge: Any) -> None:
-    """The last owner is awake, and with no council nobody can have taken its place. So its sleep is no excuse."""
+def joins_at_waking(judge: Any) -> list[Event]:
+    """The joins, through sound members, to an expert whose last owner had just woken."""
+    found = []
     for woke in judge.ev["woke"]:
         for e in (e for e in judge.ev["join"] if woke["t"] < e["t0"] < woke["t"] + JUST_WOKEN_S):
             t0, t1 = e["t0"], e["t0"] + JOIN_S
             last = max((c for c in judge.claims[e["part"]] if c["t"] < t0), key=lambda c: c["version"], default=None)
             if last and last["host"] == woke["host"] and not judge.faults_on(e["bootstrap"], t0, t1):
-                judge.need("P26", e["answered"] and e["answered"] <= t1, "an owner that woke wasn't reached in 10 s", e)
+                found.append(e)
+    return found
+
+
+def waking(judge: Any) -> None:
+    """The last owner is awake, and with no council nobody can have taken its place. So its sleep is no excuse."""
+    for e in joins_at_waking(judge):
+        is_in_time = e["answered"] and e["answered"] <= e["t0"] + JOIN_S
+        judge.need("P26", is_in_time, "an owner that woke wasn't reached in 10 s", e)
+
+
+def recoveries(judge: Any) -> None:
+    """Members say that their council is gone, and one order takes every part that has a copy into a new generation."""
+    for order in judge.ev["recover"]:
+        before = _statuses(judge, order["t0"] - STATUS_GAP_S, order["t0"])
+        if not any(s["leads"] for seen in before.values() for s in seen):
+            judge.need("P73", order["code"] == 0, "the order to end a council's wait failed", order)
+            for host, seen in before.items():
+                judge.need("P32", seen[-1]["troubles"], "a member didn't say that its council was gone", host, order)
+        if order["code"] == 0:
+            due_t = order["t"] + RECOVERED_WITHIN_S
+            told = _statuses(judge, due_t - STATUS_GAP_S, due_t).values()
+            waiting = {part for seen in told for part in seen[-1]["waiting"]}
+            for part, claims in judge.claims.items():
+                old = max((c["version"][0] for c in claims if c["t"] < order["t0"]), default=0)
+                moved = any(c["version"][0] > old for c in claims if order["t0"] < c["t"] < due_t)
+                is_excused = not moved and part in waiting and not _has_running_holder(judge, part, order["t0"], due_t)
+                judge.need("P73", moved or is_excused, "a part had no owner 45 s after a recovery", part, order)
+
+
+def _has_running_holder(judge: Any, part: str, t0: float, t1: float) -> bool:
+    lists = [e.get("holders", ()) for e in judge.saveds if e["part"] == part and e["t"] < t0]
+    return any(not judge.faults_on(judge.host_of.get(name), t0, t1) for holders in lists[-1:] for name in holders)
 
 
 def clients_finish(judge: Any) -> None:
@@ -146,4 +181,4 @@ def clients_finish(judge: Any) -> None:
         judge.need("P19", holds, "a client never finished", e)
 
 
-ALL = (clients_finish, all_is_well, unsaved_work, saved_counts, training, one_start, waking)
+ALL = (clients_finish, all_is_well, unsaved_work, saved_counts, training, one_start, waking, recoveries)

@@ -2,7 +2,9 @@
 
 import time
 from functools import partial
+from itertools import combinations
 
+from strict.mixed_stories import _leaves_copies
 from strict.places import Node
 from strict.rig import Rig, each, together
 from strict.telling_stories import _all_away
@@ -10,6 +12,8 @@ from strict.telling_stories import _all_away
 #: Long enough for work from its beginning to be due in the saves.
 QUIET_S = 100
 REST_S = 12
+#: A council that has lost most of its voters has restarted by then.
+RESTARTED_WITHIN_S = 45
 
 
 def _blackout_and_quiet(rig: Rig) -> None:
@@ -62,6 +66,8 @@ def waking(rig: Rig, sleeps: str = "6,15,34") -> None:
     rig.log.write("run_paused", t0=t0)
     rig.order("resume", on=stopped, ev="must_succeed", promise="P35")
     rig.log.write("must_succeed", promise="P42", **rig.command("export", rig.options.out / "early-model", on=stopped))
+    # Until lookups must have forgotten it.
+    time.sleep(20)
     stopped.start()
     _blackout_and_quiet(rig)
 
@@ -83,13 +89,57 @@ def absent_shard(rig: Rig, seconds: str = "60") -> None:
 
 
 def relays(rig: Rig, rounds: str = "8") -> None:
-    """The two open members that are nearest to all, or the next two, are killed again and again."""
+    """The two open members that are nearest to all, or the next two, are killed again and again.
+
+    Then an owner and a holder are away until lookups must have forgotten them, and return with empty disks.
+    """
     rig.found()
     nearest = sorted((node for node in rig.nodes if not node.link["nat"]), key=lambda node: node.link["access_ms"])
     for turn in range(int(rounds)):
         each(lambda node: node.restart(14), nearest[2:4] if turn % 2 else nearest[:2])
         time.sleep(6)
+    owner = rig.owner()
+    holder = next(node for node in rig.holders("0.0.0") if node is not owner)
+    each(lambda node: node.restart(40, "empty"), (owner, holder))
+    time.sleep(REST_S)
     _blackout_and_quiet(rig)
 
 
-ALL = (founders, waking, absent_shard, relays)
+def handovers(rig: Rig) -> None:
+    """In a calm swarm one owner pauses, and one leaves. No step may be lost, whatever the commands say."""
+    rig.found()
+
+    def tell(node: Node, command: str) -> None:
+        rig.log.write("farewell", host=node.host, command=command, **rig.command(command, on=node))
+
+    node = rig.owner()
+    node.spell("paused", "resumed", 30, partial(tell, node, "pause"), partial(rig.command, "resume", on=node))
+    time.sleep(REST_S)
+    node = rig.owner()
+    process, node.process = node.process, None
+    node.fault("leaving")
+    tell(node, "leave")
+    node.process = process
+    node.restart(35)
+    time.sleep(REST_S)
+    _blackout_and_quiet(rig)
+
+
+def restarts(rig: Rig) -> None:
+    """Twice the council loses most of its voters, and must need no order. The second time, the dead return later."""
+    rig.found()
+    for they_return in (False, True):
+        leader, *others = rig.voters()
+        groups = [(leader, *rest) for rest in combinations(others, (len(others) + 1) // 2)]
+        victims = next(group for group in groups if _leaves_copies(rig, group, 1))
+        each(lambda node: node.destroy(), victims)
+        time.sleep(RESTARTED_WITHIN_S)
+        rig.order("recover", "0", ev="must_be_refused", promise="P29", on=rig.those(lambda s: s["peers"])[0])
+        together(partial(rig.wait_for_saving, "the loss of most voters"), partial(time.sleep, 35))
+        if they_return:
+            each(lambda node: node.start(), victims)
+        time.sleep(REST_S)
+    _blackout_and_quiet(rig)
+
+
+ALL = (founders, waking, absent_shard, relays, handovers, restarts)

@@ -275,18 +275,25 @@ class Rig:
         self.log.write(ev, words=list(map(str, words)), **result, **fields)
         return result
 
-    def take(self, *arguments):
+    def take(self, *arguments, place=None):
         """Runs the project's exporter, which writes to the record."""
+        place = place or self.desk
         command = [
-            *self.desk.inside,
+            *place.inside,
             sys.executable,
             self.options.check / "exporter.py",
             self.fresh_invite(),
             "--hivemesh",
             self.options.hivemesh,
         ]
-        command += ["--out", self.options.out / "record", "--host", self.desk.host, *arguments]
+        command += ["--out", self.options.out / "record", "--host", place.host, *arguments]
         return subprocess.run(list(map(str, command)), env=ENVIRONMENT, check=False).returncode
+
+    def take_slowly(self):
+        """Takes single experts, and then the model, over the spare link on which 3 MB take longest."""
+        link = max(self.spare_links, key=lambda link: 24 / link["down_mbps"] + link["access_ms"] / 100)
+        for arguments in (("--experts", 4), ("--folder", "slow-model")):
+            self.log.write("must_succeed", promise="P42", code=self.take(*arguments, place=Place(self, link["host"])))
 
     def hogs(self, core, count):
         spin = ["taskset", "-c", str(core), "timeout", "300", "sh", "-c", "while :; do :; done"]
@@ -319,7 +326,7 @@ class Rig:
                 self.log.write("client_ended", host=place.host, role=place.role, code=place.process.wait(70))
         if self.options.data:
             self.count_text()
-        self.take("--folder", "model")
+        together(lambda: self.take("--folder", "model"), self.take_slowly)
         self.log.write("lag", **self.control("lag"))
         self.ending.set()
         living = [node for node in self.nodes if node.exists]

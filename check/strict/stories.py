@@ -3,6 +3,7 @@
 import itertools
 import os
 import shutil
+import signal
 import threading
 import time
 from functools import partial
@@ -275,6 +276,8 @@ def leave(rig, node, kill_after_s):
     result = rig.command("leave", "--json", on=node, kill_after_s=kill_after_s)
     node.process = process
     node.kill()
+    if result["code"] != -signal.SIGKILL:
+        rig.log.write("must_succeed", promise="P12", **result)
     if '"handed_over": true' in result["said"]:
         rig.log.write("farewell", host=node.host, command="leave", parts=parts, **result)
         return True
