@@ -215,11 +215,14 @@ class Progress(Record):
         self.breaks()
 
     def test_a_council_is_gone_and_nobody_says_so_or_the_order_fails(self):
-        self.add("recover", 50, t0=45, code=1)
+        self.add("recover", 70, t0=45, code=1)
         self.breaks()
-        for status in (s for s in self.statuses if s["t"] < 50):
+        for status in (s for s in self.statuses if 20 < s["t"] < 70):
             status["leads"] = []
         self.breaks("P32", "P73")
+        for status in (s for s in self.statuses if s["t"] >= 64):
+            status["troubles"] = ["3 members must return"]
+        self.breaks("P73")
 
     def test_an_owner_that_has_just_woken_is_not_excused(self):
         self.add("fault", 50, "b", kind="paused")
