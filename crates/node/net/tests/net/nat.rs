@@ -117,6 +117,40 @@ fn a_relay_keeps_to_its_budget_and_a_transfer_still_gets_through() {
     });
 }
 
+/// A slow link that relays has too little left for its own experts' rows (journal/bug-slow-relays.md).
+#[test]
+#[should_panic(expected = "the slow links relayed")]
+fn known_bug_slow_links_leave_relaying_to_fast_ones_that_are_about_as_near() {
+    let relayed_by_slow = |bed: Testbed| async move {
+        bed.set_links(Links { rtt_ms: 200.0..=250.0, ..Links::steady(200.0) });
+        let open = nodes(&bed, 4);
+        let (slow, fast) = open.split_at(2);
+        slow.iter().for_each(|node| node.machine.set_mbps(10.0, 10.0));
+        fast.iter().for_each(|node| node.machine.set_mbps(50.0, 50.0));
+        for (index, node) in open.iter().enumerate() {
+            node.meet(&open[index + 1..]).await;
+        }
+        // Each learns how fast its link is.
+        for pair in [slow, fast] {
+            pair[0].echo::<BULK>(&pair[1], 20_000_000, 20_000_000, s(90.0)).await.unwrap();
+        }
+        let hidden = || join_through(&bed, Nat::Symmetric, &open);
+        let (a, b) = join(hidden(), hidden()).await;
+        bed.sleep(s(10.0)).await;
+        a.learn(&b);
+
+        let sent_by_slow = || slow.iter().map(|node| node.machine.sent_bytes()).sum::<u64>();
+        // The first transfer gives them time to change relays.
+        a.echo::<BULK>(&b, 10_000_000, 0, s(60.0)).await.unwrap();
+        let before = sent_by_slow();
+        a.echo::<BULK>(&b, 10_000_000, 0, s(60.0)).await.unwrap();
+        sent_by_slow() - before
+    };
+    let bytes = Vec::from_iter((1..=6).map(|seed| run(seed, relayed_by_slow)));
+    // They have a sixth of the capacity.
+    assert!(bytes.iter().all(|&bytes| bytes < 2_500_000), "the slow links relayed {bytes:?} bytes of 10 MB");
+}
+
 #[test]
 fn everyone_in_a_mixed_swarm_can_call_everyone() {
     run(7, |bed| async move {
