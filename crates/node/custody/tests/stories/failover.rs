@@ -1,7 +1,7 @@
 //! Owners that die, or only seem to.
 
 use hivemesh_custody::PartHost;
-use hivemesh_testbed::run;
+use hivemesh_testbed::{Links, run};
 
 use crate::swarm::{Swarm, seconds};
 
@@ -16,6 +16,27 @@ fn a_killed_owners_part_returns_at_its_saved_weights() {
         assert!(history.restored().is_some_and(|parent| parent.step > 0));
         assert_eq!(history.restored(), history.saved);
     });
+}
+
+/// How long it takes until the first of a killed owner's parts is served again, with round trips of 0.7 to 0.9 s.
+fn failover_on_far_links_ms(seed: u64) -> u128 {
+    run(seed, async |bed| {
+        bed.set_links(Links { rtt_ms: 700.0..=900.0, ..Links::HOME });
+        let swarm = Swarm::training(bed, 7, 16).await;
+        swarm.wait(20).await;
+        let (owner, before) = (swarm.ordinary_part().1, swarm.served());
+        swarm.kill(&[owner]);
+        let has_heir = |swarm: &Swarm| swarm.served().keys().any(|part| before[part].1 == owner);
+        swarm.until("an heir serves", 20, has_heir).await.as_millis()
+    })
+}
+
+/// A death is noticed after 6.5 s on average. Five round trips and the leader's ticks take 4.5 s more.
+#[test]
+#[should_panic(expected = "the mean is over 11 s")]
+fn known_bug_an_heir_on_far_links_waits_for_no_second_mark() {
+    let times_ms = Vec::from_iter((670..678).map(failover_on_far_links_ms));
+    assert!(times_ms.iter().sum::<u128>() <= 8 * 11_000, "the mean is over 11 s: {times_ms:?}");
 }
 
 /// As on a machine that is busy with other things. Its socket is still emptied, so it has no excuse to wait. But it also

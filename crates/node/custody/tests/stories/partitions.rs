@@ -58,3 +58,50 @@ fn an_owner_that_is_cut_off_with_all_its_holders_keeps_its_part() {
         (vec![swarm.holders(part)], vec![part])
     });
 }
+
+/// An owner is cut off from the leader, and `gap_s` later so are the `others`, for half a minute. Says whether its part loses steps.
+fn is_set_back_by_stages(seed: u64, gap_s: u64, others: fn(&Swarm, PartId) -> Vec<usize>) -> bool {
+    run(seed, async |bed| {
+        let swarm = Swarm::training(bed, 12, 26).await;
+        swarm.wait(70).await;
+        let is_far = |&part: &PartId| {
+            let side = others(&swarm, part);
+            side.contains(&swarm.owner(part)) && !side.contains(&swarm.voters()[0])
+        };
+        let part = swarm.parts().find(is_far).unwrap();
+        let (owner, side) = (swarm.owner(part), others(&swarm, part));
+        swarm.isolate(&[owner]);
+        swarm.wait(gap_s).await;
+        swarm.isolate(&side);
+        let (running, _) = swarm.served()[&part];
+        assert!(Some(running) > swarm.saved(part));
+        swarm.wait(30).await;
+        swarm.bed.heal();
+        swarm.wait(40).await;
+        swarm.save_all(60).await;
+        !swarm.history(part).descends(swarm.saved(part), running)
+    })
+}
+
+fn most_witnesses(swarm: &Swarm, _: PartId) -> Vec<usize> {
+    swarm.up().into_iter().filter(|node| !swarm.voters()[..5].contains(node)).collect()
+}
+
+#[test]
+#[should_panic(expected = "right: [false, false, false, false]")]
+fn known_bug_an_owner_that_is_cut_off_four_seconds_before_most_witnesses_keeps_its_part() {
+    assert_eq!([664, 665, 666, 667].map(|seed| is_set_back_by_stages(seed, 4, most_witnesses)), [false; 4]);
+}
+
+#[test]
+#[should_panic(expected = "right: [false, false, false, false]")]
+fn known_bug_an_owner_that_is_cut_off_four_seconds_before_its_holders_keeps_its_part() {
+    assert_eq!([664, 665, 666, 667].map(|seed| is_set_back_by_stages(seed, 4, Swarm::holders)), [false; 4]);
+}
+
+/// An heir is named, but the witnesses are gone before they have signed for it.
+#[test]
+#[should_panic(expected = "steps are lost")]
+fn known_bug_an_owner_keeps_its_part_if_most_witnesses_are_cut_off_just_as_it_is_deposed() {
+    assert!(!(664..668).any(|seed| is_set_back_by_stages(seed, 7, most_witnesses)), "steps are lost");
+}
