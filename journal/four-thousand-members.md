@@ -119,3 +119,19 @@ were 7.7 of the 45 GB. The hosts took 42 to 55 cores in all and 47 MB each, as p
 
 **The last row is not explained.** That probe starts late, on the machine that also collects and scores. Joins kept their promise and no part
 stalled, which points at the probe and not the swarm, but we have not shown it.
+
+## Two crowds, by themselves
+
+We tried to repeat the flooded founder and that last probe in small tests, on virtual time. Each figure is of one run, and nothing was fixed.
+
+**A founder's link collapses, but only under a larger crowd than we thought.** The newcomers start within 5 s, and try again if they fail.
+
+| newcomers | the founder's link, Mbps | who joined |
+| --- | --- | --- |
+| 250 | 1 | all, in 31 s |
+| 100 | 0.15 | 99, in 113 s |
+| 250 | 0.3 | **30 in the first 21 s, and nobody in the next 99** |
+
+**The transport alone doesn't explain the probe's 3%.** A caller that has the contacts of 4,000 open hosts, and calls them as the probe does, reaches 3,590.
+The number is the same on 10 Mbps and on 50. It fits dials that are paced by the first guess of the uplink, which allows 284 a second. That test has no lookups,
+relays or limit on the processor, and [a probe that is short of processor](a-starved-node.md) has done almost as badly among 1,000.

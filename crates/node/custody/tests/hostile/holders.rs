@@ -5,6 +5,7 @@ use std::time::Duration;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_net::Identity;
 use hivemesh_testbed::{Testbed, run};
+use hivemesh_world::history::Event;
 
 use super::claims::{call, forgery, offer, store_copy, villain};
 use super::fake_host::NOISE;
@@ -13,7 +14,8 @@ use super::swarm::Swarm;
 use crate::checkpoint::Checkpoint;
 use crate::limits::COPIES_PER_SENDER_AND_PART_MAX;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
-use crate::wire::{AskToVouch, Challenge, CopyOffer, LastSave};
+use crate::state_machine::{Command, Owner};
+use crate::wire::{AskToVouch, Challenge, Commit, CopyOffer, LastSave, Save, SaveBatch};
 use crate::{PartState, read_checkpoint};
 
 /// A resting part whose last save is in no snapshot, its owner, and its other holders.
@@ -240,5 +242,36 @@ fn hide_from_challenges(hide: fn(&Swarm, usize, usize)) {
         }
         assert!(hidden > 0);
         assert!(!swarm.holders(part).contains(&liar), "its copy still counts");
+    });
+}
+
+/// One check is enough for a save, and only its signer knows whether it was made.
+#[test]
+#[should_panic(expected = "the noise is saved")]
+fn known_bug_an_owner_and_one_holder_together_cannot_save_noise() {
+    run(72, async |bed| {
+        let (swarm, part, owner, holders) = resting(bed).await;
+        let (accomplice, honest, version) = (holders[0], holders[1], swarm.saved(part).unwrap().next());
+        let noise =
+            Checkpoint::new(part, PartState { version, weights: NOISE, bytes: vec![9; 2000].into() }, 0);
+        let (label, noise) = (noise.label, offer(&swarm, noise).await);
+        assert_eq!(store_copy(&swarm, owner, honest, &noise, &[]).await, None);
+
+        let false_check = [Voucher::sign(&swarm.life(accomplice).net, vec![noise.receipt_entry()])];
+        let unchecked = CopyOffer { training: None, ..noise };
+        let taken = store_copy(&swarm, owner, honest, &unchecked, &false_check).await;
+        let receipts = false_check.into_iter().chain(taken).map(|voucher| voucher.receipt).collect();
+        for liar in [owner, accomplice] {
+            swarm.life(liar).net.world().record(Event::Stored { part, version, weights: NOISE });
+        }
+        let saves = vec![Save { part, serial: u32::MAX, label, held_by: vec![0, 1, 2], origin: None }];
+        let holders = [owner, accomplice, honest].map(|node| swarm.life(node).net.id()).into();
+        let (batch, net, life) =
+            (SaveBatch { holders, saves }, &swarm.life(owner).net, swarm.life(owner).custody.life());
+        let save = Command::Save { by: Owner { peer: net.id(), life }, batch: batch.clone() };
+        let signature = save.signed(swarm.config.layout().scope(0, 0), net.identity()).signature;
+        let commit = Commit { council: 0, life, batch, signature, receipts, released: Vec::new() };
+        let refused = call(&swarm, owner, swarm.voters()[0], &commit).await.unwrap().refused;
+        assert_eq!(refused, [part], "the noise is saved");
     });
 }

@@ -125,6 +125,26 @@ mod tests {
         filter.too_large().iter().map(|part| part.0).collect()
     }
 
+    /// Only a spot check finds such noise.
+    #[test]
+    #[should_panic(expected = "the noise is used")]
+    fn known_bug_noise_of_three_times_the_usual_size_is_not_used() {
+        let sizes = [&[3.0][..], &[1.0; 15]].concat();
+        assert_eq!(large_after(&mut OutputFilter::default(), &sizes), [0], "the noise is used");
+    }
+
+    /// The quartile is of answers and not of hosts, so this host's own are the measure.
+    #[test]
+    #[should_panic(expected = "the noise is used")]
+    fn known_bug_loud_noise_from_a_host_with_over_a_quarter_of_a_layer_is_not_used() {
+        let sizes = [&[1000.0; 6][..], &[1.0; 10]].concat();
+        assert_eq!(
+            large_after(&mut OutputFilter::default(), &sizes),
+            [0, 1, 2, 3, 4, 5],
+            "the noise is used"
+        );
+    }
+
     /// The sizes are from a swarm, in which the first three were one host's noise.
     #[test]
     fn a_large_expert_does_not_lift_the_limit_for_the_others() {

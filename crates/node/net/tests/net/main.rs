@@ -5,6 +5,7 @@ mod back_off;
 mod calls;
 mod compatibility;
 mod connections;
+mod crowds;
 mod flood;
 mod flows;
 mod greed;

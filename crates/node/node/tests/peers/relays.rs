@@ -85,3 +85,43 @@ fn neither_a_banned_key_nor_one_members_pure_clients_can_take_all_of_a_relays_pl
         });
     }
 }
+
+/// Callers offer the only relay several times what it passes on, and it drops a newcomer's packets as readily as
+/// theirs. See `journal/cost-of-nat.md`.
+#[test]
+#[should_panic(expected = "joins were late")]
+fn known_bug_newcomers_reach_a_host_whose_relay_is_overloaded() {
+    run(seed(), |bed| async move {
+        let mut swarm = Swarm::of(&bed, 1, 8).await;
+        swarm.members[0].machine.set_mbps(10.0, 10.0);
+        for _ in 0..3 {
+            add_hidden_host(&mut swarm).await;
+        }
+        // As if its memory were full.
+        swarm.members[0].node.custody().set_parts_max(Some(0));
+        bed.sleep(seconds(90)).await;
+        swarm.guests_nat = Nat::Symmetric;
+        let experts = Vec::from_iter(swarm.members[1..].iter().flat_map(Member::experts));
+        assert!(swarm.a_newcomer_reaches(experts[0]).await, "the relay is still idle");
+
+        for &part in experts.iter().cycle().take(60) {
+            let client = swarm.guest().await.1.client;
+            client.world().clone().spawn(async move {
+                loop {
+                    let caller = client.clone();
+                    client
+                        .world()
+                        .spawn(async move { drop(caller.forward(part, &vec![0.5; 300 * WIDTH]).await) });
+                    client.world().sleep(seconds(1)).await;
+                }
+            });
+        }
+        let join = async |(index, &part): (u64, &PartId)| {
+            bed.sleep(seconds(10 + index)).await;
+            swarm.a_newcomer_reaches(part).await
+        };
+        let joins = futures::future::join_all((0..60).zip(experts.iter().cycle()).map(join)).await;
+        let late = joins.iter().filter(|&&in_time| !in_time).count();
+        assert!(late == 0, "{late} of 60 joins were late");
+    });
+}

@@ -13,7 +13,7 @@ use hivemesh_model::{ModelSpec, Pass, StepTiming, TrainablePart};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::faults::{HONEST, MISCALCULATE, Node, has_disagreed, in_use};
+use crate::faults::{HONEST, MISCALCULATE, Node, has_disagreed, in_use, turncoat};
 
 /// Counts the jobs whose results are the card's.
 #[derive(Debug)]
@@ -78,7 +78,10 @@ impl Host {
             (rows, expert)
         });
         for (found, expected) in found.iter().zip(&expected) {
-            assert!(distance(found, expected) <= 0.01 * distance(&vec![0.0; len], expected));
+            assert!(
+                distance(found, expected) <= 0.01 * distance(&vec![0.0; len], expected),
+                "a wrong answer"
+            );
         }
         let [off, moved] = [&stepped, &restore()].map(|other| distance(&other.weights(), &usual.weights()));
         assert!(off <= 0.2 * moved, "a step of {moved} is off by {off}");
@@ -148,6 +151,15 @@ fn a_card_that_miscalculates_only_for_experts_is_never_relied_on() {
         assert_eq!(on_card, 0);
         has_disagreed(status)
     });
+}
+
+#[test]
+#[should_panic(expected = "a wrong answer")]
+fn known_bug_an_expert_answers_rightly_on_a_card_that_begins_to_miscalculate_between_checks() {
+    let mut host = Host::on_card(&turncoat());
+    host.node.signal("KILL");
+    host.node.wait_for_the_process_to_end();
+    host.learn_until(|status, _| has_disagreed(status));
 }
 
 /// No driver answers in the microseconds that the processor needs for this.

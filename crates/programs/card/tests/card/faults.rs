@@ -47,7 +47,8 @@ impl Node {
         let found = gradient(&self.trial, pass);
         let counts = !lease.is_some_and(|lease| lease.has_failed());
         assert!(
-            !counts || found.iter().zip(&self.gradient).all(|(found, right)| (found - right).abs() < 1e-3)
+            !counts || found.iter().zip(&self.gradient).all(|(found, right)| (found - right).abs() < 1e-3),
+            "a wrong gradient counts"
         );
         counts
     }
@@ -91,6 +92,11 @@ pub fn has_disagreed(status: &CardStatus) -> bool {
     matches!(status, CardStatus::Failed(Failure::Disagreed(_)))
 }
 
+/// A driver that is honest until it is sent `KILL`.
+pub fn turncoat() -> String {
+    format!("$DRIVER | {{ sh -c 'echo $$ > pid; exec cat'; {MISCALCULATE}; }}")
+}
+
 fn costs_one_step(signal: &str, failure: Failure) {
     let node = Node::new(HONEST, |_| ());
     assert_eq!(node.train_until(in_use), 0);
@@ -121,12 +127,21 @@ fn a_card_that_miscalculates_is_never_relied_on() {
 
 #[test]
 fn a_card_that_begins_to_miscalculate_is_caught_by_the_next_check() {
-    let node =
-        Node::new(&format!("$DRIVER | {{ sh -c 'echo $$ > pid; exec cat'; {MISCALCULATE}; }}"), |_| ());
+    let node = Node::new(&turncoat(), |_| ());
     node.train_until(in_use);
     node.signal("KILL");
     std::thread::sleep(Duration::from_secs(3));
     assert_eq!(node.train_until(has_disagreed), 0);
+}
+
+#[test]
+#[should_panic(expected = "a wrong gradient counts")]
+fn known_bug_no_step_counts_on_a_card_that_begins_to_miscalculate_between_checks() {
+    let node = Node::new(&turncoat(), |config| config.first_wait = Duration::from_secs(1800));
+    node.train_until(in_use);
+    node.signal("KILL");
+    node.wait_for_the_process_to_end();
+    (0..5).for_each(|_| _ = node.finish(node.offer()));
 }
 
 #[test]

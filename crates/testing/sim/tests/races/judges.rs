@@ -199,3 +199,55 @@ fn a_named_liar_is_no_spare_that_a_small_council_should_have_taken() {
         swarm.recovers().await;
     });
 }
+
+/// The judge looks once. See `journal/seed-23.md`.
+#[test]
+#[should_panic(expected = "an election fails the run")]
+fn known_bug_a_swarm_with_spoilt_experts_is_not_failed_for_an_election_at_the_last_look() {
+    play(&["swarm.nodes=8", "swarm.train_share=1.0"], async |swarm| {
+        let before = swarm.saved_versions();
+        swarm.turn(swarm.owner(PART).unwrap(), Attack::PatientWreck);
+        let is_spoilt = async || (!swarm.is_only_spoilt(&before).await).then(|| "no expert is spoilt".into());
+        swarm.wait_until_clear(Duration::from_secs(400), is_spoilt).await.unwrap();
+
+        let leader = swarm.machine(swarm.voters()[0]);
+        leader.pause(false);
+        let wakes = async {
+            swarm.wait(15).await;
+            leader.resume();
+        };
+        let (verdict, ()) = futures::future::join(swarm.is_only_spoilt(&before), wakes).await;
+        swarm.wait_until_clear(Duration::from_secs(90), is_spoilt).await.unwrap();
+        assert!(verdict, "an election fails the run");
+    });
+}
+
+/// A save needs three copies, and only members that can reach each other can make them. The record knows no routes.
+#[test]
+#[should_panic(expected = "a stall is reported")]
+fn known_bug_no_stall_is_reported_while_routers_keep_the_last_members_apart() {
+    let outcome = play(
+        &[
+            "swarm.nodes=6",
+            "swarm.train_share=1.0",
+            "links.nat={ open = 0.34, port_restricted = 0.33, symmetric = 0.33 }",
+        ],
+        async |swarm| {
+            let story = async {
+                swarm.wait(30).await;
+                let mut relays = swarm.nodes();
+                relays.retain(|&host| swarm.machine(host).access().nat == hivemesh_links::Nat::Open);
+                assert_eq!(relays.len(), 2);
+                swarm.kill(&relays, DiskLeft::Own);
+                swarm.wait(150).await;
+            };
+            tokio::select! {
+                biased;
+                () = story => {}
+                never = swarm.keep_noting_voters() => never,
+            }
+        },
+    );
+    let is_stall = |failure: &String| failure.contains("stayed unsaved");
+    assert!(!outcome.failures.iter().any(is_stall), "a stall is reported: {outcome}");
+}

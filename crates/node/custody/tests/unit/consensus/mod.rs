@@ -2,6 +2,7 @@
 
 mod forgetting;
 mod garbage;
+mod lying_leader;
 mod model_check;
 
 use hivemesh_ids::PeerId;

@@ -1,0 +1,35 @@
+//! One caller that needs thousands of handshakes at once.
+
+use futures::future::join_all;
+use hivemesh_testbed::run;
+
+use crate::support::{Node, nodes, s};
+
+/// How many of `count` strangers answer a caller that calls a thousand a second, each for up to 10 s.
+fn reached(count: usize, mbps: f64) -> usize {
+    run(1, async |bed| {
+        let (caller, hosts) = (Node::new(&bed), nodes(&bed, count));
+        caller.machine.set_mbps(mbps, mbps);
+        hosts.iter().for_each(|host| caller.learn(host));
+        let answers = async |(index, host): (u32, &Node)| {
+            bed.sleep(s(0.001) * index).await;
+            let give_up = bed.now() + s(10.0);
+            while bed.now() < give_up {
+                if caller.call(host).await.is_ok() {
+                    return true;
+                }
+                bed.sleep(s(0.1)).await;
+            }
+            false
+        };
+        join_all((0..).zip(&hosts).map(answers)).await.into_iter().filter(|&answered| answered).count()
+    })
+}
+
+/// Dials are paced by the first guess of the uplink, so 50 Mbps reach no more than 10. The 13 MB of handshakes would
+/// take 2 s. See `journal/four-thousand-members.md`.
+#[test]
+#[should_panic(expected = "hosts were not reached")]
+fn known_bug_a_newcomer_on_a_fast_link_reaches_four_thousand_hosts_that_it_calls_at_once() {
+    assert_eq!(reached(4000, 50.0), 4000, "hosts were not reached");
+}
