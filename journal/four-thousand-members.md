@@ -135,3 +135,4 @@ We tried to repeat the flooded founder and that last probe in small tests, on vi
 **The transport alone doesn't explain the probe's 3%.** A caller that has the contacts of 4,000 open hosts, and calls them as the probe does, reaches 3,590.
 The number is the same on 10 Mbps and on 50. It fits dials that are paced by the first guess of the uplink, which allows 284 a second. That test has no lookups,
 relays or limit on the processor, and [a probe that is short of processor](a-starved-node.md) has done almost as badly among 1,000.
+We also ran this scenario with 800 simulated members, and stopped it unfinished after 15 minutes.
