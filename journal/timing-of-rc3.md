@@ -1,0 +1,142 @@
+# The small scenarios, old code against new
+
+The speed work was aimed at the real size. What did it do to the small scenarios? We timed 1.0.0-rc.2 (`f9f28bba`: old) against
+the code of 1.0.0-rc.3 before its last fixes (new), on real processes.
+
+**Both aims are missed.** `thousand` was to make 1.5 times the useful tokens a second. It makes 0.83 times as many, learns
+more slowly still, and was void in all three new runs. `home`, `hot` and `hostile` were to be no slower. They make about as many tokens, but
+take 5 to 14% longer to reach a loss. No promise broke in any of the 24 runs.
+
+| median (range) of three | old | new | new over old |
+| --- | --- | --- | --- |
+| `thousand`: useful tokens/s | 43,350 (34,239 to 45,391) | 35,787 (35,140 to 36,908), void | 0.83 |
+| `thousand`: time to 2.5 bits per byte, s | 66 (64 to 76) | 103 (101 to 104), void | 1.56 |
+| `home`: useful tokens/s | 80,624 (80,190 to 80,660) | 80,824 (80,518 to 80,850) | 1.00 |
+| `home`: time to 2.0, s | 94 (91 to 95) | 103 (100 to 104) | 1.10 |
+| `hot`: useful tokens/s | 40,121 (40,063 to 40,189) | 39,173 (39,108 to 39,404) | 0.98 |
+| `hot`: time to 2.1, s | 76 (75 to 78) | 80 (79 to 82) | 1.05 |
+| `hostile`: useful tokens/s | 50,022 (49,976 to 50,237) | 49,052 (49,011 to 49,067) | 0.98 |
+| `hostile`: time to 2.25, s | 56 (56 to 57) | 64 (64 to 67) | 1.14 |
+
+**The two builds don't train the same model.** The scenario files are the same, but the preset `tiny` now defaults to `nemotron_h`,
+where the old code has only the `hivemesh` architecture. So this compares what each release does with one file. It can't tell the
+architecture's cost from the swarm's.
+
+## Method
+
+The builds took turns, old first, on a quiet machine of 32 cores (virtual, AMD EPYC, 128 GB), on 9 January 2027. There was no warm-up,
+and these are all the runs. No scenario sets `cores_per_node`, so the lab capped no node. New is `be107555` in `thousand`, and
+"Print a lab report's main figures on one line" in the others. Those three ran one after another in each turn, on a fresh machine of the same kind.
+
+```sh
+cargo build --release
+export HIVEMESH_BACK_OFF=never
+run="target/release/hivemesh lab run --data /usr/share/dictd/gcide.dict.dz --seed 40427"
+$run scenarios/thousand.toml --out out/thousand --calm --set train_s=120
+$run scenarios/home.toml --out out/home --set train_s=120 --set faults.0.at_s=40 --set 'faults.0.restart_after_s=[40,60]'
+$run scenarios/hot.toml --out out/hot --set train_s=100 --set faults.0.at_s=25 --set faults.0.for_s=25 \
+    --set faults.1.at_s=55 --set faults.1.for_s=20 --set faults.2.at_s=80 --set faults.2.for_s=10
+$run scenarios/hostile.toml --out out/hostile --set train_s=100 --set faults.0.at_s=15 --set faults.1.at_s=20 \
+    --set faults.2.at_s=35 --set faults.3.at_s=55
+scripts/brief-report.py out/*/report.json
+```
+
+**The runs were cut to between a fifth and a third of their length,** with earlier and shorter faults, and none in `thousand`. That also
+shortens the learning rate's decay, so the losses can't be compared with those of whole runs. Only `hot` reached its own target, at its first sample
+(20 s) in all six runs. So we chose round losses afterwards, which every run crossed. Times are first crossings, interpolated between samples.
+
+## Every run of `thousand`
+
+A run is void if over 1% of its packets are late. Some new samples were taken up to 2 s after the time given.
+
+| | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **useful tokens/s** | 34,239 | 43,350 | 45,391 | 35,787 | 35,140 | 36,908 |
+| the same, from 20 to 30 s | 15,739 | 30,254 | 29,221 | 37,315 | 44,475 | 43,676 |
+| the same, from 100 to 110 s | 46,457 | 62,383 | 60,274 | 37,303 | 30,204 | 37,348 |
+| void, with this share of packets late | no | no | no | **1.1%** | **1.5%** | **1.0%** |
+| saved loss at 20 s | 5.371 | 3.877 | 4.054 | 4.444 | 4.545 | 4.501 |
+| at 40 s | 3.188 | 2.965 | 3.009 | 3.763 | 3.699 | 3.597 |
+| at 60 s | 2.687 | 2.558 | 2.542 | 3.120 | 3.024 | 2.981 |
+| at 80 s | 2.458 | 2.360 | 2.328 | 2.723 | 2.736 | 2.679 |
+| at 100 s | 2.300 | 2.224 | 2.195 | 2.518 | 2.499 | 2.525 |
+| **at 120 s** | 2.215 | 2.156 | 2.128 | 2.393 | 2.427 | 2.398 |
+| a step, median s | 4.5 | 4.4 | 4.5 | 5.5 | 5.8 | 5.4 |
+| unsaved age, p99 s | 13.4 | 13.2 | 13.2 | 17.8 | 15.2 | 14.8 |
+| broken promises | 0 | 0 | 0 | 0 | 0 | 0 |
+| calls: `ok` | 4,261,705 | 5,216,082 | 5,504,077 | 2,849,652 | 2,789,235 | 2,890,666 |
+| `moved` | 0 | 0 | 0 | 18,176 | 18,969 | 19,110 |
+| `starved` | 104,826 | 8,285 | 10,774 | 57,986 | 82,436 | 65,306 |
+| `timeout` | 33,714 | 34,211 | 50,065 | 21,279 | 20,644 | 29,288 |
+| MB sent for calls | 6,279 | 7,656 | 8,149 | 6,696 | 6,686 | 6,832 |
+| for the DHT | 242 | 242 | 246 | 712 | 678 | 684 |
+| for custody | 227 | 236 | 239 | 314 | 323 | 326 |
+| for saves | 1,158 | 1,207 | 1,209 | 897 | 924 | 940 |
+| for the trunk | 169 | 191 | 207 | 165 | 165 | 169 |
+| the whole command, s | 234 | 235 | 232 | 243 | 244 | 235 |
+| the machine's processor time, s | 5,436 | 5,432 | 5,338 | 5,648 | 5,635 | 5,513 |
+| its cores' wait for the physical machine's, s | 55 | 2 | 3 | 24 | 20 | 70 |
+
+## Every run of the others
+
+None was void, broke a promise, lost a save, stalled a part or had an unplanned exit. In a whole turn, the machine's cores waited for
+physical ones for 3, 13 and 2 s (old) and 9, 30 and 7 s (new). Processor time includes the lab's and the scoring.
+
+### `home`
+
+| | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **time to 2.0,** s | 94 | 95 | 91 | 104 | 100 | 103 |
+| useful tokens/s | 80,190 | 80,624 | 80,660 | 80,518 | 80,850 | 80,824 |
+| saved loss at 20 s | 2.542 | 2.551 | 2.574 | 2.779 | 2.697 | 2.730 |
+| at 40 s | 2.216 | 2.206 | 2.200 | 2.265 | 2.272 | 2.279 |
+| at 60 s | 2.137 | 2.110 | 2.112 | 2.148 | 2.141 | 2.155 |
+| at 80 s | 2.038 | 2.036 | 2.025 | 2.050 | 2.039 | 2.052 |
+| at 100 s | 1.984 | 1.987 | 1.980 | 2.005 | 1.999 | 2.004 |
+| at 120 s | 1.962 | 1.961 | 1.959 | 1.979 | 1.980 | 1.981 |
+| failover, p99 s | 12.6 | 11.6 | 11.8 | 13.7 | 13.1 | 13.7 |
+| unsaved age, p99 s | 12.9 | 13.3 | 13.2 | 15.3 | 15.3 | 15.2 |
+| processor time, s | 1,784 | 1,878 | 1,782 | 1,931 | 1,961 | 1,880 |
+
+### `hot`
+
+| | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **time to 2.1,** s | 78 | 75 | 76 | 82 | 80 | 79 |
+| useful tokens/s | 40,063 | 40,189 | 40,121 | 39,108 | 39,404 | 39,173 |
+| saved loss at 20 s | 2.655 | 2.615 | 2.635 | 2.759 | 2.800 | 2.794 |
+| at 40 s | 2.277 | 2.278 | 2.284 | 2.288 | 2.298 | 2.312 |
+| at 60 s | 2.160 | 2.155 | 2.161 | 2.161 | 2.172 | 2.172 |
+| at 80 s | 2.092 | 2.082 | 2.085 | 2.103 | 2.100 | 2.097 |
+| at 100 s | 2.055 | 2.049 | 2.052 | 2.067 | 2.060 | 2.061 |
+| unsaved age, p99 s | 13.7 | 13.8 | 14.0 | 15.3 | 15.0 | 15.3 |
+| calls: `busy` | 41,831 | 41,674 | 41,459 | 32,696 | 33,516 | 37,486 |
+| processor time, s | 941 | 978 | 903 | 992 | 950 | 958 |
+
+### `hostile`
+
+| | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **time to 2.25,** s | 56 | 57 | 56 | 64 | 67 | 64 |
+| useful tokens/s | 49,976 | 50,022 | 50,237 | 49,067 | 49,052 | 49,011 |
+| saved loss at 20 s | 2.647 | 2.643 | 2.647 | 2.752 | 2.779 | 2.795 |
+| at 40 s | 2.391 | 2.379 | 2.386 | 2.423 | 2.425 | 2.434 |
+| at 60 s | 2.220 | 2.228 | 2.218 | 2.261 | 2.287 | 2.265 |
+| at 80 s | 2.176 | 2.141 | 2.161 | 2.203 | 2.186 | 2.183 |
+| at 100 s | 2.176 | 2.111 | 2.161 | 2.203 | 2.144 | 2.183 |
+| unsaved age, p99 s | 39.2 | 17.0 | 37.4 | 36.4 | 16.5 | 30.1 |
+| suspects named | 11 | 10 | 11 | 10 | 10 | 10 |
+| calls: `invalid` | 21,669 | 22,405 | 22,163 | 50,588 | 50,237 | 50,937 |
+| processor time, s | 803 | 823 | 805 | 828 | 857 | 821 |
+
+Only `home` had failovers to time.
+
+## What this leaves open
+
+- **Why `thousand` is slower.** The new code starts faster, peaks before 40 s and falls back, while the old one keeps rising. It sends
+  2.8 times the bytes for the DHT, and 19,000 of its calls end as `moved` in a calm run, against none. Both builds load the machine heavily,
+  so this says little about 1,000 nodes with cores of their own. We took no profile.
+- **How much is the architecture.** The run to make next is the new code with `--set model.architecture=hivemesh`.
+- **In four runs of `hostile`, two of each build, the saved loss did not move in the last 20 s,** and work stayed unsaved about twice as long.
+  The coup at 55 s may have held saves up. We did not keep the histories, so we can't say, nor whether every suspect was a liar.
+- `deep` and `full-size` were not timed again. Their latest figures are those of [the second batch](speed-second-batch.md).
