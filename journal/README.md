@@ -194,6 +194,9 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 ## Benchmarks
 
 - [A quarter of the `loom`](a-quarter-of-the-loom.md): ten real runs, from 2.31 bits per byte in ten minutes to 1.98.
+- [The whole `loom` again](the-whole-loom-again.md): 2.15 times as soon, at well under half the predicted rate.
+- [The small scenarios' timing](timing-of-rc3.md) and [the last checks](last-checks-of-rc3.md) of 1.0.0-rc.3.
+- [Slow relays](bug-slow-relays.md), and [deposing and confirming](deposing-and-confirming.md): traced, and still open.
 - [Four thousand members](four-thousand-members.md): simulated and real, and what binds beyond.
 - [The stand-in](the-stand-in.md): a toy that shows the whole `loom`'s bottlenecks on one core.
 - [The missing factor](the-missing-factor.md): why the real run made half of what its stand-in did.
