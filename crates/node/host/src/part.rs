@@ -261,7 +261,8 @@ impl CheckedGradient {
     fn rows(&self, width: usize) -> Option<RowGradients> {
         let (x, dy) =
             (self.ticket.input.rows()?.dequantize(width).ok()?, self.payload.rows()?.dequantize(width).ok()?);
-        (x.len() == dy.len()).then_some(RowGradients { member: self.member, x, dy })
+        let answer_bits = self.payload.rows()?.bits().min(self.reply_bits);
+        (x.len() == dy.len()).then_some(RowGradients { member: self.member, x, dy, answer_bits })
     }
 }
 
@@ -278,23 +279,28 @@ impl TrainingState {
         width: usize,
         now: Instant,
     ) -> Vec<Result<ForwardResult, Refusal>> {
-        let dequantize = |call: &QueuedForward| call.input.rows()?.dequantize(width).ok();
-        let inputs: Vec<Option<Vec<f32>>> = calls.iter().map(dequantize).collect();
-        let mut outputs =
-            self.trainable.forward_batch(inputs.iter().flatten().map(Vec::as_slice)).into_iter();
+        let dequantize = |call: &QueuedForward| {
+            let rows = call.input.rows()?;
+            Some((rows.bits().min(call.reply_bits), rows.dequantize(width).ok()?))
+        };
+        let inputs = Vec::from_iter(calls.iter().map(dequantize));
+        let mut outputs = self
+            .trainable
+            .forward_batch(inputs.iter().flatten().map(|(bits, x)| (*bits, &x[..])))
+            .into_iter();
 
         let (version, weights) = (self.version, self.weights);
-        let answer =
-            |(QueuedForward { input, reply_bits }, dequantized): (QueuedForward, Option<Vec<f32>>)| {
-                let body = match &input {
-                    ForwardInput::Pull { held } => self.pull(*held, now)?,
-                    ForwardInput::Rows(input) => {
-                        let output = dequantized.and_then(|_| outputs.next()).ok_or(Refusal::Invalid)?;
-                        OutputBody::Whole(Quantized::new(&output, width, input.bits().min(reply_bits)))
-                    }
-                };
-                Ok(ForwardResult { version, weights, body, input })
+        let answer = |(QueuedForward { input, .. }, dequantized): (QueuedForward, Option<(_, Vec<f32>)>)| {
+            let body = match &input {
+                ForwardInput::Pull { held } => self.pull(*held, now)?,
+                ForwardInput::Rows(_) => {
+                    let (bits, _) = dequantized.ok_or(Refusal::Invalid)?;
+                    let output = outputs.next().ok_or(Refusal::Invalid)?;
+                    OutputBody::Whole(Quantized::new(&output, width, bits))
+                }
             };
+            Ok(ForwardResult { version, weights, body, input })
+        };
         calls.into_iter().zip(inputs).map(answer).collect()
     }
 
@@ -341,11 +347,10 @@ impl TrainingState {
                     self.trainable.add_gradient_from(gradient.member, &values, shard.tokens);
                     (Accumulated { input_gradient: InputGradient::Push, visits: 0 }, shard.tokens > 0)
                 }
-                (_, Payload::Rows(quantized), Some(RowGradients { dy, .. })) => {
+                (_, _, Some(RowGradients { dy, answer_bits, .. })) => {
                     let visits = dy.chunks(width).filter(|row| row.iter().any(|&value| value != 0.0)).count();
-                    let bits = quantized.bits().min(gradient.reply_bits);
                     let dx = input_gradients.next().ok_or(Refusal::Invalid)?;
-                    let input_gradient = InputGradient::Rows(Quantized::new(&dx, width, bits));
+                    let input_gradient = InputGradient::Rows(Quantized::new(&dx, width, answer_bits));
                     (Accumulated { input_gradient, visits: visits as u64 }, visits > 0)
                 }
                 _ => return Err(Refusal::Invalid),

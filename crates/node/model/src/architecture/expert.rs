@@ -6,7 +6,7 @@ use crate::kernels::matrix::{root_mean_square, view};
 use crate::kernels::offload::{self, ExpertJob};
 use crate::kernels::product::{Group, Operand, Precision};
 use crate::kernels::simd::with_simd;
-use crate::{ModelSpec, Quantized};
+use crate::{Bits, ModelSpec, Quantized};
 
 /// A view of an expert's weights: its input matrix `[hidden, width]`, then its output matrix `[width, hidden]`.
 pub(crate) struct Expert<'a> {
@@ -83,6 +83,11 @@ impl<'a> Expert<'a> {
             None => Weights::Floats(weights.values().into()),
         };
         Self { stored, ..Self::of(spec, weights, Precision::Half) }
+    }
+
+    /// For an answer that travels in `bits`. An exact one is computed in floats, and never by an accelerator, which may round.
+    pub fn answering_in(self, bits: Bits) -> Self {
+        if bits == Bits::Full { Self { precision: Precision::Full, stored: None, ..self } } else { self }
     }
 
     fn of(spec: &ModelSpec, weights: Weights<'a>, precision: Precision) -> Self {

@@ -169,7 +169,12 @@ fn time_experts(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Durati
             }
             for expert in &mut experts {
                 watch.time(Kernel::ExpertBackward, rows, || {
-                    let call = RowGradients { member: MEMBER, x: x.values(), dy: dy.values() };
+                    let call = RowGradients {
+                        member: MEMBER,
+                        x: x.values(),
+                        dy: dy.values(),
+                        answer_bits: bits.input_gradient,
+                    };
                     let dx = expert.backward_batch([&call].into_iter());
                     Quantized::new(&dx[0], width, bits.input_gradient)
                 });

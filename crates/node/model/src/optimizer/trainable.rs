@@ -18,7 +18,7 @@ use crate::kernels::matrix::{add_scaled, root_mean_square, scale};
 use crate::optimizer::hyperparameters::Hyperparameters;
 use crate::optimizer::{Optimizer, StepTiming};
 use crate::stand_in::{charge, charge_shard};
-use crate::{Kernel, ModelSpec, Quantized, ShardDelta};
+use crate::{Bits, Kernel, ModelSpec, Quantized, ShardDelta};
 
 /// An optimizer step takes about 80 ns a weight, and the part answers nothing meanwhile. This keeps that to an eighth
 /// of its time.
@@ -35,6 +35,8 @@ pub struct RowGradients {
     pub member: PeerId,
     pub x: Vec<f32>,
     pub dy: Vec<f32>,
+    /// Those in which the gradient of `x` will travel.
+    pub answer_bits: Bits,
 }
 
 /// A part's weights, its accumulated gradient and its optimizer.
@@ -116,33 +118,41 @@ impl TrainablePart {
 
     /// An expert's output for whole rows of `expert_width`.
     pub fn forward(&self, x: &[f32]) -> Vec<f32> {
-        charge(Kernel::ExpertForward, (x.len() / self.spec.expert_width) as f64);
-        Expert::stored(&self.spec, &self.served.weights).forward(x)
+        self.forward_in(Bits::Eight, x)
     }
 
-    /// Several calls' outputs, from one pass over the weights.
-    pub fn forward_batch<'a>(&self, calls: impl Iterator<Item = &'a [f32]> + Clone) -> Vec<Vec<f32>> {
-        joined(calls.clone()).map_or(Vec::new(), |x| split(self.forward(&x), calls))
+    fn forward_in(&self, bits: Bits, x: &[f32]) -> Vec<f32> {
+        charge(Kernel::ExpertForward, (x.len() / self.spec.expert_width) as f64);
+        Expert::stored(&self.spec, &self.served.weights).answering_in(bits).forward(x)
+    }
+
+    /// Several calls' outputs, from one pass over the weights for each precision. A call names the bits of its answer.
+    pub fn forward_batch<'a>(&self, calls: impl Iterator<Item = (Bits, &'a [f32])> + Clone) -> Vec<Vec<f32>> {
+        by_precision(calls, |bits, calls| {
+            let calls = calls.iter().copied();
+            joined(calls.clone()).map_or(Vec::new(), |x| split(self.forward_in(bits, &x), calls))
+        })
     }
 
     /// [`TrainablePart::backward_batch`] of one call, for an expert that has only one trainer.
     pub fn backward(&mut self, x: &[f32], dy: &[f32]) -> Vec<f32> {
         let row_weights = self.weigh_rows(SOLE_TRAINER, x, dy);
-        self.backward_weighted(x, dy, &row_weights)
+        self.backward_weighted(Bits::Eight, x, dy, &row_weights)
     }
 
-    /// The gradient of each call's input, from one pass over the weights. Keeps as much of the gradient of the
+    /// The gradient of each call's input, from one pass over the weights for each precision. Keeps as much of the gradient of the
     /// weights for the next step as each member may contribute. Rows that are zero or enormous add nothing.
     pub fn backward_batch<'a>(
         &mut self,
         calls: impl Iterator<Item = &'a RowGradients> + Clone,
     ) -> Vec<Vec<f32>> {
-        let row_weights =
-            Vec::from_iter(calls.clone().flat_map(|call| self.weigh_rows(call.member, &call.x, &call.dy)));
-        let (x, dy) = (calls.clone().map(|call| &call.x[..]), calls.map(|call| &call.dy[..]));
-        let rows = joined(x.clone()).zip(joined(dy));
-        rows.map_or(Vec::new(), |(all_x, all_dy)| {
-            split(self.backward_weighted(&all_x, &all_dy, &row_weights), x)
+        by_precision(calls.map(|call| (call.answer_bits, call)), |bits, calls| {
+            let row_weights =
+                Vec::from_iter(calls.iter().flat_map(|call| self.weigh_rows(call.member, &call.x, &call.dy)));
+            let (x, dy) = (calls.iter().map(|call| &call.x[..]), calls.iter().map(|call| &call.dy[..]));
+            joined(x.clone()).zip(joined(dy)).map_or(Vec::new(), |(all_x, all_dy)| {
+                split(self.backward_weighted(bits, &all_x, &all_dy, &row_weights), x)
+            })
         })
     }
 
@@ -167,10 +177,14 @@ impl TrainablePart {
         row_weights
     }
 
-    fn backward_weighted(&mut self, x: &[f32], dy: &[f32], row_weights: &[f32]) -> Vec<f32> {
+    fn backward_weighted(&mut self, bits: Bits, x: &[f32], dy: &[f32], row_weights: &[f32]) -> Vec<f32> {
         charge(Kernel::ExpertBackward, row_weights.len() as f64);
-        let dx =
-            Expert::stored(&self.spec, &self.served.weights).backward(x, dy, row_weights, &mut self.factors);
+        let dx = Expert::stored(&self.spec, &self.served.weights).answering_in(bits).backward(
+            x,
+            dy,
+            row_weights,
+            &mut self.factors,
+        );
         if self.factors.is_full(&self.spec) {
             self.factors.add_to(&mut self.gradient, &self.spec);
         }
@@ -304,6 +318,19 @@ fn split<'a>(rows: Vec<f32>, calls: impl Iterator<Item = &'a [f32]> + Clone) -> 
     calls.map(|call| rest.by_ref().take(call.len()).collect()).collect()
 }
 
+/// Has `answer` take the exact calls apart from the rest, which floats would slow. The answers are in the calls' order.
+fn by_precision<T>(
+    calls: impl Iterator<Item = (Bits, T)> + Clone,
+    mut answer: impl FnMut(Bits, Vec<T>) -> Vec<Vec<f32>>,
+) -> Vec<Vec<f32>> {
+    let is_exact = |bits| bits == Bits::Full;
+    let [mut rounded, mut exact] = [Bits::Eight, Bits::Full].map(|class| {
+        let alike = calls.clone().filter(|&(bits, _)| is_exact(bits) == is_exact(class));
+        answer(class, alike.map(|(_, call)| call).collect()).into_iter()
+    });
+    calls.filter_map(|(bits, _)| if is_exact(bits) { exact.next() } else { rounded.next() }).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -337,12 +364,13 @@ mod tests {
             member: PeerId([member; 32]),
             x: rows(count, f32::from(member) / 7.0),
             dy: rows(count, f32::from(member) / 11.0),
+            answer_bits: Bits::Eight,
         });
         let [together, apart] = [calls.len(), 1].map(|size| {
             let (mut expert, mut answers) = (TrainablePart::initial(&spec, PartId(0)), Vec::new());
-            calls
-                .chunks(size)
-                .for_each(|batch| answers.extend(expert.forward_batch(batch.iter().map(|call| &call.x[..]))));
+            calls.chunks(size).for_each(|batch| {
+                answers.extend(expert.forward_batch(batch.iter().map(|call| (call.answer_bits, &call.x[..]))))
+            });
             calls.chunks(size).for_each(|batch| answers.extend(expert.backward_batch(batch.iter())));
             expert.factors.add_to(&mut expert.gradient, &spec);
             answers.push(expert.gradient);
