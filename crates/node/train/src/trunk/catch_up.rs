@@ -3,7 +3,8 @@
 //! After a failover every trainer needs the heir's weights at once, which no home uplink could send. So
 //! the heir sends a few, and the others borrow from any trainer that has them, as in gossip. A borrowed copy
 //! is trusted once the owner has answered a pull from it. While an owner is away or too slow, newcomers train on the
-//! shard's last save. An owner's first answer is trusted once it is like a borrowed copy or the save.
+//! shard's last save, or, if that can't be had, on a copy on which two members agree. An owner's first answer is
+//! trusted once it is like a borrowed copy or the save.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -63,6 +64,13 @@ struct CatchUp {
     save_failed_at: Mutex<Option<Instant>>,
 }
 
+/// What is remembered of a borrowed copy, to compare the next one with.
+struct Loan {
+    lender: PeerId,
+    version: Version,
+    sample: Reference,
+}
+
 /// Lends our copies to others, and fetches again those that fall behind, for as long as it is polled.
 pub async fn run(exchange: Arc<TrunkExchange>) {
     lend(&exchange);
@@ -116,7 +124,7 @@ impl CatchUp {
     async fn resync(self: Arc<Self>, part: PartId) {
         let (client, shard) = (&self.exchange.client, &self.exchange.shards[&part]);
         let (mut lenders_left, mut borrowed_at) = (0, client.world().now());
-        let (mut was_lent, mut save_due) = (false, client.world().now());
+        let (mut last_loan, mut save_due, mut is_save_away) = (None, client.world().now(), false);
         loop {
             let (is_behind, held) = {
                 let mut copy = shard.copy.lock();
@@ -135,16 +143,21 @@ impl CatchUp {
                 }
             } else if is_behind && (has_owner || may_be_lent) {
                 (lenders_left, borrowed_at) = (lenders_left.saturating_sub(1), client.world().now());
-                let borrowed = self.borrow(part, shard, has_owner).await;
-                was_lent |= borrowed.is_some();
-                if let Some((lender, borrowed)) = borrowed.filter(|_| has_owner) {
-                    let _tried_again_if_need_be = self.pull(part, shard, borrowed, Some(lender)).await;
+                if let Some((loan, borrowed)) = self.borrow(part, shard, has_owner).await {
+                    if is_save_away && let Some(earlier) = &last_loan {
+                        self.take_if_agreed(shard, earlier, &loan, &borrowed);
+                    }
+                    if has_owner {
+                        let _tried_again_if_need_be =
+                            self.pull(part, shard, borrowed, Some(loan.lender)).await;
+                    }
+                    last_loan = Some(loan);
                 }
             }
             // That somebody has the shard shows that the run has begun.
-            let is_lacking = was_lent && shard.copy.lock().version().is_none();
+            let is_lacking = last_loan.is_some() && shard.copy.lock().version().is_none();
             if (is_lacking || shard.copy.lock().is_in_doubt) && client.world().now() >= save_due {
-                self.take_saved(part, shard).await;
+                is_save_away = self.take_saved(part, shard).await.is_none();
                 save_due = client.world().now() + SAVE_ASKED_EVERY;
             }
             client.world().sleep(RETRY_PAUSE).await;
@@ -241,12 +254,7 @@ impl CatchUp {
     }
 
     /// Asks one peer for a copy that is newer than ours, and from the owner's present epoch if we have one at all.
-    async fn borrow(
-        &self,
-        part: PartId,
-        shard: &ShardState,
-        had_owner: bool,
-    ) -> Option<(PeerId, CachedShard)> {
+    async fn borrow(&self, part: PartId, shard: &ShardState, had_owner: bool) -> Option<(Loan, CachedShard)> {
         let client = &self.exchange.client;
         let _turn = self.take_turn().await;
         // An owner that has appeared meanwhile is asked first. At a run's start it need send nothing, while a
@@ -279,7 +287,21 @@ impl CatchUp {
         if self.exchange.saves.is_none() {
             shard.copy.lock().take_lent(version, &held, client.world().now());
         }
-        Some((lender, held))
+        let sample = Reference::new(&held.weights, version, self.exchange.draw());
+        Some((Loan { lender, version, sample }, held))
+    }
+
+    /// Trains on the `later` loan's copy, if we have none and another member has lent one like it.
+    fn take_if_agreed(&self, shard: &ShardState, earlier: &Loan, later: &Loan, held: &CachedShard) {
+        let (net, mut copy) = (self.exchange.client.net(), shard.copy.lock());
+        if copy.version().is_none()
+            && net.member_behind(earlier.lender) != net.member_behind(later.lender)
+            && earlier.sample.distance(&held.weights, 0.0) <= DISTANCE_MOVED
+        {
+            let version = earlier.version.min(later.version);
+            copy.set_reference(&held.weights, version, self.exchange.draw());
+            copy.take_lent(version, held, net.world().now());
+        }
     }
 
     async fn take_saved(&self, part: PartId, shard: &ShardState) -> Option<()> {

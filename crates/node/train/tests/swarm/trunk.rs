@@ -252,6 +252,55 @@ fn a_newcomer_trains_on_the_save_of_a_shard_whose_owner_is_away_and_not_on_a_len
     });
 }
 
+/// Whether a newcomer trains within 90 s, while neither a shard's owner nor any save can be had. Each of `lenders` has
+/// that shard's weights times its factor.
+fn trains_on_loans(lenders: &'static [f32]) -> bool {
+    hivemesh_testbed::run(12, |bed| async move {
+        let part = largest_shard(&small_spec());
+        let swarm = Swarm::start(&bed, small_spec(), HOSTS, lenders.len() + 1).await;
+        let (owner, mut trainers) = (&swarm.members[part.0 as usize % HOSTS], Vec::new());
+        let lenders = swarm.members[HOSTS + 1..].iter().zip(lenders);
+        trainers
+            .extend(lenders.clone().filter(|&(_, &factor)| factor == 1.0).map(|(one, _)| start_trainer(one)));
+        bed.sleep(seconds(15)).await;
+        let state = owner.state(part).await;
+        owner.machine.kill();
+        let weights = small_spec().weights_in(part, Some(&state.bytes)).unwrap();
+        for (liar, factor) in lenders.filter(|&(_, &factor)| factor != 1.0) {
+            let values = Vec::from_iter(
+                weights.dequantize(weights.width()).unwrap().iter().map(|value| factor * value),
+            );
+            let lie = (state.version, Arc::new(Quantized::new(&values, values.len(), weights.bits())));
+            liar.client.net().serve(move |_, _: Borrow| std::future::ready(Some(lie.clone())));
+        }
+        bed.sleep(seconds(5)).await;
+        trainers.iter().for_each(|trainer| trainer.set_running(false));
+        bed.sleep(seconds(35)).await;
+
+        let no_saves = SavedParts(Arc::new(|_| Box::pin(std::future::ready(None))));
+        let (client, text) = (swarm.members[HOSTS].client.clone(), Arc::new(bytes::Bytes::from(TEXT)));
+        let newcomer =
+            Trainer::start_with(client, text, TrainConfig { step_tokens_max: Some(128) }, Some(no_saves));
+        newcomer.set_running(true);
+        bed.sleep(seconds(90)).await;
+        newcomer.status().steps > 0
+    })
+}
+
+#[test]
+fn while_a_shards_holders_are_away_a_newcomer_trains_on_a_copy_on_which_two_members_agree() {
+    assert!(trains_on_loans(&[1.0, 1.0]));
+    assert!(trains_on_loans(&[1.0, -1.0, 1.0]), "one liar keeps it from training");
+    assert!(!trains_on_loans(&[1.0, -1.0]), "it has chosen between two that disagree");
+}
+
+/// Nothing tells that copy from a lie. See `journal/bug-shard-owners.md`.
+#[test]
+#[should_panic(expected = "it waits for the holders")]
+fn known_bug_a_newcomer_trains_though_only_one_trainer_has_an_absent_shard() {
+    assert!(trains_on_loans(&[1.0]), "it waits for the holders");
+}
+
 /// Its gradients would be false, and honest owners would accuse it.
 #[test]
 fn a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save() {
