@@ -39,6 +39,11 @@ impl Mix {
         self
     }
 
+    /// The places of the sources that get no weight. Places that no source has yet may be among them.
+    pub fn left_out(self) -> impl Iterator<Item = usize> {
+        (0..SOURCES_MAX).filter(move |&source| self.0[source] <= 0.0)
+    }
+
     /// Each source's share of the training sequences. All are zero if the mix has only sources that this manifest lacks.
     pub fn shares(&self, manifest: &Manifest) -> Vec<f64> {
         let weights =

@@ -187,7 +187,8 @@ impl Trainer {
     }
 
     /// The mean loss on these batches in bits a token, by the experts as they are served. It takes the place of
-    /// a step, and sends no gradient. `None` without the whole trunk, or without enough experts to train.
+    /// a step, and sends no gradient. `None` without the whole trunk, or without enough experts to train. A ruined
+    /// model's loss may be NaN.
     pub async fn score(&self, batches: &[Batch]) -> Option<f32> {
         self.mean_loss(batches, Patience::Score).await
     }
@@ -227,7 +228,7 @@ impl Trainer {
             nats += loss * batch.tokens() as f32;
             tokens += batch.tokens() as f32;
         }
-        Some(nats / tokens / std::f32::consts::LN_2).filter(|bits| bits.is_finite())
+        (tokens > 0.0).then_some(nats / tokens / std::f32::consts::LN_2)
     }
 
     /// The experts whose outputs are steadily too large. This trainer computes their rows from their saves.

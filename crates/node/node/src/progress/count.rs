@@ -8,11 +8,10 @@ use hivemesh_client::Client;
 use hivemesh_custody::{Archive, PartSurvey};
 
 use super::ScoreGossip;
+use super::settling::ROLLBACK_TAKES_S;
 use crate::order_gossip::OrderGossip;
 
 const CURVE_READ_EVERY: Duration = Duration::from_secs(1);
-/// Points that were scored this soon after a rollback was ordered may be of parts that had yet to go back.
-const ROLLBACK_TAKES_S: u64 = 600;
 
 /// The DHT has told of every running expert by then.
 const SURVEY_AFTER: Duration = Duration::from_secs(5);

@@ -3,6 +3,7 @@
 //! Every member works both out from the same signed scores, so they agree without a vote, and nothing more is stored.
 //! `journal/stopping-a-diverged-run.md` has the reasons.
 
+use super::scores::LOSS_BITS_MAX;
 use super::{Point, RISE_SHARE, Rise};
 
 /// A loss is far above the best once it is higher by both of these. Calls that fail under overload add up to 13%.
@@ -37,8 +38,8 @@ pub fn divergence(readings: &[Reading], guess_bits: f32) -> Option<Rise> {
     let best = best(standing)?;
     let is_ruined = |reading: &Reading| {
         let rise = reading.at_least - best.at_most;
-        rise > FAR_BITS
-            && (reading.at_least > guess_bits || (reading.is_whole && rise > FAR_SHARE * best.at_most))
+        let is_far = reading.at_least > guess_bits || (reading.is_whole && rise > FAR_SHARE * best.at_most);
+        (rise > FAR_BITS && is_far) || reading.at_least >= LOSS_BITS_MAX
     };
     last.iter().all(is_ruined).then_some(Rise { best: best.point, latest })
 }
@@ -86,7 +87,7 @@ mod tests {
         }
 
         fn readings(&self, baseline: Option<u64>) -> Vec<Reading> {
-            self.0.readings(1, Identity::from_seed([0; 32]).id(), baseline)
+            self.0.readings(1, Identity::from_seed([0; 32]).id(), baseline, &[])
         }
 
         /// The best loss and the latest, if the run has diverged since the order with that stamp.
@@ -147,6 +148,32 @@ mod tests {
         let away = |score: &mut Score| score.details.as_mut().unwrap().is_whole = false;
         assert_eq!(Curve::of_two(&RUINED, away).with(9, &RUINED).verdict(0), None);
         assert_eq!(Curve::of_two(&[3.0, 9.0, 9.0, 9.0, 9.0, 9.0], away).verdict(0), Some((3.0, 9.0)));
+    }
+
+    #[test]
+    fn a_loss_that_is_not_a_number_stops_a_run_that_has_no_best_but_not_on_one_members_word() {
+        assert_eq!(Curve::of_two(&[LOSS_BITS_MAX; 6], |_| {}).verdict(0), Some((999.0, 999.0)));
+        for honest in [&[][..], &HEALTHY] {
+            assert_eq!(Curve::default().with(1, honest).with(9, &[LOSS_BITS_MAX; 20]).verdict(0), None);
+        }
+    }
+
+    #[test]
+    fn a_run_may_forget_a_source_that_its_mix_leaves_out() {
+        let stops = |by_source: &[[f32; 8]], left_out: &[usize]| {
+            let curve = Curve::of_two(&RUINED, |score| {
+                let bits = by_source.iter().map(|losses| Some(losses[score.interval as usize - 1]));
+                score.details.as_mut().unwrap().figures.source_bits = bits.collect();
+            });
+            let readings = curve.0.readings(1, Identity::from_seed([0; 32]).id(), Some(0), left_out);
+            divergence(&readings, GUESS_BITS).is_some()
+        };
+        assert_eq!(
+            [&[][..], &[0], &[1]].map(|left_out| stops(&[HEALTHY, RUINED], left_out)),
+            [true, true, false]
+        );
+        assert!(!stops(&[], &[0]), "the held-out text may be all of that source");
+        assert!(stops(&[], &[2, 3]), "places that no source has yet");
     }
 
     #[test]

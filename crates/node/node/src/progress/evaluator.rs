@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_corpus::{CorpusStore, Token};
+use hivemesh_ids::PartId;
 use hivemesh_model::Batch;
 use hivemesh_net::Identity;
 use hivemesh_run::OrderSet;
 
-use super::scores::{Details, HeldOutLoss, SCORERS, Score, distance, is_sane};
+use super::scores::{Details, HeldOutLoss, LOSS_BITS_MAX, SCORERS, Score, distance, is_sane};
+use super::settling::Settling;
 use super::{Figures, ScoreGossip};
 use crate::Node;
 
@@ -16,8 +18,6 @@ use crate::Node;
 const BATCH_TOKENS: usize = 1024;
 /// A model counts as whole with this share of its experts. In a large swarm some are always between owners.
 const WHOLE_SHARE: f32 = 0.9;
-/// For this long after it learns of a rollback, a scorer gives no loss. Even a toy's parts take up to 17 s to go back.
-const ROLLBACK_SETTLES_S: u64 = 20;
 
 /// Sequences from all over the held-out text. Every scorer takes the same ones at every turn, so that points
 /// differ by the model alone.
@@ -58,6 +58,22 @@ impl EvalSet {
     }
 }
 
+/// The loss on all the sets together and on each, as a score can carry them. `f32::min` turns NaN into the bound too.
+fn pooled(
+    sets: &[Option<EvalSet>],
+    mut source_bits: Vec<Option<f32>>,
+) -> Option<(HeldOutLoss, Vec<Option<f32>>)> {
+    let (mut bits, mut tokens, mut bytes) = (0.0, 0.0, 0.0);
+    for (set, own_bits) in sets.iter().flatten().zip(source_bits.iter_mut().flatten()) {
+        bits += *own_bits * set.tokens();
+        (tokens, bytes) = (tokens + set.tokens(), bytes + set.tokens() * set.bytes_per_token);
+        *own_bits = own_bits.min(LOSS_BITS_MAX);
+    }
+    let bits_per_token = f32::min(bits / tokens, LOSS_BITS_MAX);
+    let loss = HeldOutLoss { bits_per_token, bits_per_byte: bits_per_token * (tokens / bytes) };
+    (tokens > 0.0).then_some((loss, source_bits))
+}
+
 pub(crate) struct Evaluator {
     pub node: Node,
     pub curve: Arc<ScoreGossip>,
@@ -71,13 +87,13 @@ impl Evaluator {
         let (world, every_s) = (self.node.net().world(), self.curve.validation.every_s);
         let (mut eval_sets, mut tokens_before) = (Vec::new(), None);
         let last_rollback = || self.node.orders(OrderSet::snapshot_orders).rollback_number();
-        let (mut rollback, mut settled_from) = (last_rollback(), 0);
+        let mut settling = Settling::new(last_rollback());
         loop {
             let interval = self.curve.interval() + 1;
             world.sleep(Duration::from_secs(interval * every_s).saturating_sub(self.curve.unix_time())).await;
-            if std::mem::replace(&mut rollback, last_rollback()) != rollback {
-                settled_from = interval + ROLLBACK_SETTLES_S.div_ceil(every_s);
-            }
+            let (client, rollback) = (self.node.client(), last_rollback());
+            let epochs = (0..client.spec().parts()).map(|part| client.epoch(PartId(part)));
+            let was_settled = settling.observe(interval * every_s, rollback, epochs.collect());
             let Some(tokens) = self.node.counted_tokens() else { continue };
             // A swarm at rest has nothing new to score, once its curve shows where it stopped.
             let progress = self.node.progress();
@@ -93,7 +109,7 @@ impl Evaluator {
             let (baseline, was_whole) = (self.node.orders(OrderSet::baseline), self.is_whole());
             // While parts go back, the mixture of old and new ones scores worse than either.
             let loss = self.loss(&mut eval_sets).await;
-            let is_settled = interval >= settled_from && last_rollback() == rollback;
+            let is_settled = was_settled && last_rollback() == rollback;
             let (loss, source_bits) = loss.filter(|_| is_settled).unzip();
             let figures = self.figures(source_bits.filter(|all| all.len() > 1).unwrap_or_default());
             let details = Some(Details { baseline, is_whole: was_whole && self.is_whole(), figures });
@@ -141,15 +157,12 @@ impl Evaluator {
             *eval_sets =
                 EvalSet::of_sources(&text, &ends.unwrap_or_default(), self.curve.validation.tokens, context);
         }
-        let (mut source_bits, mut bits, mut tokens, mut bytes) = (vec![None; eval_sets.len()], 0.0, 0.0, 0.0);
-        for (set, own_bits) in eval_sets.iter().zip(&mut source_bits) {
+        let mut source_bits = vec![None; eval_sets.len()];
+        for (set, bits) in eval_sets.iter().zip(&mut source_bits) {
             let Some(set) = set else { continue };
-            bits += *own_bits.insert(trainer.score(&set.batches).await?) * set.tokens();
-            (tokens, bytes) = (tokens + set.tokens(), bytes + set.tokens() * set.bytes_per_token);
+            *bits = Some(trainer.score(&set.batches).await?);
         }
-        (tokens > 0.0).then(|| {
-            (HeldOutLoss { bits_per_token: bits / tokens, bits_per_byte: bits / bytes }, source_bits)
-        })
+        pooled(eval_sets, source_bits)
     }
 
     async fn text(&self) -> Option<Arc<[Token]>> {
@@ -170,6 +183,15 @@ fn the_eval_set_spans_the_text_in_batches_of_a_steps_size() {
     assert_eq!(eval_set.bytes_per_token, 4.0);
     assert_eq!(EvalSet::of(&text[..3], 4000, 64).unwrap().batches, [Batch::new(vec![0, 1, 2], 2)]);
     assert!(EvalSet::of(&text[..1], 4000, 64).is_none());
+}
+
+#[test]
+fn a_loss_that_is_not_a_number_is_scored_as_the_worst() {
+    let sets = EvalSet::of_sources(&[Token { id: 1, bytes: 2 }; 10], &[10, 20], 4, 2);
+    for bits in [f32::NAN, f32::INFINITY, 1e9] {
+        let worst = HeldOutLoss { bits_per_token: 999.0, bits_per_byte: 499.5 };
+        assert_eq!(pooled(&sets, vec![Some(3.0), Some(bits)]), Some((worst, vec![Some(3.0), Some(999.0)])));
+    }
 }
 
 #[test]

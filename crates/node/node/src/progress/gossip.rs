@@ -99,7 +99,9 @@ impl ScoreGossip {
     pub fn progress(&self, run: &RunFile, orders: &OrderGossip, counted: Option<u64>) -> Progress {
         let (schedule, baseline) =
             (orders.read(|set| set.schedule(run.schedule)), orders.read(OrderSet::baseline));
-        let readings = self.scores.lock().readings(self.validation.every_s, self.net.id(), Some(baseline));
+        let left_out = Vec::from_iter(orders.read(OrderSet::mix).left_out());
+        let readings =
+            self.scores.lock().readings(self.validation.every_s, self.net.id(), Some(baseline), &left_out);
         let divergence = divergence::divergence(&readings, (run.model.vocab as f32).log2());
         Progress { divergence, ..Progress::new(schedule, counted, self.points()) }
     }
@@ -108,7 +110,7 @@ impl ScoreGossip {
     pub fn best_until_s(&self, schedule: Schedule) -> Option<u64> {
         let scores = self.scores.lock();
         let believed = scores.only_trainer().unwrap_or(self.net.id());
-        let readings = scores.readings(self.validation.every_s, believed, None);
+        let readings = scores.readings(self.validation.every_s, believed, None, &[]);
         let (until_s, last) = (divergence::best_until_s(&readings)?, readings.last()?.point);
         // A run that has ended at its best stays there, though it is no longer scored.
         Some(if until_s == last.unix_s && schedule.has_ended(last.tokens) { u64::MAX } else { until_s })

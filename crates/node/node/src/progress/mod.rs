@@ -6,6 +6,7 @@ mod evaluator;
 mod figures;
 mod gossip;
 mod scores;
+mod settling;
 
 use hivemesh_run::Schedule;
 use serde::{Deserialize, Serialize};
@@ -93,9 +94,14 @@ impl Progress {
         self.has_ended || self.divergence.is_some()
     }
 
-    /// Whether the run is scored though its count stands still. A diverged one may only have been served badly.
+    /// Whether the run is scored though its count stands still. A diverged one may only have been served badly, and
+    /// a loss that is not a number gives no gradient, so the count stops before there are enough readings.
     fn awaits_scores(&self) -> bool {
-        if self.has_ended { self.last_point().is_none() } else { self.divergence.is_some() }
+        if self.has_ended {
+            return self.last_point().is_none();
+        }
+        self.divergence.is_some()
+            || self.latest().and_then(|point| point.bits_per_token) >= Some(scores::LOSS_BITS_MAX)
     }
 }
 
@@ -156,6 +162,11 @@ mod tests {
     fn a_slow_start_is_not_taken_for_the_runs_speed() {
         let points = [(0, 0, 3.0), (10, 50, 3.0), (20, 150, 3.0), (30, 250, 3.0)];
         assert_eq!([2, 3, 4].map(|known| progress(&points[..known]).remaining_s), [None, None, Some(75)]);
+    }
+
+    #[test]
+    fn a_run_whose_loss_is_not_a_number_is_scored_though_its_count_stands_still() {
+        assert_eq!([3.0, 999.0].map(|bits| progress(&[(1, 10, bits)]).awaits_scores()), [false, true]);
     }
 
     #[test]

@@ -16,6 +16,8 @@ use super::{Figures, Point};
 const DOMAIN: &str = "hivemesh score";
 
 pub const SCORERS: usize = 7;
+/// A scorer gives this for a loss that is higher, or not a number. A model that guesses has under 32 bits a token.
+pub const LOSS_BITS_MAX: f32 = 999.0;
 /// The fewest scores whose median withstands one lie.
 const QUORUM: usize = 3;
 /// About one for every three pixels of the page's plot. Older ones are thinned evenly.
@@ -73,6 +75,28 @@ impl Score {
             None => postcard::to_stdvec(&figures),
         };
         message.expect("a score is plain data")
+    }
+
+    /// The same, with the mean loss of the sources that are not `left_out`. A model rightly forgets the others. If it gives
+    /// no such loss, it counts like a score with experts away.
+    fn without_sources(&self, left_out: &[usize]) -> Self {
+        let mut score = self.clone();
+        if let Self { loss: Some(loss), details: Some(details), .. } = &mut score
+            // Held-out text that is not told apart is taken for the first source's.
+            && left_out.iter().any(|&source| source < details.figures.source_bits.len().max(1))
+        {
+            let sources = details.figures.source_bits.iter().enumerate();
+            let kept = sources.filter_map(|(source, bits)| bits.filter(|_| !left_out.contains(&source)));
+            match kept.clone().count() {
+                0 => details.is_whole = false,
+                count => {
+                    let bits = kept.sum::<f32>() / count as f32;
+                    loss.bits_per_byte = (loss.bits_per_byte * bits / loss.bits_per_token).min(LOSS_BITS_MAX);
+                    loss.bits_per_token = bits;
+                }
+            }
+        }
+        score
     }
 
     fn is_sane(&self) -> bool {
@@ -190,7 +214,14 @@ impl Scores {
     }
 
     /// The losses that no one other member can have made up, oldest first. With `baseline`, only scores that have it count.
-    pub fn readings(&self, every_s: u64, own: PeerId, baseline: Option<u64>) -> Vec<Reading> {
+    /// `left_out` are the sources that are not trained on.
+    pub fn readings(
+        &self,
+        every_s: u64,
+        own: PeerId,
+        baseline: Option<u64>,
+        left_out: &[usize],
+    ) -> Vec<Reading> {
         let counts = |signed: &&SignedScore| {
             let Score { loss, details, .. } = &signed.score;
             loss.is_some() && (baseline.is_none() || details.as_ref().map(|one| one.baseline) == baseline)
@@ -200,8 +231,8 @@ impl Scores {
             if signed.len() == 1 && signed[0].scorer != own {
                 return None;
             }
-            let scores = Vec::from_iter(signed.iter().map(|signed| &signed.score));
-            let point = point_of(interval * every_s, &scores, 1)?;
+            let scores = Vec::from_iter(signed.iter().map(|signed| signed.score.without_sources(left_out)));
+            let point = point_of(interval * every_s, &Vec::from_iter(&scores), 1)?;
             let negated = scores.iter().filter_map(|score| Some(-score.loss?.bits_per_token));
             let is_whole = scores.iter().map(|score| score.details.as_ref().is_some_and(|one| one.is_whole));
             Some(Reading {
