@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Result, anyhow, bail};
+use hivemesh_durable::{sync_name, write_synced};
 use hivemesh_world::format::{Format, Unreadable};
-use hivemesh_world::real::sync_name;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -34,13 +34,7 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
 
 /// A new file that anyone may read, and that survives a power cut once this returns.
 pub fn create(path: &Path, bytes: &[u8]) -> Result<()> {
-    let write = || {
-        let mut file = File::create(path)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        sync_name(path)
-    };
-    write().map_err(|error| unwritable(path, error))
+    write_synced(path, bytes).and_then(|()| sync_name(path)).map_err(|error| unwritable(path, error))
 }
 
 /// The new name survives a power cut once this returns.

@@ -3,12 +3,12 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::thread;
 
 use hivemesh_corpus::Piece;
-use hivemesh_world::real::sync_folder;
+use hivemesh_durable::{sync_folder, write_synced};
 
 use crate::DatasetError;
 
@@ -109,10 +109,4 @@ fn move_into(from: &Path, to: &Path) -> io::Result<()> {
         }
     }
     sync_folder(to)
-}
-
-fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create(path)?;
-    file.write_all(bytes)?;
-    file.sync_all()
 }

@@ -98,13 +98,12 @@ fn names(dir: &Path) -> Vec<String> {
     entries.map(|entry| entry.file_name().to_string_lossy().into()).collect()
 }
 
-fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = fs::File::create(path)?;
-    io::Write::write_all(&mut file, bytes)?;
-    file.sync_all()
+fn sync_folder(path: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    SYNCED.with_borrow_mut(|synced| synced.push(path.into()));
+    hivemesh_durable::sync_folder(path)
 }
 
-/// Opens a file or a folder, and syncs it. No test can cut the power, so tests see a list of these.
 fn open_synced(path: &Path, options: &fs::OpenOptions) -> io::Result<fs::File> {
     #[cfg(test)]
     SYNCED.with_borrow_mut(|synced| synced.push(path.into()));
@@ -112,6 +111,7 @@ fn open_synced(path: &Path, options: &fs::OpenOptions) -> io::Result<fs::File> {
     file.sync_all().map(|()| file)
 }
 
+// No test can cut the power, so tests see a list of what those two have synced.
 #[cfg(test)]
 thread_local!(static SYNCED: std::cell::RefCell<Vec<PathBuf>> = const { std::cell::RefCell::new(Vec::new()) });
 

@@ -12,9 +12,11 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use hivemesh_durable::write_synced;
+
 use super::config::{CONFIG, VERSIONS};
 use super::safetensors::{self, INDEX};
-use super::{names, open_synced, write_synced};
+use super::{names, sync_folder};
 
 pub const SWAP: &str = ".export-swap";
 const CURRENT: &str = "current";
@@ -205,12 +207,7 @@ fn take(steps: impl IntoIterator<Item = Step>) -> io::Result<()> {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed,
         },
-        // Windows can't open a directory, and some shared folders can't sync one. Both keep names by themselves.
-        Step::SyncDir(path) if cfg!(unix) => match open_synced(&path, File::options().read(true)) {
-            Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => Ok(()),
-            synced => synced.map(drop),
-        },
-        Step::SyncDir(_) => Ok(()),
+        Step::SyncDir(path) => sync_folder(&path),
     })
 }
 

@@ -9,6 +9,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
+use hivemesh_durable::write_synced;
 use hivemesh_ids::{PartId, Version};
 use serde_json::json;
 
@@ -19,7 +20,7 @@ use super::safetensors::{FACTORS, INDEX, Storage, is_weights_file, read_span};
 use super::tensors::{self, FileLayout, Location, Saved};
 use super::{
     FileError, FloatType, GGUF_FILE, Gguf, PartVersions, Vocabulary, derived, locate, names, open_synced,
-    swap, write_synced,
+    swap,
 };
 use crate::codecs::checkpoint::Checkpoint;
 use crate::{ModelSpec, Quantized};

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use hivemesh_durable::{sync_name, write_synced};
 
 use crate::{DRAFT_PREFIX, Disk};
 
@@ -33,27 +34,6 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
     }
-}
-
-/// Makes the names in a folder survive a power cut, as far as its file system lets a program ask for that.
-///
-/// Windows can't open a folder, and journals names by itself. Some shared folders, such as VirtualBox's and older SMB
-/// mounts, have no such call. Their files' contents are still synced, and their names are left to the server.
-pub fn sync_folder(folder: &Path) -> io::Result<()> {
-    if !cfg!(unix) {
-        return Ok(());
-    }
-    match File::open(folder)?.sync_all() {
-        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported) => {
-            Ok(())
-        }
-        synced => synced,
-    }
-}
-
-/// Syncs the folder that holds `file`.
-pub fn sync_name(file: &Path) -> io::Result<()> {
-    file.parent().map_or(Ok(()), sync_folder)
 }
 
 #[async_trait]
@@ -89,10 +69,7 @@ impl Disk for Folder {
     async fn create(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let draft = self.0.join(format!("{DRAFT_PREFIX}{name}"));
         self.on_file(name, move |path| {
-            let mut file = File::create(&draft)?;
-            file.write_all(&bytes)?;
-            file.sync_all()?;
-            drop(file);
+            write_synced(&draft, &bytes)?;
             fs::rename(draft, path).and_then(|()| sync_name(path))
         })
         .await
@@ -119,15 +96,6 @@ impl Disk for Folder {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// Linux's `/proc` answers as such shared folders do.
-    #[test]
-    #[cfg(target_os = "linux")]
-    fn a_folder_that_cannot_be_synced_is_no_error_but_a_missing_one_is() {
-        assert_eq!(File::open("/proc").unwrap().sync_all().unwrap_err().kind(), io::ErrorKind::InvalidInput);
-        sync_folder("/proc".as_ref()).unwrap();
-        assert_eq!(sync_folder("/proc/missing".as_ref()).unwrap_err().kind(), io::ErrorKind::NotFound);
-    }
 
     #[tokio::test]
     async fn files_are_replaced_appended_listed_and_removed() {

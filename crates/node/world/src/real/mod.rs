@@ -13,7 +13,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 
 pub use dual_stack::Udp;
-pub use folder::{Folder, sync_folder, sync_name};
+pub use folder::Folder;
 pub use no_disk::NoDisk;
 pub use runtime::TokioRuntime;
 pub use udp::routed_ip;
