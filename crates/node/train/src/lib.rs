@@ -8,8 +8,8 @@
 mod accelerator;
 #[cfg(feature = "hostile")]
 mod attack;
-mod bad_gradients;
 mod calls;
+mod fault_hook;
 mod instalments;
 mod memory;
 mod near_hosts;
@@ -36,7 +36,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
-use bad_gradients::BadGradients;
+use fault_hook::FaultHook;
 pub use instalments::Instalments;
 use memory::TrainerMemory;
 use pacing::{EXPERTS_WANTED_SHARE, Slots, StepPlanner};
@@ -117,7 +117,7 @@ struct Shared {
     resumed: Notify,
     output_filter: Mutex<OutputFilter>,
     saved_experts: SavedExperts,
-    bad_gradients: BadGradients,
+    fault_hook: Arc<dyn FaultHook>,
     status: Mutex<TrainStatus>,
 }
 
@@ -148,7 +148,7 @@ impl Trainer {
             resumed: Notify::new(),
             output_filter: Mutex::default(),
             saved_experts: SavedExperts::new(client.clone(), saves.clone()),
-            bad_gradients: BadGradients::default(),
+            fault_hook: fault_hook::new(client.world()),
             status: Mutex::default(),
             client,
             batches,
@@ -179,11 +179,6 @@ impl Trainer {
     /// Each later step is offered to it. Scoring stays on the processor.
     pub fn set_accelerator(&self, accelerator: Option<Arc<dyn Accelerator>>) {
         *self.shared.accelerator.lock() = accelerator;
-    }
-
-    /// While on, every gradient sent is NaN, infinite or enormous.
-    pub fn set_bad_gradients(&self, on: bool) {
-        self.shared.bad_gradients.set(on);
     }
 
     /// The mean loss on these batches in bits a token, by the experts as they are served. It takes the place of
@@ -272,7 +267,7 @@ impl Shared {
             TrunkExchange::new(
                 self.client.clone(),
                 self.instalments.clone(),
-                self.bad_gradients.clone(),
+                self.fault_hook.clone(),
                 memory,
                 self.saves.clone(),
             )

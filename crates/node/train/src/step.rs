@@ -311,21 +311,17 @@ impl<'a> Step<'a> {
     }
 
     async fn call_backward(&mut self, mut pass: Pass, tickets: Vec<Option<Ticket>>) -> (Pass, BackwardCalls) {
-        let (precision, bad_gradients) =
-            (self.trainer.client.spec().precision(), self.trainer.bad_gradients.clone());
+        let (precision, fault_hook) =
+            (self.trainer.client.spec().precision(), self.trainer.fault_hook.clone());
         let (client, bits) =
             (self.trainer.client.with_reply_bits(precision.input_gradient), precision.output_gradient);
         let width = client.spec().expert_width;
-        #[cfg(feature = "hostile")]
-        let factor = crate::attack::row_factor(client.world());
         let (pass, calls): (_, Vec<Option<Gradient>>) = self
             .compute_briefly(move || {
                 let quantize = |(gradient, ticket): (Option<Vec<f32>>, Option<Ticket>)| {
-                    #[cfg(feature = "hostile")]
-                    let gradient = gradient.map(|rows| crate::attack::scaled(rows, factor));
-                    let (mut payload, ticket) =
-                        (Payload::Rows(Quantized::new(&gradient?, width, bits)), ticket?);
-                    bad_gradients.spoil(&mut payload, ticket.len, width);
+                    let (rows, ticket) = (fault_hook.output_gradient(gradient?), ticket?);
+                    let payload = Payload::Rows(Quantized::new(&rows, width, bits));
+                    let payload = fault_hook.payload(payload, ticket.len, width);
                     Some(Gradient { ticket, payload })
                 };
                 let calls = pass.output_gradients().into_iter().zip(tickets).map(quantize).collect();
@@ -385,17 +381,13 @@ impl<'a> Step<'a> {
         let (acks, client) = (self.gather(&mut calls, Op::Backward).await, self.trainer.client.clone());
         calls.count_gradients(client.world(), &acks);
 
+        let fault_hook = self.trainer.fault_hook.clone();
         self.compute(move || {
             let mut acks = acks.into_iter();
             let read = |ticket: Option<Ticket>| {
                 let ticket = ticket?;
                 let rows = client.input_gradient_rows(&acks.next()??.ok()?.input_gradient, &ticket);
-                // A liar still needs the true gradient, to reverse it.
-                #[cfg(feature = "hostile")]
-                let rows = rows.map(|rows| {
-                    crate::attack::scaled(rows, crate::attack::row_factor(client.world()).recip())
-                });
-                rows.ok()
+                Some(fault_hook.input_gradient(rows.ok()?))
             };
             pass.backward(awaited.into_iter().map(read).collect());
             pass

@@ -159,10 +159,14 @@ impl Inputs {
         let mut overrides = Overrides { seed: self.seed, sets: self.set.clone(), calm: self.calm };
         overrides.sets.push(format!("model.vocab={}", tokenizer.vocab()));
         let scenario = Scenario::load(&self.scenario, &overrides)?.for_real_nodes()?;
-        if !hivemesh_node::HAS_ATTACKS && scenario.faults.iter().any(|fault| fault.kind.name() == "hostile") {
-            let problem =
-                "this build has no attacks; run a `hostile` fault with that of `cargo build --release`";
-            return Err(LabError::Usage(problem.into()));
+        let mut kinds = scenario.faults.iter().map(|fault| fault.kind.name());
+        if !hivemesh_node::HAS_ATTACKS
+            && let Some(kind) = kinds.find(|&kind| matches!(kind, "hostile" | "bad_gradients"))
+        {
+            let problem = format!(
+                "this build has no attacks; run a `{kind}` fault with that of `cargo build --release`"
+            );
+            return Err(LabError::Usage(problem));
         }
         let text = tokenizer.tokenize(&load_text(&self.data, self.held_out.as_deref(), &self.column)?)?;
         let context = scenario.model_spec().context;

@@ -94,7 +94,6 @@ pub struct Condition {
     /// Added to every sync.
     pub fsync: Duration,
     pub disk_full: bool,
-    pub bad_gradients: bool,
     #[serde(default)]
     pub attacks: Attacks,
 }
@@ -108,7 +107,6 @@ impl Condition {
             cpu_factor: 1.0,
             fsync: Duration::ZERO,
             disk_full: false,
-            bad_gradients: false,
             attacks: Attacks::default(),
         }
     }

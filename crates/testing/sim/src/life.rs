@@ -15,7 +15,6 @@ use hivemesh_scenario::{PlannedMember, Role, Scenario, Storm, probe};
 use hivemesh_testbed::Machine;
 use hivemesh_train::TrainConfig;
 use hivemesh_world::{Socket, World};
-use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
 use crate::card::SimCard;
@@ -80,7 +79,6 @@ pub struct Mailbox {
     /// The node has left, and has said that its folder may be deleted.
     pub handed_over: AtomicBool,
     pub storm: SetOnce<Storm>,
-    pub sabotage: Mutex<bool>,
 }
 
 impl Life {
@@ -146,8 +144,6 @@ impl Life {
             let node = Node::start(self.world.clone(), self.socket.clone(), config).await;
             let node = node.map_err(|error| error.to_string())?;
             let node = self.mailbox.node.get_or_init(|| node);
-            let sabotage = *self.mailbox.sabotage.lock();
-            self.set_bad_gradients(sabotage);
             loop {
                 for working in [true, false] {
                     self.context.working.until(working).await;
@@ -188,11 +184,6 @@ impl Life {
                 Err(_) => self.world.sleep(POLL_EVERY).await,
             }
         }
-    }
-
-    pub fn set_bad_gradients(&self, on: bool) {
-        *self.mailbox.sabotage.lock() = on;
-        self.mailbox.node.get().and_then(Node::trainer).inspect(|trainer| trainer.set_bad_gradients(on));
     }
 
     pub fn client(&self) -> Option<&Client> {

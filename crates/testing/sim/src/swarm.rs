@@ -204,7 +204,6 @@ impl Swarm {
         machine.disk().set_fsync((condition.fsync > Duration::ZERO).then_some(condition.fsync));
         machine.disk().set_full(condition.disk_full);
         if let Some(life) = self.life(host) {
-            life.set_bad_gradients(condition.bad_gradients);
             life.world.set_attacks(condition.attacks);
         }
     }

@@ -26,9 +26,10 @@ use rand::Rng as _;
 use self::congestion::Congestion;
 use self::copies::ShardCopy;
 use crate::accelerator::Hardware;
+use crate::fault_hook::FaultHook;
 use crate::memory::TrainerMemory;
 use crate::round;
-use crate::{BadGradients, Instalments, SavedParts};
+use crate::{Instalments, SavedParts};
 
 const REFRESH_AFTER: Duration = Duration::from_secs(12);
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
@@ -49,7 +50,7 @@ pub struct TrunkExchange {
     instalments: Arc<Instalments>,
     /// Pulls are paced apart from rounds. They need only the downlink, and have it before a round's replies come.
     pulls: Arc<Instalments>,
-    bad_gradients: BadGradients,
+    fault_hook: Arc<dyn FaultHook>,
     saves: Option<SavedParts>,
     /// The shards whose answers have been doubted, for a spot check.
     jumped: Mutex<BTreeSet<PartId>>,
@@ -84,7 +85,7 @@ impl TrunkExchange {
     pub async fn new(
         client: Client,
         instalments: Arc<Instalments>,
-        bad_gradients: BadGradients,
+        fault_hook: Arc<dyn FaultHook>,
         memory: TrainerMemory,
         saves: Option<SavedParts>,
     ) -> Self {
@@ -124,7 +125,7 @@ impl TrunkExchange {
             template: Mutex::new(trunk),
             instalments,
             pulls: Arc::default(),
-            bad_gradients,
+            fault_hook,
             saves,
             jumped: Mutex::default(),
         }
@@ -357,13 +358,11 @@ impl TrunkExchange {
             let (ticket, shard) = (tickets.remove(&part)?, &self.shards[&part]);
             let on_processor = || {
                 let (gradient, bytes) = (gradient.values(), self.push_bytes(part, tokens));
-                #[cfg(feature = "hostile")]
-                let (gradient, tokens) = crate::attack::push(self.client.world(), gradient, tokens);
+                let (gradient, tokens) = self.fault_hook.shard_gradient(gradient, tokens);
                 shard.feedback.lock().compress(gradient, ticket.version, tokens as u32, bytes)
             };
-            let mut payload = Payload::Shard(compressed.remove(&part).unwrap_or_else(on_processor)?);
-            self.bad_gradients.spoil(&mut payload, shard.len, shard.len);
-            Some(Gradient { ticket, payload })
+            let payload = Payload::Shard(compressed.remove(&part).unwrap_or_else(on_processor)?);
+            Some(Gradient { ticket, payload: self.fault_hook.payload(payload, shard.len, shard.len) })
         };
         gradients.into_iter().filter_map(compress).collect()
     }

@@ -21,7 +21,7 @@ use hivemesh_history::{NodeRecorder, RunRecord, Usage};
 use hivemesh_scenario::{Condition, Storm};
 use hivemesh_world::{Rng, World};
 use rand::SeedableRng;
-use tokio::sync::{Notify, SetOnce, watch};
+use tokio::sync::{Notify, SetOnce};
 
 use crate::ipc::{self, FromMember, Launch, ToMember};
 use crate::limits::PAUSE_NOTICE_MAX;
@@ -51,7 +51,6 @@ struct LabMachine {
     disk: Arc<LabDisk>,
     zero_s: SetOnce<f64>,
     storm: SetOnce<Storm>,
-    bad_gradients: watch::Sender<bool>,
     leave: Notify,
 }
 
@@ -102,7 +101,6 @@ impl LabMachine {
             socket: Arc::new(socket),
             zero_s: SetOnce::new(),
             storm: SetOnce::new(),
-            bad_gradients: watch::Sender::new(false),
             leave: Notify::new(),
             launch,
             record,
@@ -153,7 +151,6 @@ impl LabMachine {
         self.processor.set_factor(condition.cpu_factor);
         self.disk.set_health(condition.fsync, condition.disk_full);
         self.world.set_attacks(condition.attacks);
-        self.bad_gradients.send_replace(condition.bad_gradients);
     }
 
     /// Waits for this many seconds after time 0.

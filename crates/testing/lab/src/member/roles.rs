@@ -86,12 +86,7 @@ async fn volunteer(machine: &LabMachine, trains: bool, joined: &OnceLock<Joined>
     let train = async {
         machine.until(0.0).await;
         node.set_training(true);
-        let mut bad_gradients = machine.bad_gradients.subscribe();
-        loop {
-            let on = *bad_gradients.borrow_and_update();
-            node.trainer().into_iter().for_each(|trainer| trainer.set_bad_gradients(on));
-            bad_gradients.changed().await.expect("the machine holds the sender");
-        }
+        std::future::pending().await
     };
     tokio::select! {
         never = train => never,

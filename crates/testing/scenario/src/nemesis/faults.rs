@@ -19,8 +19,7 @@ pub(super) enum Impairment {
     Clock { offset_s: f64, drift_ppm: f64 },
     Cpu { factor: f64 },
     Disk { fsync: Duration, full: bool },
-    BadGradients,
-    Hostile(Attack),
+    Attack(Attack),
 }
 
 impl Impairment {
@@ -38,8 +37,8 @@ impl Impairment {
             FaultKind::Disk { fsync_ms, full, .. } => {
                 Self::Disk { fsync: fsync_ms.draw_seconds(rng) / 1000, full }
             }
-            FaultKind::BadGradients {} => Self::BadGradients,
-            FaultKind::Hostile { attack } => Self::Hostile(attack),
+            FaultKind::BadGradients {} => Self::Attack(Attack::BadGradients),
+            FaultKind::Hostile { attack } => Self::Attack(attack),
             _ => return None,
         })
     }
@@ -60,8 +59,7 @@ impl Impairment {
                 condition.fsync += fsync;
                 condition.disk_full |= full;
             }
-            Self::BadGradients => condition.bad_gradients = true,
-            Self::Hostile(attack) => condition.attacks = condition.attacks.with(attack),
+            Self::Attack(attack) => condition.attacks = condition.attacks.with(attack),
         }
     }
 }
