@@ -44,10 +44,7 @@ impl Host {
         if input.rows().is_some() != self.spec.is_expert(id) {
             return Err(Refusal::Invalid);
         }
-        #[cfg(feature = "hostile")]
-        if !self.spec.is_expert(id) && self.world.is_attacking(hivemesh_world::Attack::NoPulls) {
-            return Err(Refusal::Busy);
-        }
+        self.fault_hook.before_forward(id)?;
         let (gap, rows) = self.batching(&part, Op::Forward, cost);
         let run = |state, calls| self.forward_batch(&part, state, calls);
         let ForwardResult { version, weights, body, input } = part
@@ -55,8 +52,7 @@ impl Host {
             .serve(&self.world, &part, gap, (QueuedForward { input, reply_bits }, rows), run)
             .await?;
 
-        #[cfg(feature = "hostile")]
-        let (body, weights) = crate::attack::output(&self.world, &self.spec, caller, &input, body, weights);
+        let (body, weights) = self.fault_hook.output(caller, &input, (body, weights));
 
         let member = self.net.member_behind(caller);
         let record =

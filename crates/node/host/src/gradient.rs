@@ -114,8 +114,7 @@ impl Host {
             if is_reversing {
                 self.report_reversing(member, part.id);
             }
-            #[cfg(feature = "hostile")]
-            let input_gradient = crate::attack::input_gradient(&self.world, input_gradient, width);
+            let input_gradient = self.fault_hook.input_gradient(input_gradient);
             self.world.meter().observe("staleness", staleness as f64);
             Ok(Accepted { staleness: staleness as u8, input_gradient })
         };
@@ -248,9 +247,7 @@ impl Host {
         let part = self.held(id)?;
         let state = part.lock().await;
         let state = self.cpu.run(self.lane_of_steps(id), step_flops(&part), move || state.checkpoint()).await;
-        #[cfg(feature = "hostile")]
-        let state = crate::attack::save(&self.world, &self.spec, id, state);
-        Some(state)
+        Some(self.fault_hook.checkpoint(id, state))
     }
 
     /// Before a handover, the part takes no more gradients and applies those that it has, so none is lost.

@@ -13,6 +13,7 @@ mod delta_log;
 mod delta_rate;
 mod draining;
 mod dropped_rows;
+mod fault_hook;
 mod forward;
 mod gradient;
 mod notice;
@@ -45,6 +46,7 @@ use tokio::sync::Notify;
 use admission::{Admission, USAGE_HALF_LIFE};
 use cpu::CpuScheduler;
 use dropped_rows::DroppedRows;
+use fault_hook::FaultHook;
 use outcome_totals::LastTotals;
 use part::{Part, RateSettings};
 use reported_tokens::ReportedTokens;
@@ -102,6 +104,7 @@ pub struct Host {
     changed: Notify,
     admission: Mutex<Admission>,
     cpu: CpuScheduler,
+    fault_hook: Box<dyn FaultHook>,
     accelerator: Mutex<Option<Arc<dyn Accelerator>>>,
     /// Held through an expert's step.
     experts_turn: tokio::sync::Mutex<()>,
@@ -140,6 +143,7 @@ impl Host {
             changed: Notify::new(),
             admission: Mutex::default(),
             cpu: CpuScheduler::new(world.clone()),
+            fault_hook: fault_hook::new(&world, &spec),
             accelerator: Mutex::default(),
             experts_turn: Default::default(),
             expert_tickets: Mutex::new(TicketTable::new(TicketLimits::for_experts(spec.expert_width))),
