@@ -3,13 +3,16 @@
 //! 1. Another replica replays its own log to that entry, and signs the mark if it comes to the same state.
 //! 2. The witnesses sync the mark and sign it (`membership/witness.rs`). A majority confirms it.
 //! 3. The leader answers those who waited, and shows the signatures to the other replicas, which check them.
+//!
+//! A witness signs nothing for an era once it has promised a later one. So step 2 also shows that the era had not ended when
+//! that step began, which is all that an heir needs of the witnesses once its epoch is confirmed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
-use futures::channel::mpsc;
+use futures::channel::{mpsc, oneshot};
 use hivemesh_ids::PeerId;
 use hivemesh_net::Signature;
 use hivemesh_trust::{Chain, Endorsement};
@@ -36,6 +39,8 @@ pub struct Marking {
     began: Option<Instant>,
     /// The index of the last confirmation that each replica has, or `None` while one is on its way.
     told: BTreeMap<ReplicaId, Option<u64>>,
+    /// Those who wait for the next time that the witnesses are asked.
+    era_checks: Vec<oneshot::Sender<()>>,
 }
 
 /// A mark that the leader has made, and who may sign it.
@@ -52,7 +57,17 @@ impl Replica {
             _task: self.world().spawn_owned(self.clone().keep_marking()),
             began: None,
             told: BTreeMap::new(),
+            era_checks: Vec::new(),
         }
+    }
+
+    /// Resolves once a majority of the witnesses has signed for this era since the call. It is cancelled if the lead is lost.
+    pub(super) fn check_era(&self, marking: &mut Marking) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        marking.era_checks.retain(|check| !check.is_canceled());
+        marking.era_checks.push(sender);
+        self.has_unmarked.notify_one();
+        receiver
     }
 
     pub(super) fn is_stalled(&self, marking: &Marking) -> bool {
@@ -70,25 +85,49 @@ impl Replica {
     }
 
     async fn keep_marking(self: Arc<Self>) {
-        let mut nearest = None;
+        let (mut nearest, mut last) = (None, None);
         loop {
             let Some(round) = self.next_round() else {
-                self.has_unmarked.notified().await;
+                if self.repeat_mark(last.as_ref()).await.is_none() {
+                    self.has_unmarked.notified().await;
+                }
                 continue;
             };
             let Some(signed) = self.gather_replicas(&round, &mut nearest).await else {
                 self.world().sleep(TICK).await;
                 continue;
             };
+            let checks = self.with_marking(|marking| std::mem::take(&mut marking.era_checks));
             let signatures = self.gather_witnesses(&signed, &round).await;
             self.with(|state| {
                 let began = state.leader_state.as_mut()?.marking.began.take()?;
                 self.world().meter().observe("mark_s", self.world().since(began).as_secs_f64());
                 let replayed = state.raft.replay(round.mark.place.log_id())?;
-                self.adopt(state, Confirmation::new(signed, &round.electorate, &signatures), replayed);
+                self.adopt(
+                    state,
+                    Confirmation::new(signed.clone(), &round.electorate, &signatures),
+                    replayed,
+                );
                 Some(())
             });
+            checks.into_iter().flatten().for_each(|check| _ = check.send(()));
+            last = Some((signed, round));
         }
+    }
+
+    /// Has the witnesses sign the `last` mark again, if anyone waits for a check of the era.
+    async fn repeat_mark(self: &Arc<Self>, last: Option<&(SignedMark, Round)>) -> Option<()> {
+        let (signed, round) = last?;
+        let checks = self.with_marking(|marking| std::mem::take(&mut marking.era_checks));
+        let checks = checks.filter(|checks| !checks.is_empty())?;
+        self.with_marking(|marking| marking.began = Some(self.world().now()));
+        self.gather_witnesses(signed, round).await;
+        checks.into_iter().for_each(|check| _ = check.send(()));
+        self.with_marking(|marking| marking.began = None)
+    }
+
+    fn with_marking<T>(&self, act: impl FnOnce(&mut Marking) -> T) -> Option<T> {
+        self.state.lock().leader_state.as_mut().map(|leader_state| act(&mut leader_state.marking))
     }
 
     /// `None` if all that is applied is confirmed.

@@ -1,4 +1,4 @@
-//! The leader's answers to members. Each waits for an entry to be confirmed, even if it only reads, so none comes
+//! The leader's answers to members. Each waits for the voters and the witnesses, even if it only reads, so none comes
 //! from a deposed leader or an era that has ended.
 
 use std::collections::BTreeSet;
@@ -8,9 +8,10 @@ use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::{Replica, ReplicaState};
 use crate::WaitingPart;
+use crate::consensus::RaftNode;
 use crate::limits::{CONFIRMATION_AWAITED, COPIES_MIN, SLOW_CALL_TIME};
 use crate::scheduler::Scheduler;
-use crate::state_machine::{Command, CouncilState, PartRecord, SignedCommand};
+use crate::state_machine::{Command, CouncilState, Owner, PartRecord, SignedCommand};
 use crate::wire::{
     Audit, ConfirmOwner, Confirmed, Discard, Enrolment, GiveUp, PartLocation, SaveStatus, Survey, Surveyed,
 };
@@ -44,11 +45,31 @@ impl Replica {
     }
 
     /// The first signature for an ownership certificate. `None` unless the epoch is still the caller's.
+    ///
+    /// A part is out of service meanwhile, so the voters and the witnesses are asked side by side. A new entry's commit shows
+    /// that this replica still led its era when the question came, and the witnesses show that the era had not ended.
     pub async fn confirm_owner(self: &Arc<Self>, peer: PeerId, asked: ConfirmOwner) -> Option<Confirmed> {
-        let applied = self.with(|state| Some(state.leader_state.as_mut()?.submit(Vec::new())));
-        self.world().within(CONFIRMATION_AWAITED, applied??).await?.ok()?;
-        let state = self.state.lock();
-        self.confirmation(state.raft.confirmed().filter(|_| state.leader_state.is_some())?.1, peer, &asked)
+        let (term, log_end, era_checked, entry_confirmed) = self.with(|state| {
+            let leader_state = state.leader_state.as_mut()?;
+            let (term, era_checked) =
+                (state.raft.established_term()?, self.check_era(&mut leader_state.marking));
+            Some((term, state.raft.last_index(), era_checked, leader_state.submit(Vec::new())))
+        })??;
+        let sign = |raft: &RaftNode<CouncilState>| {
+            (raft.established_term() == Some(term) && raft.applied_index() > log_end).then_some(())?;
+            // A successor may have been named, and not yet confirmed.
+            raft.state()?.1.owned(asked.part, Owner { peer, life: asked.life }, asked.epoch)?;
+            self.confirmation(raft.confirmed()?.1, peer, &asked)
+        };
+        let answer = async {
+            era_checked.await.ok()?;
+            if let Some(confirmed) = self.wait_until(sign).await {
+                return Some(confirmed);
+            }
+            entry_confirmed.await.ok()?;
+            sign(&self.state.lock().raft)
+        };
+        self.world().within(CONFIRMATION_AWAITED, answer).await?
     }
 
     pub async fn waiting(self: &Arc<Self>) -> Option<(u32, Vec<WaitingPart>)> {

@@ -3,6 +3,8 @@
 //! To depose an owner that still runs throws away its unsaved steps. That is worth it only if an heir can take over, which
 //! needs a majority of the witnesses and a holder of the last save. While either is missing the owner is awaited. It is also
 //! awaited for a while afterwards, since the members behind a partition come back one by one.
+//!
+//! They may go one by one too. So only those count that have answered a roll call, in the last second of the owner's time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,8 +12,14 @@ use std::time::Duration;
 use hivemesh_ids::{PartId, PeerId};
 
 use super::members::MemberTable;
-use crate::limits::{MEMBER_AWAITED, MEMBER_LATE, POLL_EVERY, TICK};
+use crate::limits::{MEMBER_AWAITED, MEMBER_DEAD, MEMBER_DOUBTED, MEMBER_LATE, TICK};
 use crate::state_machine::CouncilState;
+
+/// How often those are polled whose answers decide whether an owner is deposed.
+const ASKED_EVERY: Duration = Duration::from_secs(1);
+/// A report answers the roll call if it comes when the owner has been silent for this long. Each member then sends one before
+/// the owner's time is up, whatever its round trip.
+const ROLL_CALL_FROM: Duration = MEMBER_DEAD.saturating_sub(ASKED_EVERY);
 
 #[derive(Default)]
 pub struct CutOff {
@@ -48,10 +56,10 @@ impl CutOff {
     /// Call it once a tick.
     pub fn observe(&mut self, council_state: &CouncilState, members: &mut MemberTable) {
         let is_prompt = |peer| members.silence(peer) < MEMBER_LATE;
-        let lack = council_state.witnesses.electorate().lack_to_confirm(is_prompt);
-        self.witnesses = self.witnesses.after_tick(lack > 0);
+        let electorate = council_state.witnesses.electorate();
+        self.witnesses = self.witnesses.after_tick(electorate.lack_to_confirm(is_prompt) > 0);
 
-        let (before, mut returning) = (std::mem::take(&mut self.holders), BTreeSet::<PeerId>::new());
+        let (before, mut asked) = (std::mem::take(&mut self.holders), BTreeSet::<PeerId>::new());
         self.awaited.clear();
         for (&part, record) in &council_state.records {
             let Some(owner) = record.owner.map(|owner| owner.peer).filter(|&peer| !is_prompt(peer)) else {
@@ -69,13 +77,24 @@ impl CutOff {
             self.holders.insert(part, holders);
             if !(holders.left + self.witnesses.left).is_zero() {
                 self.awaited.insert(part);
-                returning.extend((!holders.is_missing && !self.witnesses.is_missing).then_some(owner));
+                asked.extend((!holders.is_missing && !self.witnesses.is_missing).then_some(owner));
+            } else if members.silence(owner) >= MEMBER_DOUBTED
+                && members.all.get(&owner).is_some_and(|member| member.report.is_some())
+            {
+                let has_answered = |peer| members.silence(peer) + ROLL_CALL_FROM <= members.silence(owner);
+                let holders = record.saved.as_ref().map(|saved| members.with_spares(part, saved).holders);
+                if electorate.lack_to_confirm(has_answered) > 0
+                    || holders.as_ref().is_some_and(|all| !all.iter().copied().any(has_answered))
+                {
+                    self.awaited.insert(part);
+                    asked.extend(electorate.members().into_iter().chain(holders.into_iter().flatten()));
+                }
             }
         }
-        // A member that has long been silent is no longer polled, and might not enrol again within its grace.
+        // An owner that has long been silent is no longer polled, and might not enrol again within its grace.
         let now = members.now;
-        for (_, member) in members.all.iter_mut().filter(|(peer, _)| returning.contains(peer)) {
-            member.polled.take_if(|polled| now - *polled >= POLL_EVERY / 2);
+        for (_, member) in members.all.iter_mut().filter(|(peer, _)| asked.contains(peer)) {
+            member.polled.take_if(|polled| now - *polled >= ASKED_EVERY);
         }
     }
 }

@@ -174,6 +174,10 @@ impl<M: StateMachine> RaftNode<M> {
         self.raw_node.store().applied.index
     }
 
+    pub fn last_index(&self) -> u64 {
+        self.raw_node.raft.raft_log.last_index()
+    }
+
     pub fn has_written(&self) -> bool {
         self.unpersisted.front().is_none_or(|&(number, _)| number > 0)
     }
