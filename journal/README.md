@@ -393,3 +393,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [An unconfirmed heir](bug-unconfirmed-heir.md): the checker of joins took it for a running owner.
 - [The judge of joins and experts that wait for room](bug-joins-to-waiting-experts.md): it called such a join late, though the expert had no owner.
 - [Two tests of the commands could choose the same port](bug-ports-of-tests.md)
+- [A full disk cost a run its report](bug-lost-report.md): the lab wrote the model first.

@@ -152,6 +152,25 @@ fn no_process_outlives_its_lab_however_that_ends() {
         Command::new("kill").args([signal, &lab.0.id().to_string()]).status().unwrap();
         assert_eq!(lab.0.wait().unwrap().code(), code);
         wait_until("every process has ended", || processes() == 0);
+        assert!(code.is_none() || workspace.report("run")["void"].is_string());
+    }
+}
+
+#[test]
+fn nothing_that_fails_after_training_costs_the_report() {
+    for command in ["run --form-s 0", "solo"] {
+        let workspace = Workspace::new();
+        let path = |name| workspace.0.path().join(name);
+        let mut lab =
+            workspace.lab(&format!("{command} test.toml --calm --data text --out run --set train_s=10"));
+        let mut lab = Running(lab.stderr(fs::File::create(path("said")).unwrap()).spawn().unwrap());
+        wait_until("the folder is claimed", || path("run/scenario.toml").exists());
+        fs::write(path("run/model"), "in the model's way").unwrap();
+        let status = lab.0.wait().unwrap();
+
+        assert!(workspace.report("run")["experts_reset_bpb"].is_f64() && path("run/report.html").exists());
+        assert_eq!(workspace.lab("check run").status().unwrap(), status);
+        assert!(fs::read_to_string(path("said")).unwrap().contains("warning: the model is missing"));
     }
 }
 

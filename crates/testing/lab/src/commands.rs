@@ -1,14 +1,15 @@
 //! `hivemesh lab ...`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use hivemesh_dataset::{TEXT_COLUMN, TOKENIZER_FILE, Tokenized, Tokenizer, load_text};
+use hivemesh_dataset::{TEXT_COLUMN, Tokenized, Tokenizer, load_text};
+use hivemesh_history::Report;
 use hivemesh_scenario::{Overrides, Scenario};
 
 use crate::conductor::{self, Experiment};
+use crate::ending::EndedRun;
 use crate::error::LabError;
-use crate::folder::MODEL;
 use crate::member::{ExportArgs, ExportFn};
 use crate::progress::ProgressDisplay;
 use crate::slices::SliceArgs;
@@ -101,9 +102,7 @@ pub fn main(args: Args, export: ExportFn) -> ExitCode {
     exit(match args.command {
         Command::Run(args) => run(args),
         Command::Solo(SoloArgs { inputs, step_tokens }) => inputs.load().and_then(|(scenario, text)| {
-            solo::train(&scenario, &text, &inputs.out, step_tokens)?;
-            inputs.export_tokenizer(None)?;
-            judge(&[inputs.out])
+            inputs.conclude(&solo::train(&scenario, &text, &inputs.out, step_tokens)?)
         }),
         Command::Check { dirs } => judge(&dirs),
         #[cfg(feature = "sim")]
@@ -130,27 +129,26 @@ fn run(RunArgs { inputs, form_s, export, keep_disks, slice }: RunArgs) -> Result
         out: inputs.out.clone(),
         slice,
         form_s: form_s.map(f64::from),
-        export: export.clone(),
+        export,
         keep_disks,
     };
-    conductor::conduct(experiment, &mut progress)?;
+    let ended = conductor::conduct(experiment, &mut progress)?;
     drop(progress);
     if reports {
-        inputs.export_tokenizer(export.dir)?;
-        return judge(&[inputs.out]);
+        return inputs.conclude(&ended);
     }
+    ended.close()?;
     println!("This slice is done. The first machine writes the report.");
     Ok(ExitCode::SUCCESS)
 }
 
 fn judge(dirs: &[PathBuf]) -> Result<ExitCode, LabError> {
-    let report = hivemesh_history::conclude(dirs)?;
-    println!(
-        "The report is in {}\n\n{}",
-        dirs[0].join("report.html").display(),
-        report.to_string().trim_end()
-    );
-    Ok(report.exit_code().into())
+    Ok(announce(&hivemesh_history::conclude(dirs)?, &dirs[0]))
+}
+
+fn announce(report: &Report, dir: &Path) -> ExitCode {
+    println!("The report is in {}\n\n{}", dir.join("report.html").display(), report.to_string().trim_end());
+    report.exit_code().into()
 }
 
 impl Inputs {
@@ -177,12 +175,7 @@ impl Inputs {
         Ok((scenario, text))
     }
 
-    /// So that `eval` and `generate` can use the model that the run left.
-    fn export_tokenizer(&self, model: Option<PathBuf>) -> Result<(), LabError> {
-        let model = model.unwrap_or_else(|| self.out.join(MODEL));
-        let Some(tokenizer) = self.tokenizer.as_ref().filter(|_| model.exists()) else { return Ok(()) };
-        std::fs::copy(Tokenizer::file(tokenizer), model.join(TOKENIZER_FILE))
-            .map(drop)
-            .map_err(LabError::folder(model))
+    fn conclude(&self, ended: &EndedRun) -> Result<ExitCode, LabError> {
+        Ok(announce(&ended.conclude(self.tokenizer.as_deref())?, &self.out))
     }
 }

@@ -10,6 +10,7 @@ mod clock;
 mod commands;
 mod conductor;
 pub mod demo;
+mod ending;
 mod error;
 mod folder;
 mod ipc;

@@ -1,7 +1,8 @@
 //! The little that differs between systems. Without Unix's signals the lab can do everything but pause.
 
 pub use system::{
-    CAN_PAUSE, allow_many_files, be_nicer, detach, die_with_parent, set_stopped, steady_s, take_own_name,
+    CAN_PAUSE, allow_many_files, be_nicer, detach, die_with_parent, free_bytes, set_stopped, steady_s,
+    take_own_name,
 };
 
 pub fn cores() -> usize {
@@ -68,6 +69,11 @@ mod system {
         let _ = process::nice(_by);
     }
 
+    /// The room on the disk that holds `path`, if that exists.
+    pub fn free_bytes(path: &std::path::Path) -> Option<u64> {
+        rustix::fs::statvfs(path).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     /// Each child costs three descriptors, and the usual soft limit is 1,024.
     pub fn allow_many_files() {
         let Rlimit { maximum, .. } = process::getrlimit(Resource::Nofile);
@@ -96,6 +102,10 @@ mod system {
     pub fn take_own_name() {}
 
     pub fn be_nicer(_: i32) {}
+
+    pub fn free_bytes(_: &std::path::Path) -> Option<u64> {
+        None
+    }
 
     pub fn allow_many_files() {}
 }

@@ -7,12 +7,14 @@ use std::thread;
 use hivemesh_corpus::Batches;
 use hivemesh_dataset::Tokenized;
 use hivemesh_history::RunRecord;
+use hivemesh_model::files::PartVersions;
 use hivemesh_model::solo::Solo;
-use hivemesh_model::{Batch, Model, files};
+use hivemesh_model::{Batch, Model};
 use hivemesh_scenario::Scenario;
 
 use crate::clock::LabClock;
-use crate::conductor::{scorer, storage};
+use crate::conductor::scorer;
+use crate::ending::EndedRun;
 use crate::error::LabError;
 use crate::folder::RunFolder;
 use crate::limits::SCORES_WAITING_MAX;
@@ -23,7 +25,12 @@ pub const STEP_TOKENS: usize = 4096;
 /// Tokens that go through the model together, which bounds its memory.
 const PASS_TOKENS: usize = 2048;
 
-pub fn train(scenario: &Scenario, text: &Tokenized, out: &Path, step_tokens: usize) -> Result<(), LabError> {
+pub fn train(
+    scenario: &Scenario,
+    text: &Tokenized,
+    out: &Path,
+    step_tokens: usize,
+) -> Result<EndedRun, LabError> {
     let (folder, _lock) = RunFolder::claim(out)?;
     folder.write("scenario.toml".as_ref(), scenario.to_toml().as_bytes())?;
     let mut setup = scenario.setup(1);
@@ -80,7 +87,9 @@ pub fn train(scenario: &Scenario, text: &Tokenized, out: &Path, step_tokens: usi
         scoring.join().expect("scoring panicked")
     });
     log.end();
-    let Some((_, model)) = last else { return Ok(()) };
-    log.experts_reset(scorer.experts_reset_bits_per_byte(&model));
-    Ok(files::save(&folder.model(), &model, &files::PartVersions::new(), storage(model.spec()))?)
+    if let Some((_, model)) = &last {
+        log.experts_reset(scorer.experts_reset_bits_per_byte(model));
+    }
+    let model = last.map(|(_, model)| (model, PartVersions::new()));
+    Ok(EndedRun { folder, _lock, keep_disks: false, was_interrupted: false, model })
 }

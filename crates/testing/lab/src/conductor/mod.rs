@@ -22,10 +22,11 @@ use hivemesh_scenario::{Plan, Scenario};
 pub use lab::Lab;
 pub use observer::{Observer, RunView};
 pub use remote_disks::CopyId;
-pub use scoring::{scorer, storage};
+pub use scoring::scorer;
 
 use crate::addresses::AddressTable;
 use crate::clock::LabClock;
+use crate::ending::EndedRun;
 use crate::error::LabError;
 use crate::folder::RunFolder;
 use crate::member::ExportArgs;
@@ -49,7 +50,7 @@ pub struct Experiment {
 }
 
 /// On return no process runs, and the record in `out` is ready to be judged.
-pub fn conduct(experiment: Experiment, observer: &mut dyn Observer) -> Result<(), LabError> {
+pub fn conduct(experiment: Experiment, observer: &mut dyn Observer) -> Result<EndedRun, LabError> {
     let Experiment { scenario, text, out, slice, form_s, export, keep_disks } = experiment;
     if !os::CAN_PAUSE && scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Pause { .. })) {
         return Err(LabError::Usage("this system can't pause a process; remove the pause faults".into()));
@@ -82,6 +83,9 @@ pub fn conduct(experiment: Experiment, observer: &mut dyn Observer) -> Result<()
     let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let runner = async { Runner::new(lab, observer).run(form_s, held_out).await };
     let outcome = tokio.map_err(LabError::system("start"))?.block_on(runner);
-    let outcome = outcome.map(|()| stream.into_iter().for_each(|stream| stream.finish()));
-    outcome.and(folder.tidy(keep_disks).map_err(LabError::folder(out)))
+    let was_interrupted = outcome.is_err();
+    if let Some(stream) = stream.filter(|_| !was_interrupted) {
+        stream.finish();
+    }
+    Ok(EndedRun { folder, _lock, keep_disks, was_interrupted, model: outcome.ok().flatten() })
 }

@@ -15,10 +15,9 @@ use tokio::task::JoinSet;
 use super::lab::Lab;
 use super::observer::{Observer, RunView};
 use super::punctuality::fell_behind;
-use super::scoring::Scoring;
+use super::scoring::{ModelToWrite, Scoring};
 use super::supervisor::{self, Instruction};
 use crate::clock::seconds;
-use crate::error::LabError;
 use crate::ipc::ToMember;
 use crate::limits::{FORMING_HEARTBEAT, LAST_CALLS, LATE_SHARE_MAX};
 use crate::os;
@@ -36,6 +35,9 @@ const TICK: Duration = Duration::from_millis(500);
 const FOLLOWER_REST: u32 = 10;
 /// Time 0 is announced this long before it comes, so that 1,000 processes hear of it in time.
 const BEGIN_NOTICE_S: f64 = 0.5;
+
+/// The user pressed Ctrl-C.
+pub struct Interrupted;
 
 pub struct Runner<'a> {
     lab: Arc<Lab>,
@@ -69,7 +71,7 @@ impl<'a> Runner<'a> {
         }
     }
 
-    pub async fn run(mut self, form_s: f64, held_out: Vec<Token>) -> Result<(), LabError> {
+    pub async fn run(mut self, form_s: f64, held_out: Vec<Token>) -> Result<ModelToWrite, Interrupted> {
         let lab = self.lab.clone();
         let follower = tokio::spawn(follow_record(lab.clone(), self.view.clone()));
         let phases = async {
@@ -81,7 +83,7 @@ impl<'a> Runner<'a> {
         };
         let scoring = tokio::select! {
             scoring = phases => Ok(scoring),
-            _ = tokio::signal::ctrl_c() => Err(LabError::Interrupted),
+            _ = tokio::signal::ctrl_c() => Err(Interrupted),
         };
         if scoring.is_err() {
             lab.log.void("the run was interrupted");
@@ -90,13 +92,14 @@ impl<'a> Runner<'a> {
         self.supervisors.clear();
         while self.supervising.join_next().await.is_some() {}
         follower.abort();
-        let Some(scoring) = scoring? else { return Ok(()) };
-        tokio::select! {
-            scored = tokio::task::spawn_blocking(|| scoring.finish()) => scored.expect("scoring panicked")?,
-            _ = tokio::signal::ctrl_c() => return Err(LabError::Interrupted),
-        }
+        let Some(scoring) = scoring? else { return Ok(None) };
+        let scored = tokio::select! {
+            scored = tokio::task::spawn_blocking(|| scoring.finish()) => scored.expect("scoring panicked"),
+            _ = tokio::signal::ctrl_c() => return Err(Interrupted),
+        };
+        let scored = scored.inspect_err(|error| lab.void(format!("the model couldn't be scored: {error}")));
         self.tick();
-        Ok(())
+        Ok(scored.ok().flatten())
     }
 
     /// Returns what the clock will show at time 0.

@@ -9,7 +9,8 @@ use std::thread::{self, JoinHandle};
 use futures::executor::block_on;
 use hivemesh_corpus::Token;
 use hivemesh_history::{Gathered, Scorer, View};
-use hivemesh_model::files::{self, PartVersions, Storage};
+use hivemesh_model::Model;
+use hivemesh_model::files::PartVersions;
 use parking_lot::Mutex;
 
 use super::lab::Lab;
@@ -20,9 +21,12 @@ use crate::limits::SCORES_WAITING_MAX;
 /// The scorer takes an eighth of the machine at most.
 const CORES_PER_SCORING_THREAD: usize = 8;
 
+/// The last model that was scored, unless `--export` fetches one from the swarm.
+pub type ModelToWrite = Option<(Model, PartVersions)>;
+
 pub struct Scoring {
     gatherer: JoinHandle<Result<(), LabError>>,
-    scorer: JoinHandle<Result<(), LabError>>,
+    scorer: JoinHandle<ModelToWrite>,
     /// Set once the nodes have stopped, and the scorer may take every core.
     has_machine: Arc<AtomicBool>,
 }
@@ -67,12 +71,11 @@ impl Scoring {
         self.gatherer.is_finished()
     }
 
-    /// Waits for the last score, and for the model to be exported.
-    pub fn finish(self) -> Result<(), LabError> {
+    /// Waits for the last score.
+    pub fn finish(self) -> Result<ModelToWrite, LabError> {
         self.has_machine.store(true, Ordering::Relaxed);
-        [self.gatherer, self.scorer]
-            .into_iter()
-            .try_for_each(|thread| thread.join().expect("scoring panicked"))
+        let model = self.scorer.join().expect("scoring panicked");
+        self.gatherer.join().expect("gathering panicked").map(|()| model)
     }
 }
 
@@ -123,7 +126,7 @@ fn score(
     has_machine: &AtomicBool,
     places: Receiver<()>,
     samples: Receiver<ModelSample>,
-) -> Result<(), LabError> {
+) -> ModelToWrite {
     let mut scorer = scorer(&lab.record.setup().spec, held_out);
     for ModelSample { gathered: Gathered { t, checkpoints }, versions, is_last } in samples {
         if has_machine.load(Ordering::Relaxed) {
@@ -135,22 +138,15 @@ fn score(
         lab.observed.lock().scores.push((t, bits_per_byte));
         if is_last {
             lab.log.experts_reset(scorer.experts_reset_bits_per_byte(&model));
-        }
-        if is_last && lab.export.dir.is_none() {
-            files::save(&lab.folder.model(), &model, &versions, storage(model.spec()))?;
+            return lab.export.dir.is_none().then_some((model, versions));
         }
         drop(model);
         let _given_back = places.recv();
     }
-    Ok(())
+    None
 }
 
 pub fn scorer(spec: &hivemesh_model::ModelSpec, held_out: &[Token]) -> Scorer {
     let cores_per_thread = if spec.params() <= SMALL_MODEL_PARAMS_MAX { CORES_PER_SCORING_THREAD } else { 2 };
     Scorer::new(spec, held_out, crate::os::cores().div_ceil(cores_per_thread))
-}
-
-/// The lab's export is exact, so that its score can be checked, unless that would take more than one file.
-pub fn storage(spec: &hivemesh_model::ModelSpec) -> Storage {
-    if 4 * spec.params() as u64 <= Storage::EXACT.file_bytes_max { Storage::EXACT } else { Storage::COMPACT }
 }

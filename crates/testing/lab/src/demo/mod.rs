@@ -11,7 +11,7 @@ use console::style;
 use hivemesh_corpus::{Token, Tokens};
 use hivemesh_dataset::Tokenized;
 use hivemesh_history::Report;
-use hivemesh_model::{Model, files};
+use hivemesh_model::Model;
 use hivemesh_scenario::{Overrides, Scenario};
 
 use crate::conductor::{self, Experiment};
@@ -50,20 +50,21 @@ fn run_demo(Args { out: kept }: Args) -> Result<ExitCode, LabError> {
     let experiment = Experiment {
         scenario: scenario.clone(),
         text: text(),
-        out: out.clone(),
+        out,
         slice: None,
         form_s: None,
         export: ExportArgs::NONE,
         keep_disks: false,
     };
-    conductor::conduct(experiment, &mut display)?;
+    let ended = conductor::conduct(experiment, &mut display)?;
     drop(display);
 
-    let report = hivemesh_history::conclude(std::slice::from_ref(&out))?;
-    let (trained, _) = files::load(&out.join("model"))?;
-    let before = sample(&Model::initial(trained.spec()), LINE_WIDTH - PROMPT.len() - 2, &scenario);
-    println!("\n{}\n{before}", style("With its first weights, the model wrote").bold());
-    println!("\n{}\n{}", style("Now it writes").bold(), sample(&trained, SAMPLE_BYTES, &scenario));
+    let report = ended.conclude(None)?;
+    if let Some((trained, _)) = &ended.model {
+        let before = sample(&Model::initial(trained.spec()), LINE_WIDTH - PROMPT.len() - 2, &scenario);
+        println!("\n{}\n{before}", style("With its first weights, the model wrote").bold());
+        println!("\n{}\n{}", style("Now it writes").bold(), sample(trained, SAMPLE_BYTES, &scenario));
+    }
     println!("\n{}", verdict(&report));
     match kept {
         Some(out) => println!("The model and report.html are in {}.", out.display()),
