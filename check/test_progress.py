@@ -224,6 +224,12 @@ class Progress(Record):
             status["troubles"] = ["3 members must return"]
         self.breaks("P73")
 
+    def test_an_order_that_ends_early_excuses_no_member_that_said_nothing(self):
+        self.add("recover", 55, t0=45, code=1)
+        for status in (s for s in self.statuses if 20 < s["t"] < 70):
+            status["leads"] = []
+        self.breaks("P32", "P73")
+
     def test_an_owner_that_has_just_woken_is_not_excused(self):
         self.add("fault", 50, "b", kind="paused")
         self.add("fault", 60, "b", kind="resumed")

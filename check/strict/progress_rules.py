@@ -18,7 +18,7 @@ OBEYED_WITHIN_S = 15
 COUNTS_AGREE_WITHIN_S = 30
 #: An owner that has woken may refuse calls for this long, so joins that begin then have the least time to spare.
 JUST_WOKEN_S = 3
-#: Members say that a council is gone after about half a minute.
+#: The guides name no time in which members say that a council is gone. They take about 30 s.
 TOLD_WITHIN_S = 45
 #: From the end of the order. The guide says "about half a minute".
 RECOVERED_WITHIN_S = 45
@@ -158,8 +158,8 @@ def recoveries(judge: Any) -> None:
         if not any(s["leads"] for seen in before.values() for s in seen):
             judge.need("P73", order["code"] == 0, "the order to end a council's wait failed", order)
             gone_t = max((s["t"] for s in judge.ev["status"] if s["leads"] and s["t"] < order["t0"]), default=0)
-            told_t = max(order["t0"], gone_t + TOLD_WITHIN_S)
-            for host, seen in _statuses(judge, told_t - STATUS_GAP_S, min(told_t, order["t"])).items():
+            told_t = min(max(order["t0"], gone_t + TOLD_WITHIN_S), order["t"])
+            for host, seen in _statuses(judge, told_t - STATUS_GAP_S, told_t).items():
                 judge.need("P32", seen[-1]["troubles"], "a member didn't say that its council was gone", host, order)
         if order["code"] == 0:
             due_t = order["t"] + RECOVERED_WITHIN_S
