@@ -33,8 +33,7 @@ fn failover_on_far_links_ms(seed: u64) -> u128 {
 
 /// A death is noticed after 6.5 s on average. Five round trips and the leader's ticks take 4.5 s more.
 #[test]
-#[should_panic(expected = "the mean is over 11 s")]
-fn known_bug_an_heir_on_far_links_waits_for_no_second_mark() {
+fn an_heir_on_far_links_waits_for_no_second_mark() {
     let times_ms = Vec::from_iter((670..678).map(failover_on_far_links_ms));
     assert!(times_ms.iter().sum::<u128>() <= 8 * 11_000, "the mean is over 11 s: {times_ms:?}");
 }

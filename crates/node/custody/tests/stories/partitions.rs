@@ -88,14 +88,12 @@ fn most_witnesses(swarm: &Swarm, _: PartId) -> Vec<usize> {
 }
 
 #[test]
-#[should_panic(expected = "right: [false, false, false, false]")]
-fn known_bug_an_owner_that_is_cut_off_four_seconds_before_most_witnesses_keeps_its_part() {
+fn an_owner_that_is_cut_off_four_seconds_before_most_witnesses_keeps_its_part() {
     assert_eq!([664, 665, 666, 667].map(|seed| is_set_back_by_stages(seed, 4, most_witnesses)), [false; 4]);
 }
 
 #[test]
-#[should_panic(expected = "right: [false, false, false, false]")]
-fn known_bug_an_owner_that_is_cut_off_four_seconds_before_its_holders_keeps_its_part() {
+fn an_owner_that_is_cut_off_four_seconds_before_its_holders_keeps_its_part() {
     assert_eq!([664, 665, 666, 667].map(|seed| is_set_back_by_stages(seed, 4, Swarm::holders)), [false; 4]);
 }
 
