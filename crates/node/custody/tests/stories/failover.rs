@@ -1,5 +1,7 @@
 //! Owners that die, or only seem to.
 
+use std::time::Duration;
+
 use hivemesh_custody::PartHost;
 use hivemesh_testbed::{Links, run};
 
@@ -38,11 +40,10 @@ fn an_heir_on_far_links_waits_for_no_second_mark() {
     assert!(times_ms.iter().sum::<u128>() <= 8 * 11_000, "the mean is over 11 s: {times_ms:?}");
 }
 
-/// As on a machine that is busy with other things. Its socket is still emptied, so it has no excuse to wait. But it also
-/// hands its own parts over, and with the wait for the witnesses those are not yet served after 15 s.
+/// As on a machine that is busy with other things. Its socket is still emptied, so it has no excuse to wait. It also
+/// hands its own parts over.
 #[test]
-#[should_panic(expected = "waited 15 s until every part is served")]
-fn known_bug_a_leader_whose_tasks_are_often_held_up_fails_over_as_soon_as_any() {
+fn a_leader_whose_tasks_are_often_held_up_fails_over_as_soon_as_any() {
     (10..20).for_each(fail_over_under_a_leader_that_is_held_up);
 }
 
@@ -304,6 +305,30 @@ fn the_election_counts_toward_the_wait_for_a_dead_leader() {
             swarm.serve_all(25).await
         })
     };
-    let mean = (670..678).map(failover).sum::<std::time::Duration>() / 8;
+    let mean = (670..678).map(failover).sum::<Duration>() / 8;
     assert!(mean < seconds(18), "{mean:?}");
+}
+
+/// Two ordinary failovers take up to 10 s each.
+#[test]
+#[should_panic(expected = "out of service")]
+fn known_bug_a_part_is_soon_served_again_though_the_leader_dies_just_after_inheriting_it() {
+    let both_failovers = |seed| {
+        run(seed, async |bed| {
+            let swarm = Swarm::training(bed, 9, 72).await;
+            swarm.wait(30).await;
+            let (leader, (_, owner), before) = (swarm.voters()[0], swarm.ordinary_part(), swarm.served());
+            swarm.kill(&[owner]);
+            let inherited = |swarm: &Swarm| {
+                swarm.life(leader).host.served().into_iter().find(|(part, _)| before[part].1 == owner)
+            };
+            let first =
+                swarm.until("the leader inherits a part", 15, |swarm| inherited(swarm).is_some()).await;
+            let (part, _) = inherited(&swarm).unwrap();
+            swarm.kill(&[leader]);
+            first + swarm.until("it has a second heir", 40, |swarm| swarm.served().contains_key(&part)).await
+        })
+    };
+    let times = Vec::from_iter((680..684).map(both_failovers));
+    assert!(times.iter().all(|&time| time <= seconds(20)), "it is out of service for {times:?}");
 }

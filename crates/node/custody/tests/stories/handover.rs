@@ -2,9 +2,9 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use hivemesh_testbed::run;
+use hivemesh_testbed::{Links, run};
 
-use crate::swarm::Swarm;
+use crate::swarm::{Swarm, seconds};
 
 fn steps_dropped(swarm: &Swarm) -> usize {
     swarm.parts().map(|part| swarm.history(part).steps_dropped()).sum()
@@ -244,4 +244,25 @@ fn a_handover_ends_with_every_step_on_a_link_of_half_a_megabit_or_less() {
             assert_eq!(steps_dropped(&swarm), 0);
         });
     }
+}
+
+/// The owner is told at each second of its round of saves, so some of these handovers wait for a save that has just begun.
+#[test]
+#[should_panic(expected = "handovers took")]
+fn known_bug_a_handover_on_far_links_waits_for_no_other_save() {
+    let handover = |after_s: u64| {
+        run(49, async |bed| {
+            bed.set_links(Links { rtt_ms: 700.0..=900.0, ..Links::HOME });
+            let swarm = Swarm::training(bed, 7, 16).await;
+            swarm.wait(20 + after_s).await;
+            let ((_, owner), before) = (swarm.ordinary_part(), swarm.served());
+            swarm.life(owner).custody.set_parts_max(Some(0));
+            let has_heir = |swarm: &Swarm| {
+                swarm.served().iter().any(|(part, &(_, node))| before[part].1 == owner && node != owner)
+            };
+            swarm.until("an heir serves", 30, has_heir).await
+        })
+    };
+    let times = Vec::from_iter((0..12).map(handover));
+    assert!(times.iter().all(|&time| time <= seconds(11)), "handovers took {times:?}");
 }

@@ -3,13 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hivemesh_custody::{Lack, Outage, RecoverError};
+use hivemesh_custody::{Lack, Outage, PartHost, RecoverError};
 use hivemesh_ids::PartId;
 use hivemesh_testbed::run;
 use rand::seq::SliceRandom;
 
 use crate::stale::{copy_disks, go_back, last_saves};
-use crate::swarm::Swarm;
+use crate::swarm::{Swarm, seconds};
 
 fn witnesses(swarm: &Swarm) -> Vec<usize> {
     swarm.leaders().remove(0).1.witnesses.into_iter().map(|peer| swarm.index(peer)).collect()
@@ -228,5 +228,91 @@ fn saving_goes_on_when_three_quarters_of_the_members_go_off_in_two_minutes() {
         swarm.wait(10).await;
         save_those_with_holders(&swarm, 60).await;
         assert_eq!(swarm.losses(), 0);
+    });
+}
+
+/// An heir's epoch is confirmed, and it takes two minutes to load. Meanwhile it is cut off with the leader and `followers`
+/// other voters, and the rest give the part to a successor, which saves it.
+fn an_heir_asks_a_leader_that_has_been_replaced(seed: u64, followers: usize) {
+    run(seed, async |bed| {
+        let swarm = Swarm::training(bed, 24, 26).await;
+        swarm.wait(70).await;
+        let take_to_load = |time| {
+            swarm.up().into_iter().for_each(|node| *swarm.life(node).host.install_time.lock() = time);
+        };
+        let mut side = swarm.voters()[..=followers].to_vec();
+        let is_far = |&part: &PartId| swarm.holders(part).iter().all(|holder| !side.contains(holder));
+        let part = swarm.parts().find(is_far).unwrap();
+        take_to_load(seconds(120));
+        swarm.kill(&[swarm.owner(part)]);
+        let loading = |swarm: &Swarm| {
+            swarm.up().into_iter().find(|&node| swarm.life(node).host.installing.lock().contains(&part))
+        };
+        swarm.until("an heir loads it", 20, |swarm| loading(swarm).is_some()).await;
+        let (heir, saved) = (loading(&swarm).unwrap(), swarm.saved(part));
+        swarm.wait(10).await;
+        take_to_load(seconds(0));
+        side.push(heir);
+        swarm.isolate(&side);
+        swarm.until("a successor saves it", 100, |swarm| swarm.saved(part) > saved).await;
+        swarm.wait(150).await;
+
+        let still_leads = swarm.leaders().iter().any(|&(leader, _)| leader == side[0]);
+        assert_eq!(still_leads, followers > 4);
+        assert!(swarm.life(heir).host.version(part).is_some(), "the heir never loaded the part");
+        assert_ne!(swarm.index(*swarm.history(part).owners.last().unwrap()), heir);
+    });
+}
+
+#[test]
+fn a_leader_whose_era_has_ended_confirms_no_heir_though_it_still_commits() {
+    (612..615).for_each(|seed| an_heir_asks_a_leader_that_has_been_replaced(seed, 5));
+}
+
+#[test]
+fn a_leader_whose_term_has_ended_confirms_no_heir() {
+    (612..615).for_each(|seed| an_heir_asks_a_leader_that_has_been_replaced(seed, 1));
+}
+
+/// The list keeps its floor of ten. Six of those can confirm a mark, but a restart needs seven.
+#[test]
+#[should_panic(expected = "until there is a leader")]
+fn known_bug_six_members_that_are_left_of_eleven_restart_after_a_blackout() {
+    run(615, async |bed| {
+        let mut swarm = Swarm::training(bed, 11, 13).await;
+        let leader = swarm.voters()[0];
+        for node in swarm.up().into_iter().filter(|&node| node != leader).take(5) {
+            swarm.kill(&[node]);
+            swarm.wait(20).await;
+        }
+        swarm.wait(47).await;
+        swarm.save_all(60).await;
+        let left = swarm.up();
+        swarm.kill(&left);
+        for node in left {
+            swarm.restart(node).await;
+        }
+        swarm.until("there is a leader", 180, |swarm| !swarm.leaders().is_empty()).await;
+    });
+}
+
+/// The founder goes for good, and five voters of nine are off for half a minute. The other owners train on.
+#[test]
+#[should_panic(expected = "waited 55 s until they are saved again")]
+fn known_bug_work_is_saved_within_85_s_though_a_restart_misses_a_witness_that_has_gone() {
+    run(616, async |bed| {
+        let mut swarm = Swarm::training(bed, 10, 12).await;
+        swarm.wait(70).await;
+        let off = Vec::from_iter(swarm.voters().into_iter().filter(|&node| node != 0).take(5));
+        swarm.kill(&[&off[..], &[0]].concat());
+        swarm.wait(30).await;
+        let running = swarm.served();
+        for node in off {
+            swarm.restart(node).await;
+        }
+        let before = last_saves(&swarm);
+        let are_saved =
+            |swarm: &Swarm| running.keys().all(|&part| swarm.saved(part) > before[part.0 as usize]);
+        swarm.until("they are saved again", 85 - 30, are_saved).await;
     });
 }
