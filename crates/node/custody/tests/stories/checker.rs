@@ -51,6 +51,10 @@ impl PartHistory {
         self.saves.iter().all(|&save| self.descends(self.saved, save) || is_reported_lost(save))
     }
 
+    pub fn has_unsaved_copy(&self, holder: PeerId) -> bool {
+        self.stored.iter().any(|&(version, peer)| peer == holder && Some(version) > self.saved)
+    }
+
     /// What the latest epoch began from.
     pub fn restored(&self) -> Option<Version> {
         *self.epochs.last_key_value()?.1

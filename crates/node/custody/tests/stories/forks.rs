@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use hivemesh_custody::{FoundOnDisk, read_checkpoint};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_testbed::run;
+use hivemesh_world::Disk;
 
 use crate::offline::open;
 use crate::stale::{copy_disks, forget_all_since, go_back, last_saves};
@@ -426,27 +428,101 @@ fn the_only_save_of_a_forgotten_era_is_kept() {
     }
 }
 
-/// The leader and another voter miss the restart, and return with attempts to save that the blackout cut short.
-#[test]
-#[should_panic(expected = "right: []")]
-fn known_bug_a_blackout_leaves_no_abandoned_copies_even_on_those_who_miss_the_restart() {
-    let alarms = |&after_ms: &u64| {
+/// The generation, term and index of the last mark on a node's disk.
+async fn last_signed(swarm: &Swarm, node: usize) -> Option<(u32, u64, u64)> {
+    /// How a witness's record begins: its promise, the offer's hash, and the mark's place.
+    type Start = ((u32, u32), Option<[u8; 32]>, Option<(u32, u64, u64)>);
+    const CHECKSUM_BYTES: usize = 8;
+
+    let file = swarm.machine(node).disk().read("witness-0").await.unwrap()?;
+    let mut frames = file.splitn(2, |&byte| byte == b'\n').nth(1)?;
+    let records = std::iter::from_fn(|| {
+        let (length, rest) = frames.split_first_chunk()?;
+        let (record, rest) =
+            rest.get(CHECKSUM_BYTES..)?.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        frames = rest;
+        Some(record)
+    });
+    postcard::from_bytes::<Start>(records.last()?).unwrap().2
+}
+
+/// The nodes whose disks have the latest mark of all.
+async fn latest_signers(swarm: &Swarm) -> Vec<usize> {
+    let marks =
+        join_all((0..swarm.nodes.len()).map(async |node| last_signed(swarm, node).await.unwrap())).await;
+    (0..marks.len()).filter(|&node| Some(&marks[node]) == marks.iter().max()).collect()
+}
+
+struct Blackout {
+    /// One of those who missed the restart had signed a later mark than all the others.
+    hid_a_mark: bool,
+    left_abandoned_copies: bool,
+}
+
+/// The first two `voters` miss the restart, and return with attempts to save that the blackout cut short.
+async fn black_out_and_restart_without_two(swarm: &mut Swarm, voters: Vec<usize>) -> Blackout {
+    swarm.kill(&voters);
+    let hid_a_mark = latest_signers(swarm).await.iter().all(|signer| voters[..2].contains(signer));
+    for group in [&voters[2..], &voters[..2]] {
+        for &node in group {
+            swarm.restart(node).await;
+        }
+        swarm.wait(100).await;
+    }
+    assert!(!swarm.leaders().is_empty());
+    Blackout {
+        hid_a_mark,
+        left_abandoned_copies: voters
+            .iter()
+            .any(|&node| !swarm.life(node).custody.status().abandoned.is_empty()),
+    }
+}
+
+/// Of sixty moments in a round of saves, those at which a blackout `is_bad`.
+fn bad_moments_ms(is_bad: fn(Blackout) -> bool) -> Vec<u64> {
+    let is_bad_after = |&after_ms: &u64| {
         run(654, async |bed| {
             let mut swarm = Swarm::training(bed, 9, 18).await;
             swarm.bed.sleep(Duration::from_millis(after_ms)).await;
             let voters = swarm.voters();
-            swarm.kill(&voters);
-            for group in [&voters[2..], &voters[..2]] {
-                for &node in group {
-                    swarm.restart(node).await;
-                }
-                swarm.wait(100).await;
-            }
-            assert!(!swarm.leaders().is_empty());
-            voters.iter().any(|&node| !swarm.life(node).custody.status().abandoned.is_empty())
+            is_bad(black_out_and_restart_without_two(&mut swarm, voters).await)
         })
     };
-    assert_eq!(Vec::from_iter((0..6000).step_by(100).filter(alarms)), [0; 0]);
+    (0..6000).step_by(100).filter(is_bad_after).collect()
+}
+
+#[test]
+fn a_blackout_leaves_no_abandoned_copies_unless_those_who_miss_the_restart_alone_have_signed_a_mark() {
+    assert_eq!(bad_moments_ms(|blackout| blackout.left_abandoned_copies && !blackout.hid_a_mark), [0; 0]);
+}
+
+/// Waits until only one witness has signed the latest mark, and it holds a copy that is not yet saved.
+async fn await_a_lone_signer(swarm: &Swarm) -> usize {
+    loop {
+        if let [signer] = latest_signers(swarm).await[..]
+            && swarm.histories.lock().values().any(|one| one.has_unsaved_copy(swarm.life(signer).net.id()))
+        {
+            swarm.machine(signer).disk().sync("witness-0").await.unwrap();
+            return signer;
+        }
+        swarm.bed.sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// The first blackout is aimed by reading the disks, since the sixty meet such a moment only by chance.
+#[test]
+#[should_panic(expected = "copies are listed as abandoned")]
+fn known_bug_a_blackout_leaves_no_abandoned_copies_even_on_those_who_miss_the_restart() {
+    run(654, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        let signer = swarm.bed.within(Duration::from_secs(300), await_a_lone_signer(&swarm)).await.unwrap();
+        let mut voters = swarm.voters();
+        voters[1..].sort_by_key(|&voter| voter != signer);
+        let blackout = black_out_and_restart_without_two(&mut swarm, voters).await;
+        assert!(blackout.hid_a_mark);
+        assert!(!blackout.left_abandoned_copies, "copies are listed as abandoned");
+    });
+    assert_eq!(bad_moments_ms(|blackout| blackout.left_abandoned_copies), [0; 0]);
 }
 
 /// The leader and four voters are cut off, and sign a mark that the others restart without.
