@@ -14,11 +14,15 @@ fn no_download_is_of_an_unconfirmed_checkpoint_from_before_an_epoch_that_has_ser
         run(240, async |bed| {
             let mut swarm = Swarm::training(bed, 12, 24).await;
             let ((part, owner), leader) = (swarm.ordinary_part(), swarm.voters()[0]);
+            // An owner that is cut off while it waits for a commit's answer begins no other save.
+            swarm.rest().await;
             swarm.shun(&[leader], &[owner]);
+            swarm.train(true);
             swarm.wait(6).await;
             swarm.train(false);
             let has_heir = |swarm: &Swarm| swarm.served().get(&part).is_some_and(|&(_, node)| node != owner);
             swarm.until("an heir serves it", 60, has_heir).await;
+            assert!(swarm.history(part).has_unsaved_copy(swarm.life(owner).net.id()));
             let saved = swarm.saved(part).unwrap();
             let (served, mut returning) = (swarm.served()[&part].0, swarm.up());
             if is_census {
