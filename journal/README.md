@@ -205,6 +205,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [The baseline](baseline.md): the first whole version.
 - [Earlier benchmarks](earlier-benchmarks.md): the figures that came next, with their misses.
 - [The second round's benchmarks](second-round-benchmarks.md): every scenario, before and after.
+- [The figures of 1.0.0-rc.1](figures-of-rc1.md): every scenario at full length, and that release's limits.
 - [What the fixes cost](cost-of-the-fixes.md): 1.0.0-rc.2 against 1.0.0-rc.1.
 - [The long checks of 1.0.0-rc.2](long-checks.md): 300 million tokens, the scenarios at full length, and the drills, with what was not run.
 - [The forecast](the-forecast.md): predicting 4,000 volunteers, with every test that it failed.

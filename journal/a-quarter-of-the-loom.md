@@ -46,6 +46,7 @@ Every promise held. The clock starts before any part has an owner. The text was 
 | the same with "Try twice the bytes for the trunk's deltas" | 2.537; 2.264; 2.080; 1.996 | 66 | 12.3 |
 
 In the void runs, 3.7% and 1.3% of one machine's packets were late. All ten took about 420 core-hours.
+We kept the reports of rows [1](../docs/results/loom-quarter-rc2-1601.json), [2](../docs/results/loom-quarter-first-batch-1601.json), [3](../docs/results/loom-quarter-stock-form-1601.json), [4](../docs/results/loom-quarter-second-batch-1601.json), [6](../docs/results/loom-quarter-wired-1601.json) and [9](../docs/results/loom-half-1601.json).
 
 ## What we had wrong
 

@@ -4,7 +4,7 @@
 **The long run with two slow hosts failed,** and [that bug is open](bug-slow-hosts-experts.md). `thousand` was void, and [some scenarios were not run](#not-run).
 
 All ran on one machine of 32 cores. Except for `thousand`, its other cores and its disk were busy with builds and tests, so the speeds can't be compared with
-[those of an idle machine](../docs/performance.md). [The cost of the fixes](cost-of-the-fixes.md) was timed apart. Of the commits below, `5062729a` is the latest.
+[those of an idle machine](figures-of-rc1.md). [The cost of the fixes](cost-of-the-fixes.md) was timed apart. Of the commits below, `5062729a` is the latest.
 `2b161058` lacks two of its fixes, `63c0676b` the last batch, and `33cced25` is older still.
 
 ## The export and the trainers
