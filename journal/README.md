@@ -189,6 +189,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 ## The code
 
 - [The layout](layout.md): folders, libraries and what was deleted.
+- [One place for syncs, and one hook for faults](one-place-each.md): and what a second reading found.
 - [Former names](former-names.md): for readers of old commits.
 
 ## Benchmarks

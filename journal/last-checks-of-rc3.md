@@ -13,9 +13,9 @@ All ran on `be107555`, on a machine that was busy with builds.
 
 Not run: 2,000 new seeds, `night`, `split`, the stand-in for 4,000, a fresh clone, the installed package, and Wine. The outside check has no new verdict.
 
-## Written, and not adopted
+## Adopted after these checks
 
-The full tests have not run on these commits. The history has them and the tree doesn't, so take them with `git cherry-pick`.
+None of the checks above included these commits.
 
 - `16a92e58` computes calls in 32 bits exactly. `1a170276` lets a newcomer train on a shard on which two members agree. `71140574` judges divergence after NaN, a change of mix and a slow rollback. Their own tests pass.
 - `c3e747aa` syncs files in one place. `07c42aee` and `6bd849bc` give trainers and hosts one hook for faults. Thirteen simulations have the same digests with them as without.
