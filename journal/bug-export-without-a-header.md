@@ -10,7 +10,7 @@ the earlier export with weights that nothing could load. It did so in 2 of 3 tri
 **Test.** `an_export_is_whole_after_a_power_cut_before_its_first_sync` failed before.
 
 **Rerun.** At `fd0c1b80`, `pulled_plug` held with the two seeds that had shown it, 95102 and 95103, and with 95200, each run once. Together they cut the power nine times just after
-the drafts were made, and 42 times later in an export or just after one. The export could be loaded every time ([the results](strict-check-runs.md#earlier-runs)).
+the drafts were made, and 42 times later in an export or just after one. The export could be loaded every time ([the results](strict-check-runs.md#runs-27-to-54)).
 
 **Cost.** None.
 

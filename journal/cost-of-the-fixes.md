@@ -1,7 +1,7 @@
 # What the fixes of 1.0.0-rc.2 cost
 
 Training is no slower: `home` reaches its target about 15 s sooner, and `full-size` as soon as before. A failover in `full-size` took 4 to 8 s longer, and
-the largest node had 3 to 19% more memory. The other costs are in faults and in formats, and [the changelog](../CHANGELOG.md#what-it-costs) lists them.
+the largest node had 3 to 19% more memory. The other costs are in faults and in formats, and [the list of changes](changes-of-rc2.md#what-it-costs) lists them.
 
 ## `home` and `full-size`
 
