@@ -8,7 +8,7 @@ use hivemesh_client::Client;
 use hivemesh_corpus::Batches;
 use hivemesh_history::{NodeRecorder, RunRecord, Usage};
 use hivemesh_ids::{PartId, PeerId};
-use hivemesh_net::Identity;
+use hivemesh_net::{BackOff, Identity};
 use hivemesh_node::{Allowance, Founding, Guest, Node, NodeConfig};
 use hivemesh_run::{Invite, Organiser, RunFile};
 use hivemesh_scenario::{PlannedMember, Role, Scenario, Storm, probe};
@@ -137,7 +137,13 @@ impl Life {
                 .card_speed
                 .map(|speed| Arc::new(SimCard::new(&self.world, speed)) as _),
             batches: Some(batches),
-            allowance: Allowance { cpu_cores, disk_bytes, memory_bytes, ..Allowance::default() },
+            allowance: Allowance {
+                cpu_cores,
+                disk_bytes,
+                memory_bytes,
+                back_off: BackOff::OnDelay,
+                ..Allowance::default()
+            },
             ..NodeConfig::new(Identity::from_seed(self.member.key), self.invite.clone())
         };
         let serve = async {
