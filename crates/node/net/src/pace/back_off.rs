@@ -13,9 +13,10 @@ use crate::handles::ConnectionNumber;
 const LATE: Duration = Duration::from_millis(60);
 /// Fewer acknowledgements than this in a second prove nothing.
 const ACKS_MIN: u32 = 8;
-/// The share of acknowledgements that must be late. In a busy swarm, peers' queues delay two thirds of them all the
-/// time, so going on takes the same evidence as beginning.
-const LATE_SHARE_MIN: f64 = 0.95;
+/// The share of acknowledgements that must be late to begin backing off, and to go on. In a busy swarm, others' queues
+/// delay two thirds of them all the time.
+const LATE_SHARE_TO_BEGIN: f64 = 0.95;
+const LATE_SHARE_TO_GO_ON: f64 = 0.9;
 /// If our own traffic takes this share of a direction's rate, the queue may be ours.
 const OWN_SHARE_MAX: f64 = 0.95;
 /// How many seconds in a row the queue must stand.
@@ -60,14 +61,14 @@ impl StandingQueue {
         let (acks, late_acks) = (std::mem::take(&mut self.acks), std::mem::take(&mut self.late_acks));
         let is_evidence = acks >= ACKS_MIN && lag < LATE / 2 && self.late.were_several(now);
         let late_share = if is_evidence { f64::from(late_acks) / f64::from(acks) } else { 0.0 };
-        if self.seconds == 0 && !self.is_standing() {
+        if self.seconds == 0 {
             self.rates = rates;
         }
         let is_ours =
             own_bytes.into_iter().zip(self.rates).any(|(own, rate)| own as f64 > rate * OWN_SHARE_MAX);
-        self.seconds = if late_share >= LATE_SHARE_MIN && !is_ours { self.seconds + 1 } else { 0 };
+        self.seconds = if late_share >= LATE_SHARE_TO_BEGIN && !is_ours { self.seconds + 1 } else { 0 };
         self.until.take_if(|until| *until <= now);
-        if self.seconds >= SECONDS_TO_BEGIN || self.is_standing() && self.seconds > 0 {
+        if self.seconds >= SECONDS_TO_BEGIN || self.is_standing() && late_share >= LATE_SHARE_TO_GO_ON {
             self.until = Some(now + HOLD);
         }
     }

@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::pin::pin;
 
-use futures::future::{join, select};
+use futures::future::{join, join_all, select};
 use hivemesh_net::BackOff;
 use hivemesh_testbed::{Testbed, run};
 
@@ -9,7 +9,7 @@ use crate::household::{GAME, VIDEO_CALL, download, work};
 use crate::support::*;
 
 /// Tells `story` of a node on a link of 20 Mbps up and 12 down, which has been at work for 10 s.
-fn at_work(seed: u64, story: impl AsyncFnOnce(&Testbed, &Node) + 'static) {
+fn at_work(seed: u64, story: impl AsyncFnOnce(&Testbed, &Node, &[Node]) + 'static) {
     run(seed, |bed| async move {
         let (node, peers, calls) = (Node::new(&bed), nodes(&bed, 12), RefCell::default());
         node.machine.set_mbps(20.0, 12.0);
@@ -22,7 +22,7 @@ fn at_work(seed: u64, story: impl AsyncFnOnce(&Testbed, &Node) + 'static) {
                 0,
                 "its own load doesn't count"
             );
-            story(&bed, &node).await;
+            story(&bed, &node, &peers).await;
         };
         select(pin!(story), pin!(work(&bed, &node, &peers, 12.0, 1.0, &calls))).await;
     });
@@ -30,7 +30,7 @@ fn at_work(seed: u64, story: impl AsyncFnOnce(&Testbed, &Node) + 'static) {
 
 #[test]
 fn a_game_and_a_call_wait_under_50_ms_behind_a_node_that_backs_off() {
-    at_work(11, async |bed, node| {
+    at_work(11, async |bed, node, _| {
         assert!(GAME.delay_ms(bed, &node.machine, 4.0).await > 50.0);
         node.net.set_back_off(BackOff::Always);
         bed.sleep(s(2.0)).await;
@@ -43,7 +43,7 @@ fn a_game_and_a_call_wait_under_50_ms_behind_a_node_that_backs_off() {
 
 #[test]
 fn a_download_is_noticed_within_5_s_and_gets_most_of_the_link_until_it_ends() {
-    at_work(12, async |bed, node| {
+    at_work(12, async |bed, node, _| {
         let watching = async {
             for wait_s in [5.0, 10.0, 14.0] {
                 bed.sleep(s(wait_s)).await;
@@ -55,4 +55,23 @@ fn a_download_is_noticed_within_5_s_and_gets_most_of_the_link_until_it_ends() {
         bed.sleep(s(8.0)).await;
         assert!(!node.net.is_backing_off());
     });
+}
+
+#[test]
+fn a_node_takes_its_link_back_though_most_of_its_peers_have_queues() {
+    for seed in 13..16 {
+        at_work(seed, async |bed, node, peers| {
+            let busy = join_all(peers[..9].iter().map(|peer| download(bed, &peer.machine, 35.0)));
+            let story = async {
+                download(bed, &node.machine, 15.0).await;
+                assert!(node.net.is_backing_off());
+                bed.sleep(s(8.0)).await;
+                for _ in 0..10 {
+                    assert!(!node.net.is_backing_off(), "at {:?}", bed.now());
+                    bed.sleep(s(1.0)).await;
+                }
+            };
+            join(busy, story).await;
+        });
+    }
 }
