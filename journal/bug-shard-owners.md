@@ -14,7 +14,7 @@ member's word, so there the test asks for that victim's accusation.
 
 We accuse nobody of answering no pulls, since an overloaded link looks the same and a name lasts a week.
 
-**Cost.** A newcomer waits while a shard has neither an owner nor a save within reach. An honest shard that jumps gets no
+**Cost.** A newcomer waits while a shard has neither an owner nor a save within reach, [unless two members lend it](#a-copy-on-which-two-members-agree). An honest shard that jumps gets no
 gradients from a trainer until that has been saved. An honest owner that is too slow for most trainers gets no shards for an hour.
 
 **Tried against it.** An honest swarm at ten times the rate, then paused, then at the usual rate, doubted no answer and kept its shards'
@@ -83,6 +83,25 @@ To take the answer would let an owner frame it, and to take neither would let an
 We built the rule that takes neither. Ten stories with whole nodes passed, since there the liar is named and its shard moves. But `a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save` failed: with 18 shards of 19, the newcomer had not
 begun after two minutes. By reading, an honest shard that has outrun its save would keep newcomers out in the same way, while they complain of its owner, who can lose unsaved work by that. So we left it out.
 A newcomer sees the same two sets of weights whichever of them is false, so a rule that ever takes one takes the false one in one of the two cases.
+
+## A copy on which two members agree
+
+**How it showed.** While all of a shard's holders were away, a trainer that was new or had restarted could not train, though the others went on with their copies. The outside check's story `absent_shard` failed for that.
+
+**Decision.** Once the save has been asked for in vain, a newcomer trains on a borrowed copy if the previous loan came from another member and is like it. It lends that copy to nobody, and gives it up when the owner answers.
+`absent_shard` then held, and `while_a_shards_holders_are_away_a_newcomer_trains_on_a_copy_on_which_two_members_agree` fails without the rule.
+
+| option | result |
+| --- | --- |
+| Wait for a holder | No step in the test's 90 s. |
+| Believe one lender | That is the bug at the top of this page. |
+| Require two equal hashes | Not built. Honest trainers last pulled at different versions. |
+| Compare a secret sample of about 2,000 weights ("Train on a shard's copy on which two members agree") | One lender made 8 weights of a true copy 1,000 times as large, and the two copies still counted as alike. Each loan draws a new sample, so a liar can try until one misses. |
+| **Compare all the weights, 1,024 at a time** | That copy is refused (`a_lender_cannot_hide_a_few_enormous_weights_in_a_true_copy`). The newcomer keeps one more copy of the shard meanwhile. |
+
+**What stays open.** Two lenders who lie together look like two honest ones (`known_bug_two_lenders_together_cannot_give_a_newcomer_a_false_shard`), and one can still move each stretch by half its size.
+Neither was possible while newcomers waited. Two liars can already do worse, and one can do as much by owning the shard.
+If only one trainer has the shard, a newcomer still waits (`known_bug_a_newcomer_trains_though_only_one_trainer_has_an_absent_shard`).
 
 ## Framing through an expert
 

@@ -22,7 +22,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::reference::{DISTANCE_MOVED, Reference};
+use super::reference::{DISTANCE_MOVED, Reference, are_alike_throughout};
 use super::{ShardState, TrunkExchange};
 use crate::SavedParts;
 
@@ -64,11 +64,11 @@ struct CatchUp {
     save_failed_at: Mutex<Option<Instant>>,
 }
 
-/// What is remembered of a borrowed copy, to compare the next one with.
+/// Another trainer's copy of a shard.
 struct Loan {
     lender: PeerId,
     version: Version,
-    sample: Reference,
+    copy: CachedShard,
 }
 
 /// Lends our copies to others, and fetches again those that fall behind, for as long as it is polled.
@@ -124,7 +124,8 @@ impl CatchUp {
     async fn resync(self: Arc<Self>, part: PartId) {
         let (client, shard) = (&self.exchange.client, &self.exchange.shards[&part]);
         let (mut lenders_left, mut borrowed_at) = (0, client.world().now());
-        let (mut last_loan, mut save_due, mut is_save_away) = (None, client.world().now(), false);
+        let (mut was_lent, mut save_due) = (false, client.world().now());
+        let (mut last_loan, mut is_save_away) = (None, false);
         loop {
             let (is_behind, held) = {
                 let mut copy = shard.copy.lock();
@@ -143,19 +144,19 @@ impl CatchUp {
                 }
             } else if is_behind && (has_owner || may_be_lent) {
                 (lenders_left, borrowed_at) = (lenders_left.saturating_sub(1), client.world().now());
-                if let Some((loan, borrowed)) = self.borrow(part, shard, has_owner).await {
-                    if is_save_away && let Some(earlier) = &last_loan {
-                        self.take_if_agreed(shard, earlier, &loan, &borrowed);
+                if let Some(loan) = self.borrow(part, shard, has_owner).await {
+                    if let Some(earlier) = &last_loan {
+                        self.take_if_agreed(shard, earlier, &loan);
                     }
                     if has_owner {
                         let _tried_again_if_need_be =
-                            self.pull(part, shard, borrowed, Some(loan.lender)).await;
+                            self.pull(part, shard, loan.copy.clone(), Some(loan.lender)).await;
                     }
-                    last_loan = Some(loan);
+                    (was_lent, last_loan) = (true, is_save_away.then_some(loan));
                 }
             }
             // That somebody has the shard shows that the run has begun.
-            let is_lacking = last_loan.is_some() && shard.copy.lock().version().is_none();
+            let is_lacking = was_lent && shard.copy.lock().version().is_none();
             if (is_lacking || shard.copy.lock().is_in_doubt) && client.world().now() >= save_due {
                 is_save_away = self.take_saved(part, shard).await.is_none();
                 save_due = client.world().now() + SAVE_ASKED_EVERY;
@@ -254,7 +255,7 @@ impl CatchUp {
     }
 
     /// Asks one peer for a copy that is newer than ours, and from the owner's present epoch if we have one at all.
-    async fn borrow(&self, part: PartId, shard: &ShardState, had_owner: bool) -> Option<(Loan, CachedShard)> {
+    async fn borrow(&self, part: PartId, shard: &ShardState, had_owner: bool) -> Option<Loan> {
         let client = &self.exchange.client;
         let _turn = self.take_turn().await;
         // An owner that has appeared meanwhile is asked first. At a run's start it need send nothing, while a
@@ -287,20 +288,19 @@ impl CatchUp {
         if self.exchange.saves.is_none() {
             shard.copy.lock().take_lent(version, &held, client.world().now());
         }
-        let sample = Reference::new(&held.weights, version, self.exchange.draw());
-        Some((Loan { lender, version, sample }, held))
+        Some(Loan { lender, version, copy: held })
     }
 
     /// Trains on the `later` loan's copy, if we have none and another member has lent one like it.
-    fn take_if_agreed(&self, shard: &ShardState, earlier: &Loan, later: &Loan, held: &CachedShard) {
+    fn take_if_agreed(&self, shard: &ShardState, earlier: &Loan, later: &Loan) {
         let (net, mut copy) = (self.exchange.client.net(), shard.copy.lock());
         if copy.version().is_none()
             && net.member_behind(earlier.lender) != net.member_behind(later.lender)
-            && earlier.sample.distance(&held.weights, 0.0) <= DISTANCE_MOVED
+            && are_alike_throughout(&earlier.copy.weights, &later.copy.weights)
         {
             let version = earlier.version.min(later.version);
-            copy.set_reference(&held.weights, version, self.exchange.draw());
-            copy.take_lent(version, held, net.world().now());
+            copy.set_reference(&later.copy.weights, version, self.exchange.draw());
+            copy.take_lent(version, &later.copy, net.world().now());
         }
     }
 

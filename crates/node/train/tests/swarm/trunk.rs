@@ -255,23 +255,33 @@ fn a_newcomer_trains_on_the_save_of_a_shard_whose_owner_is_away_and_not_on_a_len
 /// Whether a newcomer trains within 90 s, while neither a shard's owner nor any save can be had. Each of `lenders` has
 /// that shard's weights times its factor.
 fn trains_on_loans(lenders: &'static [f32]) -> bool {
+    trains_on_loans_of(small_spec(), lenders, usize::MAX)
+}
+
+/// The same, where a factor applies only to the first `count` weights.
+fn trains_on_loans_of(spec: ModelSpec, lenders: &'static [f32], count: usize) -> bool {
     hivemesh_testbed::run(12, |bed| async move {
-        let part = largest_shard(&small_spec());
-        let swarm = Swarm::start(&bed, small_spec(), HOSTS, lenders.len() + 1).await;
+        let part = largest_shard(&spec);
+        let swarm = Swarm::start(&bed, spec.clone(), HOSTS, lenders.len() + 1).await;
         let (owner, mut trainers) = (&swarm.members[part.0 as usize % HOSTS], Vec::new());
         let lenders = swarm.members[HOSTS + 1..].iter().zip(lenders);
         trainers
             .extend(lenders.clone().filter(|&(_, &factor)| factor == 1.0).map(|(one, _)| start_trainer(one)));
         bed.sleep(seconds(15)).await;
-        let state = owner.state(part).await;
+        let mut states = Vec::new();
+        for part in spec.shard_parts().filter(|other| other.0 as usize % HOSTS == part.0 as usize % HOSTS) {
+            states.push((part, owner.state(part).await));
+        }
         owner.machine.kill();
-        let weights = small_spec().weights_in(part, Some(&state.bytes)).unwrap();
         for (liar, factor) in lenders.filter(|&(_, &factor)| factor != 1.0) {
-            let values = Vec::from_iter(
-                weights.dequantize(weights.width()).unwrap().iter().map(|value| factor * value),
-            );
-            let lie = (state.version, Arc::new(Quantized::new(&values, values.len(), weights.bits())));
-            liar.client.net().serve(move |_, _: Borrow| std::future::ready(Some(lie.clone())));
+            let lies = BTreeMap::from_iter(states.iter().map(|(part, state)| {
+                let weights = spec.weights_in(*part, Some(&state.bytes)).unwrap();
+                let mut values = weights.dequantize(weights.width()).unwrap();
+                let count = if *part == largest_shard(&spec) { count } else { 0 };
+                values.iter_mut().take(count).for_each(|value| *value *= factor);
+                (*part, (state.version, Arc::new(Quantized::new(&values, values.len(), weights.bits()))))
+            }));
+            liar.client.net().serve(move |_, ask: Borrow| std::future::ready(lies.get(&ask.part).cloned()));
         }
         bed.sleep(seconds(5)).await;
         trainers.iter().for_each(|trainer| trainer.set_running(false));
@@ -292,6 +302,20 @@ fn while_a_shards_holders_are_away_a_newcomer_trains_on_a_copy_on_which_two_memb
     assert!(trains_on_loans(&[1.0, 1.0]));
     assert!(trains_on_loans(&[1.0, -1.0, 1.0]), "one liar keeps it from training");
     assert!(!trains_on_loans(&[1.0, -1.0]), "it has chosen between two that disagree");
+}
+
+#[test]
+fn a_lender_cannot_hide_a_few_enormous_weights_in_a_true_copy() {
+    let spec = || ModelSpec { width: 128, ..small_spec() };
+    assert!(trains_on_loans_of(spec(), &[1.0, 1.1], 8));
+    assert!(!trains_on_loans_of(spec(), &[1.0, 1000.0], 8), "it trains, though the copies differ");
+}
+
+/// They look like two honest trainers. See `journal/bug-shard-owners.md`.
+#[test]
+#[should_panic(expected = "it trains on false weights")]
+fn known_bug_two_lenders_together_cannot_give_a_newcomer_a_false_shard() {
+    assert!(!trains_on_loans(&[-1.0, -1.0]), "it trains on false weights");
 }
 
 /// Nothing tells that copy from a lie. See `journal/bug-shard-owners.md`.
