@@ -282,3 +282,28 @@ fn order_a_snapshot_on_full_disks(seed: u64, after_s: u64) {
         assert!(swarm.snapshots().await.get(id).unwrap().is_complete(), "the ordered snapshot got no room");
     });
 }
+
+/// Whether automatic snapshots are still completed, long after the best one, on disks with room for so many.
+fn snapshots_go_on_beside_an_old_best(room: u64) -> bool {
+    run(640, async |bed| {
+        let mut swarm = Swarm::new(bed, 8);
+        swarm.config.retention.tiers = vec![Tier { every_s: 600, keep_s: 600 }];
+        let mut swarm = swarm.trained_by(5).await;
+        let (best, _) = swarm.take_snapshot().await;
+        swarm.orders.best_until_s = Some(best.0);
+        swarm.spread_orders();
+        swarm.set_disk_limits(Some(2 * 2000 * (8 * room + 4)));
+        swarm.wait(4 * 600).await;
+        let list = swarm.snapshots().await;
+        assert!(list.get(best).unwrap().is_complete());
+        list.snapshots.iter().any(|one| one.is_complete() && one.id.0 > list.now_s - 2 * 600)
+    })
+}
+
+/// The best one stays, and so does the newest complete one until there is a newer.
+#[test]
+#[should_panic(expected = "no new snapshot is completed")]
+fn known_bug_snapshots_go_on_beside_an_old_best_on_disks_with_room_for_two() {
+    assert!(snapshots_go_on_beside_an_old_best(3));
+    assert!(snapshots_go_on_beside_an_old_best(2), "no new snapshot is completed");
+}

@@ -176,6 +176,22 @@ mod tests {
         assert!(stops(&[], &[2, 3]), "places that no source has yet");
     }
 
+    /// See `journal/stopping-a-diverged-run.md`.
+    #[test]
+    #[should_panic(expected = "it is stopped as diverged")]
+    fn known_bug_a_run_whose_training_loss_still_falls_is_not_called_diverged() {
+        let curve = Curve::of_two(&RUINED, |score| {
+            score.details.as_mut().unwrap().figures.training_bits = Some(4.0 / score.interval as f32);
+        });
+        assert_eq!(curve.verdict(0), None, "it is stopped as diverged");
+    }
+
+    #[test]
+    fn a_member_that_is_left_to_score_alone_cannot_date_the_best_after_a_ruin() {
+        let curve = Curve::of_two(&RUINED, |_| {}).with(9, &[2.0; 200]);
+        assert_eq!((curve.0.only_trainer(), best_until_s(&curve.readings(None))), (None, Some(3)));
+    }
+
     #[test]
     fn a_long_stop_does_not_thin_the_best_away() {
         let losses = [&RUINED[..], &[6.0; 600]].concat();

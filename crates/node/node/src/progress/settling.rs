@@ -51,3 +51,12 @@ fn a_rollback_is_over_once_its_last_part_has_gone_back() {
     assert_eq!(unscored([105, 195]), 100..=190);
     assert_eq!(unscored([105, u64::MAX]), 100..=690);
 }
+
+/// It has no epochs from before the order. See `journal/stopping-a-diverged-run.md`.
+#[test]
+#[should_panic(expected = "it scores a model that is half rolled back")]
+fn known_bug_a_member_that_has_just_started_waits_for_the_end_of_a_rollback() {
+    let (mut settling, epochs) = (Settling::new(0), vec![Some(Version::default())]);
+    settling.observe(0, 1, epochs.clone());
+    assert!(!settling.observe(30, 1, epochs), "it scores a model that is half rolled back");
+}

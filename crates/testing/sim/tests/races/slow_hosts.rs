@@ -47,6 +47,13 @@ fn slow_hosts_give_up_the_experts_that_they_cannot_serve() {
     assert_eq!(rows.iter().filter(|&&(sent, _)| sent > 100_000).count(), 3, "{rows:?}");
 }
 
+/// No link is measured before training fills it. See `journal/bug-slow-hosts-experts.md`.
+#[test]
+#[should_panic(expected = "learn from too few of their rows")]
+fn known_bug_a_slow_hosts_experts_learn_from_their_rows_from_the_start() {
+    rows_by_host(SLOW, &[], 0);
+}
+
 #[test]
 fn slow_hosts_give_up_their_experts_though_most_hosts_are_slow() {
     let three_of_five = r#"links.classes=[
