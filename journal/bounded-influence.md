@@ -48,6 +48,40 @@ a liar who begins just then [is caught later](checking-the-release.md#readings-o
 We rejected two other rules by argument. Judging only a member's first gradient in each period would let a liar send an honest one first. Ending a period after four quiet steps would let
 a fast liar push the slow members out of the medians.
 
+## The first to reach a shard
+
+This is open. In simulator seed 44000162, one of three trainers reverses its gradients, and is back from a blackout 2 to 4 s before the others. The saved loss went from 8.20 bits to 9.95.
+Since "Call the roll before deposing, and confirm heirs sooner" the seed has other timings. It reaches 9.09, which the simulator excuses as a lone liar's doing.
+
+**The cause.** A part that has just been loaded has no medians until it has heard three members, and counts everything in full until then. In that time each shard counted one to five of the liar's pushes, at 3,200 tokens each, beside under 100 honest tokens.
+Afterwards it counted none. Claimed tokens also raise the learning rate, here about sevenfold.
+
+| tried alone, on the seed's first timings | saved loss at 80 s |
+| --- | --- |
+| nothing | 9.95 |
+| One of three members gets one median, and not three. | 9.96 |
+| Of two members, a push counts for at most three times the other's recent tokens. | 9.41 |
+| With no medians, nothing counts for the first 4 periods, or 8. An honest trainer would lose its first gradients too. | 9.42, 8.36 |
+| With no medians, the rate rises over 8 periods, 16 or 32. | 9.01, 8.39, 8.69 |
+| With no medians, a push counts for at most 64 tokens. That would slow a lone trainer for good. | 8.50 |
+| A slow start: that limit doubles in each period, or in 2, or 4. | 9.19, 8.59, 8.55 |
+| The same from 32 tokens, or from 128, doubling in 2 periods. | 8.49, 8.45 |
+
+We finished the last, with the whole claim charged to the member's allowance, and ran the seed's blackout and attack on 60 new seeds:
+
+| | without | with |
+| --- | --- | --- |
+| mean saved loss at 80 s | 8.01 | 7.71 |
+| the worst | 11.42 | 10.29 |
+| seeds that were half a bit above their start | 10 | 2 |
+| seeds that the simulator called wrecked | 3 | 1 |
+
+It costs honest runs a little. With one, two and four trainers of `tiny`, on two seeds each, the loss was 0.01 to 0.11 bits higher after 20 s, and from 0.02 lower to 0.03 higher after 80 s.
+
+**It is not in the release.** With it, 504 of 505 tests passed, but in `a_far_hosts_experts_learn_from_their_rows_from_the_start` the far host learned from 74.7% of its rows, where 75% is required.
+[Another seed](last-checks-of-rc3.md) does that without the slow start, but we have traced neither. The code is in "Believe a push's tokens only gradually until there is a median", with which
+`known_bug_the_first_member_to_reach_a_shard_gains_little_by_claiming_many_tokens` holds.
+
 ## Hosts
 
 Honest answers were never over 3.3 times the upper quartile of their layer's, in about 50,000 that we sampled.
