@@ -95,6 +95,8 @@ fn false_control_message(rng: &mut Rng, engine: &Engine) -> Vec<u8> {
         ControlMessage::Grant(rng.random::<u32>() >> rng.random_range(0..32) >> 1),
         ControlMessage::DialBack { nonce: rng.random(), port: Some(0) },
         ControlMessage::Allocate,
+        ControlMessage::OfferQuery,
+        ControlMessage::Offer(u32::MAX),
         ControlMessage::Allocated(Some(address)),
     ];
     if rng.random_bool(0.02) { false_message(rng) } else { encode(messages.choose(rng).unwrap()) }

@@ -54,6 +54,7 @@ impl Engine {
     /// A packet may cross two relays, if its sender has no flow to spare for the receiver's relay and so goes through
     /// its own first. The receiver then answers through the sender's relay alone.
     fn receive_relayed(&mut self, path: RelayPath, bytes: &[u8]) -> Option<Purpose> {
+        self.transport.link.relayed_bytes += bytes.len();
         let envelope = self.transport.link.envelope();
         match envelope.read(bytes) {
             Ok(Packet::Forward { to, inner }) => {
@@ -232,6 +233,8 @@ impl Engine {
             }
             ControlMessage::Allocate => nat.server.on_allocate(transport, number),
             ControlMessage::Allocated(address) => nat.on_allocated(transport, number, address),
+            ControlMessage::OfferQuery => nat.server.on_offer_query(transport, number),
+            ControlMessage::Offer(bytes_per_s) => nat.on_offer(number, bytes_per_s),
         }
     }
 }

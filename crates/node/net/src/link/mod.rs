@@ -54,6 +54,8 @@ pub struct Link {
     pub written_to: WrittenTo,
     pub recent_packets: RecentPackets,
     pub tally: Tally,
+    /// What has been sent or received through relays since the last tick.
+    pub relayed_bytes: usize,
     back_off: BackOff,
     standing_queue: StandingQueue,
     envelope: PacketCodec,
@@ -81,6 +83,7 @@ impl Link {
             written_to: WrittenTo::new(now),
             recent_packets: RecentPackets::default(),
             tally: Tally::default(),
+            relayed_bytes: 0,
             back_off: BackOff::default(),
             standing_queue: StandingQueue::default(),
             envelope: PacketCodec::new(secret),
@@ -108,6 +111,7 @@ impl Link {
         let mut to = match route {
             Route::Direct(to) => to,
             Route::Relayed(path) => {
+                self.relayed_bytes += self.packet.len();
                 self.wrap_for_relay(path.remote);
                 path.relay
             }

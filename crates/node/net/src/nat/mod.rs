@@ -8,6 +8,7 @@ mod connectivity;
 mod dial_back;
 mod family;
 mod far_relays;
+mod offers;
 mod reflexive;
 mod relay_client;
 mod relay_server;
@@ -263,6 +264,10 @@ impl NatTraversal {
         self.advertise(transport);
     }
 
+    pub fn on_offer(&mut self, relay: ConnectionNumber, bytes_per_s: u32) {
+        self.client.offers.on_offer(relay, bytes_per_s);
+    }
+
     /// Routers map ports only for IPv4.
     pub fn set_forwarded(&mut self, transport: &mut Transport, public: Option<SocketAddr>) {
         let (ipv4, port) = (&mut self.families[IPV4], public.map(|public| public.port()));
@@ -299,7 +304,7 @@ impl NatTraversal {
 
     fn maintain_relays(&mut self, transport: &mut Transport) {
         self.server.expire(transport.now);
-        self.client.expire_refusals(transport.now);
+        self.client.tick(transport);
         if let Some(wanted) = self.wanted_relays(transport) {
             self.client.maintain(transport, wanted);
             self.advertise(transport);

@@ -1,4 +1,5 @@
 //! Using relays. A node that strangers can't reach keeps allocations on the two nearest peers that they can.
+//! One that has little to [offer](super::offers) counts as farther.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -6,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
 
+use super::offers::Offers;
 use super::{ALLOCATION_LIFETIME, is_public};
 use crate::Contact;
 use crate::contact::{RELAYS, RelayPath};
@@ -43,6 +45,7 @@ pub struct RelayClient {
     allocations: Vec<Allocation>,
     /// The relays that have lately refused us, and when.
     refusals: BTreeMap<ConnectionNumber, Instant>,
+    pub offers: Offers,
 }
 
 struct Allocation {
@@ -85,7 +88,9 @@ impl RelayClient {
         !std::mem::take(&mut self.allocations).is_empty()
     }
 
-    pub fn expire_refusals(&mut self, now: Instant) {
+    pub fn tick(&mut self, transport: &mut Transport) {
+        let now = transport.now;
+        self.offers.tick(now, std::mem::take(&mut transport.link.relayed_bytes));
         self.refusals.retain(|_, refused| now - *refused < ALLOCATION_LIFETIME);
     }
 
@@ -102,7 +107,38 @@ impl RelayClient {
         }
         if self.allocations.iter().any(|allocation| now - allocation.requested >= REFRESH_PERIOD) {
             self.refresh(transport);
+            if self.offers.are_wanted() {
+                self.ask_for_offers(transport, wanted);
+            }
         }
+    }
+
+    /// Asks our relays, and the nearest candidate that has not been asked lately.
+    fn ask_for_offers(&mut self, transport: &mut Transport, wanted: Wanted) {
+        let unasked = self.candidates(transport, wanted).filter(|&(_, relay)| !self.offers.has_asked(relay));
+        let nearest = unasked.min().map(|(_, relay)| relay);
+        for relay in self.allocations.iter().map(|ours| ours.relay).chain(nearest) {
+            self.offers.note_query(transport.now, relay);
+            transport.connections.send_control(relay, &ControlMessage::OfferQuery);
+        }
+    }
+
+    /// The peers that could become our relays, each with its distance.
+    fn candidates(
+        &self,
+        transport: &Transport,
+        wanted: Wanted,
+    ) -> impl Iterator<Item = (Duration, ConnectionNumber)> {
+        let is_new = |number: &ConnectionNumber| {
+            !self.refusals.contains_key(number) && self.allocations.iter().all(|ours| ours.relay != *number)
+        };
+        transport
+            .peers
+            .open_peers()
+            .filter(move |peer| peer.contact().is_some_and(|contact| wanted.is_met_by(contact)))
+            .filter_map(|peer| peer.connection())
+            .filter(is_new)
+            .filter_map(|number| Some((distance(transport, &self.offers, number)?, number)))
     }
 
     pub fn request_more(&mut self, transport: &mut Transport, wanted: Wanted) {
@@ -111,20 +147,11 @@ impl RelayClient {
 
     /// Asks the nearest open peer, if we lack a relay or it is much nearer than one of ours. Returns whether it did.
     fn request_another(&mut self, transport: &mut Transport, wanted: Wanted) -> bool {
-        let is_new = |number: &ConnectionNumber| {
-            !self.refusals.contains_key(number) && self.allocations.iter().all(|ours| ours.relay != *number)
-        };
-        let nearest = transport
-            .peers
-            .open_peers()
-            .filter(|peer| peer.contact().is_some_and(|contact| wanted.is_met_by(contact)))
-            .filter_map(|peer| peer.connection())
-            .filter(is_new)
-            .filter_map(|number| Some((distance(transport, number)?, number)))
-            .min();
+        let nearest = self.candidates(transport, wanted).min();
         let count = self.allocations.len();
         let Some((rtt, relay)) = nearest else { return false };
-        let farthest = self.allocations.iter().filter_map(|ours| distance(transport, ours.relay)).max();
+        let farthest =
+            self.allocations.iter().filter_map(|ours| distance(transport, &self.offers, ours.relay)).max();
         let is_wanted = count < RELAYS || count == RELAYS && farthest > Some(rtt + WORTH_MOVING);
         if is_wanted {
             self.allocations.push(Allocation {
@@ -168,8 +195,9 @@ impl RelayClient {
             }
         }
         if allocations.iter().filter(|allocation| allocation.path.is_some()).count() > RELAYS {
-            allocations
-                .sort_by_key(|allocation| distance(transport, allocation.relay).unwrap_or(Duration::MAX));
+            allocations.sort_by_key(|allocation| {
+                distance(transport, &self.offers, allocation.relay).unwrap_or(Duration::MAX)
+            });
             allocations.truncate(RELAYS);
         }
     }
@@ -182,12 +210,13 @@ fn address_for_others(relay: &Contact, ours: Route) -> Option<SocketAddr> {
 }
 
 /// The minimum round-trip time of a connection that is direct and answering, and any handicap.
-fn distance(transport: &Transport, number: ConnectionNumber) -> Option<Duration> {
+fn distance(transport: &Transport, offers: &Offers, number: ConnectionNumber) -> Option<Duration> {
     let connection = transport.connections.get(number)?;
     let relay = transport.peers.contact_of(connection.peer()?)?;
     let is_ipv6_only = relay.is_open() && !Wanted::OpenToIpv4.is_met_by(relay);
-    (!connection.is_relayed() && !connection.is_silent(transport.now))
-        .then(|| connection.rtt().min() + IPV6_ONLY_HANDICAP * u32::from(is_ipv6_only))
+    (!connection.is_relayed() && !connection.is_silent(transport.now)).then(|| {
+        connection.rtt().min() + offers.handicap(number) + IPV6_ONLY_HANDICAP * u32::from(is_ipv6_only)
+    })
 }
 
 fn dial_an_open_peer(transport: &mut Transport, wanted: Wanted) {

@@ -5,13 +5,14 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
+use hivemesh_ids::stand_in::scaled;
 
 use super::{ALLOCATION_LIFETIME, is_public, network_of};
 use crate::Purpose;
 use crate::handles::ConnectionNumber;
 use crate::limits::{CONNECTIONS_MAX, HEADER_BYTES, RELAY_SHARE};
 use crate::pace::LeakyBucket;
-use crate::transport::Transport;
+use crate::transport::{Connection, Transport};
 use crate::wire::envelope::{IdPrefix, Packet, Route};
 use crate::wire::message::ControlMessage;
 
@@ -20,6 +21,8 @@ use crate::wire::message::ControlMessage;
 const CLIENTS_MAX: usize = 64;
 /// Of those, one member's. An honest one needs a single place.
 const MEMBER_CLIENTS_MAX: usize = 4;
+/// The bytes a second that a member's own work needs. Links of up to 12 Mbps lost their rows by relaying.
+const OWN_RATE: f64 = 1_500_000.0;
 /// For how long a burst may exceed [`RELAY_SHARE`].
 const BURST_TIME: Duration = Duration::from_millis(250);
 /// The same for a sender that offers less than the average one. Packets are passed on before anyone knows whose they
@@ -67,6 +70,16 @@ impl RelayServer {
             }
         }
         transport.connections.send_control(number, &ControlMessage::Allocated(allocated));
+    }
+
+    /// Offers an equal share of what the link has beyond [`OWN_RATE`]. The present load plays no part, since clients
+    /// would then chase each other from relay to relay.
+    pub fn on_offer_query(&self, transport: &mut Transport, number: ConnectionNumber) {
+        let Some(id) = transport.connections.get(number).and_then(Connection::peer) else { return };
+        let others = self.clients.values().filter(|client| client.asker.is_some() && client.id != id).count();
+        let spare = transport.link.up.rate().min(transport.link.down.rate()) - scaled(OWN_RATE);
+        let share = spare.max(0.0) / (others + 1) as f64;
+        transport.connections.send_control(number, &ControlMessage::Offer(share as u32));
     }
 
     /// Passes a packet to a connected peer, and gives that peer an allocation so that it can answer by the same route.

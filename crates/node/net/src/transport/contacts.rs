@@ -99,6 +99,7 @@ impl Transport {
     /// with that key, which is how a duplicate is detected.
     fn store_contact(&mut self, contact: Contact) -> bool {
         let old = self.peers.store_contact(self.now, contact.clone());
+        self.follow_relays_of(contact.id());
         if old.as_ref().is_some_and(|old| old.incarnation() != contact.incarnation()) {
             let connections =
                 self.peers.get(contact.id()).into_iter().flat_map(|peer| peer.all_connections());

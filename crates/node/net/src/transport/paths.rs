@@ -85,6 +85,29 @@ impl Transport {
         contact.and_then(Contact::address).unwrap_or(relay)
     }
 
+    /// Whether our contact or the peer's names this relay. A pure client's doesn't count, since its peers never see it.
+    fn is_relay_kept(&self, peer: PeerId, relay: SocketAddr) -> bool {
+        let own = Some(self.peers.own()).filter(|_| self.peers.listens());
+        let contacts = own.into_iter().chain(self.peers.contact_of(peer));
+        let name = self.relay_name(relay);
+        contacts
+            .flat_map(|contact| contact.candidates().relays)
+            .flatten()
+            .any(|path| self.relay_name(path.relay) == name)
+    }
+
+    /// The peer has a new contact. If it has given up the relay between us, the search for a better route begins again.
+    pub(super) fn follow_relays_of(&mut self, peer: PeerId) {
+        if let Some(number) = self.peers.get(peer).and_then(|known| known.connection())
+            && let Some(Route::Relayed(path)) = self.connections.get(number).map(Connection::route)
+            && !self.is_relay_kept(peer, path.relay)
+            && let Some(connection) = self.connections.get_mut(number)
+        {
+            connection.path.hole_punch = Some(HolePunch { due: self.now, attempts: 0 });
+            self.connections.update_timer(number);
+        }
+    }
+
     /// A dial takes every route at once: the direct copy opens our NAT, and a relayed one reaches the peer. The answer
     /// is also sent directly, so most connections never need the relay again.
     pub(super) fn handshake_routes(&self, number: ConnectionNumber) -> Vec<Route> {
@@ -138,8 +161,10 @@ impl Transport {
             (Route::Direct(ours), Route::Direct(theirs)) => ours.is_ipv4() && theirs.is_ipv6(),
             (Route::Relayed(ours), Route::Relayed(theirs)) => {
                 let own = self.peers.own().id();
-                let rank =
-                    |relay| relay_rank([own, connection.peer().unwrap_or(own)], self.relay_name(relay));
+                let peer = connection.peer().unwrap_or(own);
+                let rank = |relay| {
+                    (!self.is_relay_kept(peer, relay), relay_rank([own, peer], self.relay_name(relay)))
+                };
                 ours.relay != theirs.relay && rank(ours.relay) < rank(theirs.relay)
             }
         }
@@ -163,7 +188,8 @@ impl Transport {
         }
     }
 
-    /// Both sides do this at about the same time, so each opens its NAT for the other.
+    /// Both sides do this at about the same time, so each opens its NAT for the other. If neither keeps the relay between
+    /// them, they also try each other's present relays.
     pub(super) fn punch_hole(&mut self, number: ConnectionNumber, attempts: usize) {
         let Some(connection) = self.connections.get_mut(number) else { return };
         let Route::Relayed(path) = connection.route() else { return };
@@ -173,6 +199,9 @@ impl Transport {
         let others =
             contact.into_iter().flat_map(Contact::addresses).filter(|address| *address != path.remote);
         let mut routes: Vec<_> = [path.remote].into_iter().chain(others).map(Route::Direct).collect();
+        if let Some(id) = connection.peer().filter(|&id| !self.is_relay_kept(id, path.relay)) {
+            routes.extend(self.routes_to(id).into_iter().filter(|route| matches!(route, Route::Relayed(_))));
+        }
         routes.retain(|&route| self.can_take(route));
         if !routes.is_empty() {
             self.ping_over(number, &routes);

@@ -59,6 +59,10 @@ pub enum ControlMessage {
     BackingOff(bool),
     /// The nonce of a `Challenge` packet, which shows that the route by which that went leads to the sender.
     ChallengeAnswer([u8; 8]),
+    /// Asks what the receiver could spare as the sender's relay.
+    OfferQuery,
+    /// The answer, in bytes a second. It reserves nothing.
+    Offer(u32),
 }
 
 /// Why a connection is closed, as QUIC's application error code.

@@ -119,8 +119,7 @@ fn a_relay_keeps_to_its_budget_and_a_transfer_still_gets_through() {
 
 /// A slow link that relays has too little left for its own experts' rows (journal/bug-slow-relays.md).
 #[test]
-#[should_panic(expected = "the slow links relayed")]
-fn known_bug_slow_links_leave_relaying_to_fast_ones_that_are_about_as_near() {
+fn slow_links_leave_relaying_to_fast_ones_that_are_about_as_near() {
     let relayed_by_slow = |bed: Testbed| async move {
         bed.set_links(Links { rtt_ms: 200.0..=250.0, ..Links::steady(200.0) });
         let open = nodes(&bed, 4);
