@@ -40,6 +40,8 @@ const BACKLOG_BORNE: Duration = Duration::from_secs(8);
 const STARVED_OTHERS_MAX: usize = 1;
 /// The uplink that a leader should have for each member. One of 500 sends 2.4 to 4.6 Mbps at rest (journal/ordinary-absences.md).
 const LEAD_BYTES_PER_S_AND_MEMBER: usize = 1500;
+/// A busy link under this, 16 Mbps in either direction, loses its experts' rows by leading (journal/bug-slow-relays.md).
+const NARROW_BYTES_PER_S: usize = 2_000_000;
 
 const _: () =
     assert!(2 * (VOTERS_OF_SEVERAL + SPARE_LEARNERS) < REPLICAS_MAX, "a joint configuration must fit");
@@ -308,7 +310,7 @@ impl VoterPlanner {
     }
 
     /// The voter to take over from a leader with a backlog, which takes up to a minute to find a member dead, or from one whose
-    /// uplink is too thin for its members. It must have no reason to give the lead back.
+    /// uplink is too thin for its members, or whose link is narrow and busy. It must have no reason to give the lead back.
     fn relief(
         &self,
         configuration: &Configuration,
@@ -322,8 +324,20 @@ impl VoterPlanner {
         let needed = scaled(LEAD_BYTES_PER_S_AND_MEMBER * members.all.len()) as u64;
         let uplink = members.live(self.me).map(|mine| mine.uplink_bytes_per_s);
         let thin_uplink = uplink.filter(|&uplink| uplink < needed && self.tenure >= LEADER_TENURE_MIN);
+        let busy = members
+            .live(self.me)
+            .map(|mine| mine.capacity)
+            .filter(|mine| mine.is_busy && self.tenure >= LEADER_TENURE_MIN);
+        let narrow_link =
+            busy.map(|mine| mine.link_bytes_per_s).filter(|&link| link < scaled(NARROW_BYTES_PER_S) as u64);
         let able = fit.into_iter().filter(|&(replica, peer, report)| {
-            (has_backlog || thin_uplink.is_some_and(|uplink| report.uplink_bytes_per_s > uplink * 3 / 2))
+            let is_wider = narrow_link.is_some_and(|link| {
+                report.capacity.link_bytes_per_s > (2 * link).max(scaled(NARROW_BYTES_PER_S) as u64)
+                    && report.uplink_bytes_per_s >= needed
+            });
+            (has_backlog
+                || is_wider
+                || thin_uplink.is_some_and(|uplink| report.uplink_bytes_per_s > uplink * 3 / 2))
                 && is_caught_up(replica)
                 && members.silence(peer) < MEMBER_LATE
                 && !self.unseated.contains(&peer)
@@ -380,4 +394,25 @@ fn a_leader_whose_uplink_is_too_thin_for_its_members_passes_the_lead_to_a_much_f
         [successor(500, [3, 4, 4]), successor(500, [10, 50, 50]), successor(64, [3, 50, 50])],
         [None; 3]
     );
+}
+
+#[test]
+fn a_leader_whose_link_is_narrow_and_busy_passes_the_lead_to_a_voter_with_twice_the_link() {
+    let peer = |number: usize| PeerId(blake3::hash(&number.to_le_bytes()).into());
+    let successor = |is_busy, mbps: [u64; 3]| {
+        let mut members = MemberTable::default();
+        for (number, mbps) in mbps.into_iter().enumerate() {
+            let mut report =
+                super::MemberReport { uplink_bytes_per_s: 5_000_000, writable: true, ..Default::default() };
+            (report.capacity.link_bytes_per_s, report.capacity.is_busy) = (mbps * 125_000, is_busy);
+            members.enrol(peer(number));
+            members.on_report(peer(number), report);
+        }
+        let configuration = Configuration::of_era(1, &[0, 1, 2].map(peer))?;
+        let planner = VoterPlanner { tenure: LEADER_TENURE_MIN, ..VoterPlanner::new(0, 3, peer(0)) };
+        configuration.peer(planner.relief(&configuration, &members, |_| true)?)
+    };
+    assert_eq!(successor(true, [10, 18, 30]), Some(peer(2)));
+    assert_eq!(successor(false, [10, 50, 50]), None, "an idle link's estimate is only a lower bound");
+    assert_eq!([successor(true, [20, 50, 50]), successor(true, [4, 10, 10])], [None; 2]);
 }
