@@ -9,10 +9,12 @@ use hivemesh_ids::stand_in::scaled;
 use crate::handles::ConnectionNumber;
 use crate::limits::{INITIAL_RATE, TICK};
 
-/// A relay that offers nothing counts as this much farther. It is the longest usual round trip.
-const HANDICAP_MAX: Duration = Duration::from_secs(1);
-/// An offer of this many bytes a second halves that. It is about what one of `loom`'s trainers sends through a relay.
-const FAIR_OFFER: f64 = 250_000.0;
+/// No offer counts for more than this many bytes a second, which is what a busy member of `loom` sends through relays.
+const AMPLE_OFFER: f64 = 1_000_000.0;
+/// A relay counts as this much farther for each halving of its offer below that.
+const HANDICAP_PER_HALVING: Duration = Duration::from_millis(250);
+/// That of a relay that has offered nothing.
+const HALVINGS_MAX: f64 = 8.0;
 /// A node relies on relays once this many bytes a second cross them. Handshakes and upkeep take far less.
 const RELIANT_RATE: f64 = INITIAL_RATE / 50.0;
 /// The moving average covers about 8 s, so that a burst of dials doesn't count.
@@ -65,7 +67,8 @@ impl Offers {
 
     pub fn handicap(&self, relay: ConnectionNumber) -> Duration {
         let offered = self.asked.get(&relay).map_or(0, |offer| offer.bytes_per_s);
-        HANDICAP_MAX.div_f64(1.0 + f64::from(offered) / scaled(FAIR_OFFER))
+        let halvings = (scaled(AMPLE_OFFER) / f64::from(offered)).log2();
+        HANDICAP_PER_HALVING.mul_f64(halvings.clamp(0.0, HALVINGS_MAX))
     }
 }
 
@@ -73,11 +76,12 @@ impl Offers {
 fn an_offer_counts_only_if_it_was_lately_asked_for() {
     let (mut offers, relay) = (Offers::default(), ConnectionNumber(1));
     let now = hivemesh_testbed::run(1, |bed| async move { bed.machine().boot().0.now() });
+    let unknown = offers.handicap(relay);
     offers.on_offer(relay, u32::MAX);
-    assert_eq!(offers.handicap(relay), HANDICAP_MAX);
+    assert_eq!(offers.handicap(relay), unknown);
     offers.note_query(now, relay);
-    offers.on_offer(relay, FAIR_OFFER as u32);
-    assert_eq!(offers.handicap(relay), HANDICAP_MAX / 2);
+    offers.on_offer(relay, AMPLE_OFFER as u32 / 2);
+    assert_eq!(offers.handicap(relay), HANDICAP_PER_HALVING);
     offers.tick(now + OFFER_LIFETIME, 0);
-    assert_eq!(offers.handicap(relay), HANDICAP_MAX);
+    assert_eq!(offers.handicap(relay), unknown);
 }

@@ -23,6 +23,8 @@ const CLIENTS_MAX: usize = 64;
 const MEMBER_CLIENTS_MAX: usize = 4;
 /// The bytes a second that a member's own work needs. Links of up to 12 Mbps lost their rows by relaying.
 const OWN_RATE: f64 = 1_500_000.0;
+/// A slower link still offers this share, so that clients spread out where all relays are slow.
+const OFFERED_SHARE_MIN: f64 = 0.05;
 /// For how long a burst may exceed [`RELAY_SHARE`].
 const BURST_TIME: Duration = Duration::from_millis(250);
 /// The same for a sender that offers less than the average one. Packets are passed on before anyone knows whose they
@@ -77,8 +79,8 @@ impl RelayServer {
     pub fn on_offer_query(&self, transport: &mut Transport, number: ConnectionNumber) {
         let Some(id) = transport.connections.get(number).and_then(Connection::peer) else { return };
         let others = self.clients.values().filter(|client| client.asker.is_some() && client.id != id).count();
-        let spare = transport.link.up.rate().min(transport.link.down.rate()) - scaled(OWN_RATE);
-        let share = spare.max(0.0) / (others + 1) as f64;
+        let link = transport.link.up.rate().min(transport.link.down.rate());
+        let share = (link - scaled(OWN_RATE)).max(link * OFFERED_SHARE_MIN) / (others + 1) as f64;
         transport.connections.send_control(number, &ControlMessage::Offer(share as u32));
     }
 
