@@ -42,6 +42,8 @@ const STARVED_OTHERS_MAX: usize = 1;
 const LEAD_BYTES_PER_S_AND_MEMBER: usize = 1500;
 /// A busy link under this, 16 Mbps in either direction, loses its experts' rows by leading (journal/bug-slow-relays.md).
 const NARROW_BYTES_PER_S: usize = 2_000_000;
+/// It leads for this long first, in case it is leading that makes any link seem narrow. A guess.
+const NARROW_TENURE_MIN: Duration = Duration::from_secs(60);
 
 const _: () =
     assert!(2 * (VOTERS_OF_SEVERAL + SPARE_LEARNERS) < REPLICAS_MAX, "a joint configuration must fit");
@@ -327,7 +329,7 @@ impl VoterPlanner {
         let busy = members
             .live(self.me)
             .map(|mine| mine.capacity)
-            .filter(|mine| mine.is_busy && self.tenure >= LEADER_TENURE_MIN);
+            .filter(|mine| mine.is_busy && !mine.is_backing_off && self.tenure >= NARROW_TENURE_MIN);
         let narrow_link =
             busy.map(|mine| mine.link_bytes_per_s).filter(|&link| link < scaled(NARROW_BYTES_PER_S) as u64);
         let able = fit.into_iter().filter(|&(replica, peer, report)| {
@@ -409,7 +411,7 @@ fn a_leader_whose_link_is_narrow_and_busy_passes_the_lead_to_a_voter_with_twice_
             members.on_report(peer(number), report);
         }
         let configuration = Configuration::of_era(1, &[0, 1, 2].map(peer))?;
-        let planner = VoterPlanner { tenure: LEADER_TENURE_MIN, ..VoterPlanner::new(0, 3, peer(0)) };
+        let planner = VoterPlanner { tenure: NARROW_TENURE_MIN, ..VoterPlanner::new(0, 3, peer(0)) };
         configuration.peer(planner.relief(&configuration, &members, |_| true)?)
     };
     assert_eq!(successor(true, [10, 18, 30]), Some(peer(2)));
