@@ -202,3 +202,16 @@ fn each_mistake_is_named() {
     );
     assert!(loom.for_real_nodes().is_err_and(|why| why.to_string().contains("lab sim")));
 }
+
+/// Nobody relays here (journal/bug-slow-relays.md).
+#[test]
+#[should_panic(expected = "on a narrow downlink")]
+fn known_bug_experts_on_a_narrow_downlink_learn_from_three_quarters_of_their_rows() {
+    let classes = "links.classes=[{ name = 'wide', share = 0.83, up_mbps = 50, down_mbps = 50 }, \
+                   { name = 'narrow', share = 0.17, up_mbps = 25, down_mbps = 11 }]";
+    let sets = ["train_s=60", "swarm.nodes=48", "model.grid=[8, 8, 16]", "links.nat={ open = 1.0 }", classes];
+    let scenario = scenario(&sets).unwrap();
+    let outcome = StandIn::new(&scenario, &costs(scenario.model_spec(), 1e-5)).unwrap().run();
+    let least = figures(&outcome).least_learned_share.unwrap();
+    assert!(least >= 0.75, "experts learned from {least} of their rows on a narrow downlink");
+}
