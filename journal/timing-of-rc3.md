@@ -140,3 +140,51 @@ Only `home` had failovers to time.
 - **In four runs of `hostile`, two of each build, the saved loss did not move in the last 20 s,** and work stayed unsaved about twice as long.
   The coup at 55 s may have held saves up. We did not keep the histories, so we can't say, nor whether every suspect was a liar.
 - `deep` and `full-size` were not timed again. Their latest figures are those of [the second batch](speed-second-batch.md).
+
+## `modest` and `routers`
+
+`modest` had [collapsed on a crowded machine](last-checks-of-rc3.md). Was that a regression? On a quiet one it did not collapse, and no run was void.
+**But it broke the deadline promise in one old run and two new ones, and only the new code stalled parts.** It reaches a loss 1.37 times as late.
+`routers` makes 1.15 times the tokens, reaches a loss at about the same time, and kept every promise.
+
+New is `29506178`. The method is the one above, with the seed of the run that collapsed. `routers` loses one founder, since there is no time to replace them all.
+
+```sh
+run="target/release/hivemesh lab run --data /usr/share/dictd/gcide.dict.dz --seed 5101"
+$run scenarios/modest.toml --out out/modest --set train_s=110 --set faults.0.at_s=30 --set faults.1.at_s=80 --set faults.1.for_s=15
+$run scenarios/routers.toml --out out/routers --set train_s=70 --set faults.0.at_s=10 --set faults.1.at_s=35 \
+    --set faults.1.spread_s=5 --set faults.1.select.count=1 --set faults.2.at_s=50
+```
+
+| `modest` | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **time to 2.15,** s | 72 | 67 | 62 | 96 | 85 | 92 |
+| useful tokens/s | 39,393 | 42,285 | 47,304 | 39,007 | 43,202 | 40,554 |
+| saved loss at 20 s | 3.195 | 2.790 | 2.694 | 3.646 | 3.391 | 3.516 |
+| at 60 s | 2.199 | 2.180 | 2.157 | 2.301 | 2.266 | 2.290 |
+| at 110 s | 2.051 | 2.041 | 2.039 | 2.119 | 2.101 | 2.110 |
+| **violations of the deadline promise** | 0 | **474** | 0 | **621** | 0 | **55** |
+| **stalled parts,** with work unsaved for 85 s | 0 | 0 | 0 | **11** | **5** | **11** |
+| unsaved age, p99 s | 16.9 | 16.4 | 17.1 | 18.8 | 19.0 | 19.9 |
+| a step, median s | 2.9 | 2.9 | 2.9 | 3.4 | 3.4 | 3.4 |
+| the slowest join, s | 7.3 | 8.2 | 7.5 | 8.1 | 5.1 | 5.1 |
+| calls: `ok` | 10,231,264 | 9,311,671 | 9,937,614 | 7,598,033 | 8,058,827 | 7,802,123 |
+| `starved` | 29,958 | 25,262 | 26,789 | 36,981 | 29,806 | 33,941 |
+| `timeout` | 84,940 | 62,886 | 65,525 | 85,744 | 96,629 | 94,519 |
+
+| `routers` | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **time to 2.3,** s | 55 | 55 | 56 | 57 | 55 | 56 |
+| useful tokens/s | 40,740 | 40,226 | 40,151 | 44,421 | 49,339 | 46,252 |
+| saved loss at 20 s | 2.767 | 2.738 | 2.775 | 2.801 | 2.824 | 2.844 |
+| at 70 s | 2.215 | 2.218 | 2.239 | 2.235 | 2.206 | 2.209 |
+| failover, p99 s | 20.7 | 22.5 | 22.7 | 15.6 | 16.9 | 16.7 |
+| unsaved age, p99 s | 26.7 | 26.4 | 29.1 | 28.8 | 27.7 | 28.1 |
+| calls: `timeout` | 58,239 | 64,335 | 58,558 | 38,865 | 24,931 | 35,038 |
+| MB relayed | 348 | 380 | 342 | 260 | 280 | 261 |
+| the cores' wait for physical ones, in a turn of both, s | 5 | 17 | 2 | 7 | 1 | 8 |
+
+We did not keep the histories, so neither finding is traced.
+
+- **The late calls** are probably of the fault that leaves 30 nodes a fiftieth of their 0.08 cores, which is beyond [the known limit](bug-sudden-starvation.md).
+- **The stalls** must have begun in the first 25 s, before the crowd came. One run of the new code with 40 nodes and a crowd of 20, on a busy machine, had no stall and no late call.
