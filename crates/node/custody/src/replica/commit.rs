@@ -37,6 +37,10 @@ impl Replica {
             .raft
             .state()
             .filter(|(_, state)| batch.saves.is_empty() || !state.witnesses.is_empty())?;
+        // An earlier attempt's answer came too late. On slow disks, so would any that waited for another entry.
+        if self.has_confirmed(&batch, &released) {
+            return Some(CommitReply { refused: Vec::new(), strangers: Vec::new() });
+        }
         let strangers = self.strangers(by, &batch)?;
         let has_receipts = strangers.is_empty() && self.check_receipts(by, &batch, &receipts)?;
         // A batch that fails is left out of the entry, but still waits for it. So every answer is read from the
@@ -56,6 +60,16 @@ impl Replica {
         let answer =
             |_: &Scheduler, state: &CouncilState| CommitReply { refused: unrecorded(state), strangers };
         self.relay_and_answer(|state| is_relayed(state).then_some(save), propose, answer).await
+    }
+
+    /// Whether the confirmed state has all these saves, and the `released` epochs have ended. No later leader or era undoes that.
+    fn has_confirmed(&self, batch: &SaveBatch, released: &[(PartId, u32)]) -> bool {
+        self.state.lock().raft.confirmed().is_some_and(|(_, state)| {
+            let has_ended = |(part, epoch): &(PartId, u32)| {
+                state.records.get(part).is_some_and(|record| record.epoch > *epoch)
+            };
+            batch.saves.iter().all(|save| state.has_recorded(save)) && released.iter().all(has_ended)
+        })
     }
 
     /// The holders that this leader has not heard from, and that no recorded save names. An owner could have made their

@@ -359,6 +359,19 @@ fn saves_go_on_and_nobody_is_accused_when_a_leaders_answers_come_too_late() {
     });
 }
 
+/// A save takes about six syncs in a row, and may first wait for the one that is under way.
+#[test]
+fn a_save_whose_answer_came_too_late_waits_for_no_second_commit() {
+    for seed in 252..256 {
+        run(seed, async |bed| {
+            let swarm = with_slow_disks(bed).await;
+            for _ in 0..3 {
+                swarm.save_all(150).await;
+            }
+        });
+    }
+}
+
 #[test]
 fn a_leader_whose_council_is_too_slow_to_confirm_an_heir_is_not_accused() {
     run(250, async |bed| {
