@@ -51,17 +51,10 @@ impl PartOwner {
                 // To begin an epoch twice would give its versions other weights, so the part is given back.
                 let was_begun =
                     self.council(council).begun.get(&part).is_some_and(|begun| begun.may_have(epoch));
-                let is_given_back = |_: &PartId, owned: &mut OwnedPart| {
-                    matches!(owned.phase, PartPhase::Running)
-                        && Version { epoch: owned.epoch_start.epoch + 2, ..owned.epoch_start } == epoch
-                        && owned.rollback == rollback
-                        && owned.saved.as_ref().map(|saved| saved.checkpoint.label.digest) == task.origin()
-                };
-                let is_live = !was_begun && old.extract_if(part..=part, is_given_back).next().is_some();
                 let phase = match was_begun {
                     true => PartPhase::Released(self.world().now()),
                     false => PartPhase::Loading {
-                        _task: self.world().spawn_owned(self.clone().start(part, epoch, is_live).map(drop)),
+                        _task: self.world().spawn_owned(self.clone().start(part, epoch).map(drop)),
                     },
                 };
                 parts.insert(part, OwnedPart { unsaved_s, ..OwnedPart::new(epoch, rollback, task, phase) });
@@ -83,10 +76,10 @@ impl PartOwner {
     }
 
     /// Loads the last save, has the council confirm that the epoch is still this node's, and only then serves the part.
-    async fn start(self: Arc<Self>, part: PartId, epoch: Version, is_live: bool) -> Option<()> {
+    async fn start(self: Arc<Self>, part: PartId, epoch: Version) -> Option<()> {
         let question = self.with_part(part, epoch, |owned| self.ownership_question(part, owned))?;
         let load_and_confirm = async {
-            let saved = self.load_part(part, epoch, is_live).await?;
+            let saved = self.load_part(part, epoch).await?;
             self.with_part(part, epoch, |owned| owned.is_installed = true)?;
             Some((saved, self.confirm_with_leader(&question).await))
         };
@@ -137,12 +130,7 @@ impl PartOwner {
 
     /// Waits for a holder for as long as it takes, and installs its copy. Returns the save that it loaded, if the part
     /// has one, or `None` if the host refuses the part.
-    async fn load_part(
-        &self,
-        part: PartId,
-        epoch: Version,
-        is_live: bool,
-    ) -> Option<Option<SavedCheckpoint>> {
+    async fn load_part(&self, part: PartId, epoch: Version) -> Option<Option<SavedCheckpoint>> {
         let context = &self.context;
         let (saved, _permit) = loop {
             let permit = self.loads.acquire().await;
@@ -163,8 +151,7 @@ impl PartOwner {
             drop(permit);
             self.world().sleep(RESTORE_RETRY).await;
         };
-        let live = if is_live { context.host.freeze(part).await } else { None };
-        let state = live.or_else(|| saved.as_ref().map(|saved| saved.checkpoint.clone().into_state()));
+        let state = saved.as_ref().map(|saved| saved.checkpoint.clone().into_state());
         let version = version_in(epoch, state.as_ref().map(|state| state.version));
         if let Err(error) = context.host.install(part, version, state).await {
             tracing::warn!(part = part.0, %error, "can't run a part; the council will pass it on");

@@ -69,9 +69,7 @@ impl Replica {
             entry_confirmed.await.ok()?;
             sign(&self.state.lock().raft)
         };
-        let confirmed = self.world().within(CONFIRMATION_AWAITED, answer).await??;
-        self.with_leader_state(term, |leader_state| leader_state.scheduler.admits_heir(asked.part))?
-            .then_some(confirmed)
+        self.world().within(CONFIRMATION_AWAITED, answer).await?
     }
 
     pub async fn waiting(self: &Arc<Self>) -> Option<(u32, Vec<WaitingPart>)> {

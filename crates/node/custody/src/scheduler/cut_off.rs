@@ -13,7 +13,7 @@ use hivemesh_ids::{PartId, PeerId};
 
 use super::members::MemberTable;
 use crate::limits::{MEMBER_AWAITED, MEMBER_DEAD, MEMBER_DOUBTED, MEMBER_LATE, TICK};
-use crate::state_machine::{CouncilState, Owner};
+use crate::state_machine::CouncilState;
 
 /// How often those are polled whose answers decide whether an owner is deposed.
 const ASKED_EVERY: Duration = Duration::from_secs(1);
@@ -27,8 +27,6 @@ pub struct CutOff {
     /// Of the parts whose owners are late.
     holders: BTreeMap<PartId, Grace>,
     awaited: BTreeSet<PartId>,
-    /// Late owners with their epochs, until they are heard again or this leader confirms an heir.
-    silent: BTreeMap<PartId, (Owner, u32)>,
 }
 
 /// It grows while something is missing, and runs down at the same rate afterwards. So a brief lack delays a failover briefly.
@@ -55,28 +53,6 @@ impl CutOff {
         &self.awaited
     }
 
-    /// The deposed owners that are back and still run their parts, with the epochs that no heir has used.
-    pub fn returned<'a>(
-        &'a self,
-        council_state: &'a CouncilState,
-        members: &'a MemberTable,
-    ) -> impl Iterator<Item = (Owner, (PartId, u32))> + 'a {
-        self.silent.iter().filter_map(|(&part, &(owner, epoch))| {
-            let runs = members.live(owner.peer)?.running.contains(&(part, epoch));
-            (runs && council_state.records.get(&part)?.epoch == epoch + 1)
-                .then_some((owner, (part, epoch + 1)))
-        })
-    }
-
-    /// An heir waits while its predecessor may be coming back with the witnesses.
-    pub fn admits_heir(&mut self, part: PartId, members: &MemberTable) -> bool {
-        let may_return =
-            |(owner, _): &(Owner, u32)| !self.witnesses.left.is_zero() || members.live(owner.peer).is_some();
-        let is_admitted = !self.silent.get(&part).is_some_and(may_return);
-        self.silent.retain(|&other, _| other != part || !is_admitted);
-        is_admitted
-    }
-
     /// Call it once a tick.
     pub fn observe(&mut self, council_state: &CouncilState, members: &mut MemberTable) {
         let is_prompt = |peer| members.silence(peer) < MEMBER_LATE;
@@ -85,24 +61,10 @@ impl CutOff {
 
         let (before, mut asked) = (std::mem::take(&mut self.holders), BTreeSet::<PeerId>::new());
         self.awaited.clear();
-        self.silent.retain(|&part, &mut (owner, epoch)| {
-            let runs = members.live(owner.peer).is_none_or(|report| report.running.contains(&(part, epoch)));
-            runs && council_state
-                .records
-                .get(&part)
-                .is_some_and(|record| record.epoch == epoch + 1 && !record.salvaged)
-        });
         for (&part, record) in &council_state.records {
             let Some(owner) = record.owner.map(|owner| owner.peer).filter(|&peer| !is_prompt(peer)) else {
                 continue;
             };
-            let is_noted = self.silent.contains_key(&part);
-            self.silent.extend(
-                record
-                    .owner
-                    .filter(|_| members.is_dead(owner) && !is_noted)
-                    .map(|owner| (part, (owner, record.epoch))),
-            );
             let holders = record.saved.as_ref().map_or_else(Grace::default, |saved| {
                 let mut heard = members.with_spares(part, saved).holders;
                 heard.retain(|&holder| is_prompt(holder));
@@ -129,8 +91,6 @@ impl CutOff {
                 }
             }
         }
-        let is_grace = !self.witnesses.is_missing && !self.witnesses.left.is_zero();
-        asked.extend(self.silent.values().filter(|_| is_grace).map(|(owner, _)| owner.peer));
         // An owner that has long been silent is no longer polled, and might not enrol again within its grace.
         let now = members.now;
         for (_, member) in members.all.iter_mut().filter(|(peer, _)| asked.contains(peer)) {

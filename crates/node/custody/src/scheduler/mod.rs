@@ -286,15 +286,6 @@ impl Scheduler {
         2 * heard.count() > configuration.voters().count()
     }
 
-    pub fn admits_heir(&mut self, part: PartId) -> bool {
-        self.cut_off.admits_heir(part, &self.members)
-    }
-
-    pub fn give_back(&self, council_state: &CouncilState, by: PeerId) -> Vec<Command> {
-        let returned = self.cut_off.returned(council_state, &self.members);
-        returned.map(|(to, part)| Command::Assign { by, to, parts: vec![part] }).collect()
-    }
-
     pub fn plan_owners(&mut self, council_state: &CouncilState) -> Vec<Command> {
         if self.gathering().is_some() {
             self.owners.await_arrivals(&self.members);
@@ -523,10 +514,7 @@ impl Scheduler {
         // The last two voters stay on the list, unless a newcomer can take the place of one.
         let are_last_voters = voters.len() <= VOTERS_MIN
             && self.members.available().all(|(peer, report)| !report.writable || voters.contains(&peer));
-        let returned = BTreeSet::from_iter(
-            self.cut_off.returned(council_state, &self.members).map(|(owner, _)| owner.peer),
-        );
-        for peer in self.live_members().into_iter().filter(|peer| !returned.contains(peer)) {
+        for peer in self.live_members() {
             let Some(member) = self.members.all.get_mut(&peer) else { continue };
             let Some(report) = &member.report else { continue };
             let tasks = tasks.remove(&Owner { peer, life: report.life }).unwrap_or_default();
