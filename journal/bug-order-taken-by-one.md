@@ -20,7 +20,10 @@ the orders that an organiser gives before anybody joins. Committing each order i
 
 **Cost.** An order waits for one synced write. A lone founder that has restarted needs `order recover` before other orders succeed, as it does before it hosts.
 
-**What remains.** A member whose disk is full obeys and confirms, and writes the order once it has room. Otherwise no order could succeed in a swarm of full disks. A restarted member
+**Full disks.** A member that couldn't write an order used to confirm it, so five members with full disks gave a success with four. Such a member still obeys, and writes the order once it has room, but no longer counts.
+The command then looks all over the DHT, since near its own id it found only two of three members with room. If it finds too few in its 15 s, it fails, and says that the order is obeyed but may not outlast a power cut. Snapshots and rollbacks go on after that wait, since their councils' logs confirm them.
+
+**What remains.** A restarted member
 that has no replica knows only its address book, so several such members that are cut off together may still take themselves for most of the swarm.
 
 "Give it again" was also bad advice for `extend`, since an unconfirmed extension may stand and the next adds to it. Its error now names the length to look for in `status`.

@@ -84,13 +84,15 @@ impl Rpc for PushOrders {
     const REPLY_BYTES_MAX: usize = 8;
 }
 
-/// Does this order stand with you, and are there others to ask? The reply waits for the order to be written to disk.
+/// Does this order stand with you, and are there others to ask? The reply waits for an attempt to write it to disk.
 #[derive(Serialize, Deserialize)]
 struct CheckOrder(Option<SignedOrder>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checked {
     pub stands: bool,
+    /// Its last attempt to write its orders has failed, so it would forget the newest if it stopped now.
+    pub is_unwritten: bool,
     /// How many other members it has known, in touch or not, up to [`MET_MAX`]. Zero only if it is sure to be alone.
     pub others: u8,
 }
@@ -111,6 +113,7 @@ pub(crate) struct OrderGossip {
     news: Notify,
     /// Whether the set has changed since the last attempt to write it.
     awaits_write: watch::Sender<bool>,
+    has_write_failed: AtomicBool,
     custody: OnceLock<Custody>,
     /// A few of the members that this node has been in touch with.
     met: Mutex<BTreeSet<PeerId>>,
@@ -128,6 +131,7 @@ impl OrderGossip {
             set,
             news: Notify::new(),
             awaits_write: watch::Sender::new(false),
+            has_write_failed: AtomicBool::new(false),
             custody: OnceLock::new(),
             met,
             compared,
@@ -196,7 +200,11 @@ impl OrderGossip {
                 if order.is_some() {
                     _ = gossip.awaits_write.subscribe().wait_for(|awaits| !awaits).await;
                 }
-                Checked { stands, others: gossip.count_others().max(remembered).min(MET_MAX) as u8 }
+                Checked {
+                    stands,
+                    is_unwritten: gossip.has_write_failed.load(Ordering::Relaxed),
+                    others: gossip.count_others().max(remembered).min(MET_MAX) as u8,
+                }
             }
         });
     }
@@ -225,7 +233,7 @@ impl OrderGossip {
     /// Calls `apply_orders` whenever the set has changed.
     pub async fn gossip(&self, apply_orders: impl Fn()) {
         let world = self.net.world();
-        let (mut fanout, mut is_written) = (1, true);
+        let mut fanout = 1;
         loop {
             let exchange = async {
                 self.note_met([]);
@@ -241,12 +249,12 @@ impl OrderGossip {
                 apply_orders();
             }
             // A disk that was full must get them later. After a blackout, these files may be all that is left of them.
-            if fanout == GOSSIP_FANOUT || !is_written {
+            if fanout == GOSSIP_FANOUT || self.has_write_failed.load(Ordering::Relaxed) {
                 let (orders, digest) = self.read(|set| (set.signed(), set.digest()));
                 let written = FILE.write(world, &orders).await;
+                let written = written.inspect_err(|error| tracing::info!(%error, "can't write the orders"));
+                self.has_write_failed.store(written.is_err(), Ordering::Relaxed);
                 self.read(|set| self.awaits_write.send_replace(set.digest() != digest));
-                is_written =
-                    written.inspect_err(|error| tracing::info!(%error, "can't write the orders")).is_ok();
             }
         }
     }

@@ -9,6 +9,7 @@ use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 use hivemesh_run::{ORDERS_MAX, Order, Organiser, Replacement, SignedOrder};
+use rand::Rng as _;
 
 use crate::issuers::{ListIssuers, MEMBERS_NAMED, Met};
 use crate::order_gossip::{GOSSIP_FANOUT, MET_MAX, WITNESSES};
@@ -36,6 +37,10 @@ pub enum OrderError {
         "too few members confirmed the order, so it may or may not take effect; check your connection and `hivemesh status`, or start another member, and give it again"
     )]
     Unconfirmed,
+    #[error(
+        "members obey the order, but too few could write it down, so a power cut may undo it; they will write it once their disks have room"
+    )]
+    Unwritten,
     #[error(
         "the members in touch obey the order, but they are few of those they knew and no council answers, so they may be cut off; the others will get it when they are back, which `hivemesh members` shows"
     )]
@@ -198,11 +203,12 @@ impl Guest {
         }
     }
 
-    /// Reconciles orders until three members, or all that there have ever been, have done so and uphold `order`.
+    /// Reconciles orders until three members, or all that there have ever been, have done so and have `order` on disk.
     /// Two will do if no third is found, since neither of them is then alone.
     async fn witnesses(&self, order: Option<&SignedOrder>) -> Result<usize, OrderError> {
         let world = self.net.world();
         let (deadline, mut witnesses, mut wanted) = (world.now() + PATIENCE, BTreeSet::new(), 1);
+        let mut unwritten = BTreeSet::new();
         let ask = async |peer| {
             self.orders.exchange_with(peer).await?;
             Some((peer, self.orders.check(peer, order).await?))
@@ -211,18 +217,26 @@ impl Guest {
             let peers = self.orders.likeliest_peers().into_iter().filter(|peer| !witnesses.contains(peer));
             for (peer, checked) in join_all(peers.take(GOSSIP_FANOUT).map(ask)).await.into_iter().flatten() {
                 wanted = (usize::from(checked.others) + 1).clamp(wanted, WITNESSES);
-                witnesses.extend(checked.stands.then_some(peer));
+                let group =
+                    if checked.is_unwritten && order.is_some() { &mut unwritten } else { &mut witnesses };
+                group.extend(checked.stands.then_some(peer));
             }
             if order.is_some_and(|order| !self.orders.read(|set| set.upholds(order))) {
                 return Err(OrderError::Overridden);
             }
             let is_late = world.now() >= deadline;
-            if witnesses.len() >= wanted || (is_late && witnesses.len() > 1) {
+            let are_enough = |count| count >= wanted || (is_late && count > 1);
+            if are_enough(witnesses.len()) {
                 return Ok(witnesses.len());
+            } else if is_late && are_enough(witnesses.union(&unwritten).count()) {
+                return Err(OrderError::Unwritten);
             } else if is_late {
                 return Err(OrderError::Unconfirmed);
             }
-            futures::future::join(self.search(), world.sleep(ASKED_EVERY)).await;
+            // The members nearest to this guest may be the ones whose disks are full.
+            let near = if unwritten.is_empty() { self.net.id() } else { PeerId(world.rng().random()) };
+            let search = self.dht.find_peer(near, world.now() + SEARCH_TIME);
+            futures::future::join(search, world.sleep(ASKED_EVERY)).await;
         }
     }
 

@@ -172,7 +172,7 @@ impl Guest {
     /// The councils' list will show whether the order was taken, so it needs no other confirmation.
     async fn give_to_councils(&self, organiser: &Organiser, order: Order) -> Result<(), OrderError> {
         match self.hand_out(organiser, order).await {
-            Ok(_) | Err(OrderError::Unconfirmed) => Ok(()),
+            Ok(_) | Err(OrderError::Unconfirmed | OrderError::Unwritten) => Ok(()),
             Err(error) => Err(error),
         }
     }
