@@ -41,7 +41,8 @@ Two cases remain, and are in [the limits](../docs/reference/limits.md#old-disks)
 holder that goes off between the confirmation and its next poll drops its copy.
 
 The 0 of 60 above was luck. Once other changes had shifted the timing, one of the sixty blackouts came just after the nearest witness had signed, and before any other had.
-We know no rule that tells that from a forgotten save. The test is unchanged, and is expected to fail. It may pass again by luck, and should be replaced by one that reads who has signed.
+We know no rule that tells that from a forgotten save. The next shift made the sixty pass again. So the expected failure now begins with a blackout that is aimed by reading the witnesses' disks,
+and keeps the sixty after it. An ordinary test plays the sixty too, and allows an alarm only if the two absent members alone had signed the latest mark.
 
 ## `give-up --all` wrote no `lost` line
 

@@ -29,5 +29,5 @@ The outside check's story was played again on real processes, with the same seed
 **What it broke.** A part whose holders were all away used to go to an heir, who waited for them. Now it stays with its silent owner, and after two minutes followers took that for neglect
 and unseated the leader. One old story happened to ask for `status` during that election. A follower now counts a part as neglected only if one of its holders answers.
 
-**What is left.** An owner that a working council has missed for about 4 s more than it has missed the others is still deposed. That is an ordinary failover, even if the council
+**What is left.** An owner is still deposed if the others answer [a roll call](deposing-and-confirming.md) in the last second of its time. That is an ordinary failover, even if the council
 stalls, or the owner returns, before the heir has begun.

@@ -33,6 +33,8 @@ Real runs saw 32 and 37 s when the leader died 12 s after an owner. On virtual t
 So a part whose heir was the leader is out for about 32 s. The successor gave the old leader a fresh 9.5 s to report, though it had been elected because that one was silent.
 Counting from the last heartbeat gives 16.2 s, and at most 18.8.
 
+If the leader dies the moment that it serves an inherited part, the two failovers take 20.8 to 23.8 s together, in four seeds. That story allows 20 s, and is expected to fail.
+
 ## Where a snapshot's copies lie
 
 Four of an expert's five were with the holders of its save, where a copy costs no transfer. When a third of the members vanish and a save is lost, a fresh snapshot of it is then lost too one time in three.
@@ -51,3 +53,8 @@ We chose three. They are on disk at once, and each older snapshot has two more m
   The list still has 23 or 24 names when only twelve members are left. We had blamed the lack of signers.
 - **The minute's wait for latecomers.** Four members that ran all along and three that have restarted look the same whether or not the three have old disks, and
   have forgotten saves that only the absent two remember. A story of each exists, and we keep the one that loses nothing.
+  The same wait delays saving after a night, and failed the simulator's seed 44000183, which has since come to pass by a shift of timing. That seed has four old disks, so it is just where the wait is needed.
+  It could safely be skipped if every majority had a witness that has run all along. But neither a night nor that seed has so many, so we didn't build that.
+- **Six that are left of eleven need an order after a blackout.** The list keeps [its floor](witnesses.md#the-floor) of ten for six hours, and six of ten can confirm a mark but not restart.
+  Dropping the dead sooner would make a swarm that goes to bed depend on its last few, and nothing tells the two apart.
+- **A handover waits for the save that is under way.** On round trips of 0.7 to 0.9 s, twelve handovers took 7.4 to 12.6 s. An owner must know which checkpoint is saved before it sends the next delta.

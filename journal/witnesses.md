@@ -78,7 +78,7 @@ Below ten a floor does harm: five witnesses must all promise, so one that has go
 
 ## Stories at their limits
 
-A part that changes hands now waits for a mark too, and a starved leader's handovers overrun one story's 15 s. That is a known issue. Proposing those entries at once, and not at the next half second,
+A part that changes hands now waits for a mark too, and a starved leader's handovers overran one story's 15 s, until [heirs were confirmed sooner](deposing-and-confirming.md). Proposing those entries at once, and not at the next half second,
 passed it ("Propose a handover's entries at once"). But a node on 1 Mbps then took over 40 s to be rid of its shards, probably because its batches were split over more marks, so that was reverted.
 
 A leaver of two councils took 38.2 s against a limit of 37. Its holders now read their disks during the handover, and not after it.
