@@ -115,3 +115,8 @@ Having the node's own replies give way (the fifth row above: `is_ours` always tr
 `known_bug_experts_on_a_narrow_downlink_learn_from_three_quarters_of_their_rows` runs six open nodes for a minute. The worst learns from 38% with a downlink of 11 Mbps, and from 78% with one of 50.
 
 `far.toml`'s seed 101, which [once gave 72.9%](last-checks-of-rc3.md), gave 99.4% just before these changes, so we could not trace it.
+
+## Found on the way: a test of reachability that never ended
+
+`neither_a_banned_key_nor_one_members_pure_clients_can_take_all_of_a_relays_places` failed with or without these changes: after a minute, a member behind a router still didn't know it, and so had no relays.
+A dial-back was judged only at a tick at which its connection awaited no acknowledgement, which on a busy one may never come. It now waits at most 10 s for that.

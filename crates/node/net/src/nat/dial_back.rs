@@ -12,6 +12,9 @@ use crate::wire::message::ControlMessage;
 /// for the longer.
 const RETEST_WAIT_MIN: Duration = Duration::from_secs(3);
 const RETEST_WAIT_MAX: Duration = Duration::from_secs(120);
+/// A test waits this long at most for a helper's acknowledgements. On a busy connection one is always due, and a helper
+/// that has answered for so long has had the request.
+const ACKS_AWAITED: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exposure {
@@ -85,7 +88,8 @@ impl DialBackTest {
             self.pending = None;
             return false;
         };
-        if helper.is_awaiting_ack() || now - began < helper.ack_timeout() * 2 {
+        let may_be_unheard = helper.is_awaiting_ack() && now - began < ACKS_AWAITED;
+        if may_be_unheard || now - began < helper.ack_timeout() * 2 {
             return false;
         }
         self.conclude(Exposure::Filtered, now);
