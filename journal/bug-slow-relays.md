@@ -103,8 +103,8 @@ These are the [small swarms](cost-of-nat.md) of 20 with a quarter behind symmetr
 The first form ("Choose relays by what they can spare, as well as by distance") added at most a second, and slow links all offered nothing. With four relays every offer is small,
 so a slow one with many clients looked no worse than one with none. The ratio mends that, but gains nothing over nearness here.
 
-On uplinks of 5 to 10 Mbps there is no fast relay to move to. With 25% symmetric, the rate went from 69 and 70% of an open swarm's to 73 and 70%.
-With 70% it went from 35 and 33% to 35 and 31%. No join was late in any of these runs.
+On uplinks of 5 to 10 Mbps there is no fast relay to move to. With 25% symmetric, the rate went from 69, 70 and 73% of an open swarm's to 73, 70 and 75%, on seeds 2 to 4.
+With 70% it went from 35, 33 and 35% to 35, 31 and 35%. No join was late in any of these runs.
 
 ## Still open: a narrow downlink overflows
 
