@@ -79,7 +79,9 @@ We finished the last, with the whole claim charged to the member's allowance, an
 It costs honest runs a little. With one, two and four trainers of `tiny`, on two seeds each, the loss was 0.01 to 0.11 bits higher after 20 s, and from 0.02 lower to 0.03 higher after 80 s.
 
 **It is not in the release.** With it, 504 of 505 tests passed, but in `a_far_hosts_experts_learn_from_their_rows_from_the_start` the far host learned from 74.7% of its rows, where 75% is required.
-[Another seed](last-checks-of-rc3.md) does that without the slow start, but we have traced neither. The code is in "Believe a push's tokens only gradually until there is a median", with which
+That run was not traced, and the slow start is probably not its cause: the first minute of `far.toml` gave 70 to 98% on seven seeds without it, and 70 to 99% on five with it.
+In the worst of the seven, 13,436 rows' gradients were refused because their experts were being handed over, and only 982 rows were late.
+The code is in "Believe a push's tokens only gradually until there is a median", with which
 `known_bug_the_first_member_to_reach_a_shard_gains_little_by_claiming_many_tokens` holds.
 
 ## Hosts

@@ -59,7 +59,7 @@ The weights were right:
 - With experts half as large, which multiply in floats, `deltas` held (99013).
 
 The manual called `bits=32` exact, and now gives these figures. The judge is unchanged, and the story's recipe has the smaller experts, which were chosen after the failure. So **no story can pass with the experts of `small` or `loom`.**
-A wider limit would pass them, but might hide a step's change of the weights. Copying the rounding into the judge would tie it to one processor's arithmetic.
+A wider limit would pass them, but might hide a step's change of the weights. Copying the rounding into the judge would tie it to one processor's arithmetic. Calls in 32 bits have [since been made exact](exact-calls.md).
 
 ### Failovers are slower on far links
 
