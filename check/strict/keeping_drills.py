@@ -269,14 +269,17 @@ def imported_plug(bench):
         for node in nodes:
             start(node)
         for _ in range(4):
-            time.sleep(draw.uniform(2, 9))
+            end = time.time() + draw.uniform(2, 9)
+            while time.time() < end:
+                founder.hosts_once_confirmed()
+                time.sleep(0.3)
             print("the founder says:", founder.status().get("troubles"))
             pull(victims := draw.choice((nodes, draw.sample(nodes, 3), [founder])))
             for node in victims:
                 start(node)
 
         def is_out():
-            return founder.hosts() and "import" not in str(founder.status().get("troubles", "import"))
+            return founder.hosts_once_confirmed() and "import" not in str(founder.status().get("troubles", "import"))
 
         bench.need("P45", wait(is_out, 200), "the import comes to an end", founder.status().get("troubles"))
         pull(nodes)
