@@ -141,14 +141,18 @@ def erased_by_the_story(judge):
     wipes += [
         (e["host"], e["t"], e.get("kept_t") or 0) for e in judge.ev["fault"] if e.get("disk") in ("stale", "empty")
     ]
-    last, absent_t = {}, {}
-    for e in (e for e in judge.saveds if e["version"]):
+    last, absent_t, epochs = {}, {}, {}
+    for e in (e for e in judge.saveds if e["version"] and e.get("holders")):
         if e["part"] in last and last[e["part"]]["version"] < e["version"]:
             absent_t[e["part"]] = last[e["part"]]["t0"]
         last[e["part"]] = e
-    for part, e in last.items():
-        wiped = {host for host, t, kept_t in wipes if t > absent_t.get(part, 0) > kept_t}
-        if {judge.host_of.get(holder) for holder in e["holders"]} <= wiped:
+        epochs[(e["part"], *e["version"][:2])] = e, absent_t.get(e["part"], 0)
+    below = judge.broken.get(("P5", "an owner began below a saved version"), ())
+    lost = {(save["part"], *save["version"]) for save, _ in below}
+    for (part, *_), (e, since_t) in epochs.items():
+        wiped = {host for host, t, kept_t in wipes if t > since_t > kept_t}
+        was_last = e is last[part] or (part, *e["version"]) in lost
+        if was_last and {judge.host_of.get(holder) for holder in e["holders"]} <= wiped:
             judge.notes[f"the story itself erased every listed copy of the last save of {part}"] += 1
 
 
