@@ -279,7 +279,9 @@ def imported_plug(bench):
                 start(node)
 
         def is_out():
-            return founder.hosts_once_confirmed() and "import" not in str(founder.status().get("troubles", "import"))
+            # On so slow a link the founder may be given no part.
+            is_hosted = founder.hosts_once_confirmed() or (founder.inner("peers") and any(n.hosts() for n in nodes))
+            return is_hosted and "import" not in str(founder.status().get("troubles", "import"))
 
         bench.need("P45", wait(is_out, 200), "the import comes to an end", founder.status().get("troubles"))
         pull(nodes)
