@@ -50,6 +50,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Staying with calls](staying-with-calls.md): why trainers hold no copies of the experts.
 - [A backward pass by hand](trunk-arithmetic.md): a third of the memory of autodiff.
 - [Arithmetic on the processor](processor-arithmetic.md): 16-bit integers, straight from the stored weights.
+- [Calls in 32 bits are exact](exact-calls.md): floats for callers who ask for them.
 - [The trunk on a graphics card](gpu.md): hand-written shaders, in a process that may crash.
 - [Starting the stock form](starting-the-stock-form.md): first weights that made up for a missing bias and positions.
 - [The stock architecture](stock-architecture.md): one transformer for two forms, and which is the default.
@@ -77,6 +78,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 - [Work follows capacity](work-follows-capacity.md): measured shares, in place of hosts that passed their experts round.
 - [Owners that are only cut off](healed-partitions.md): none is deposed unless an heir could take over.
+- [Deposing an owner, and confirming its heir](deposing-and-confirming.md): a roll call first, and no second mark.
 - [Ordinary absences](ordinary-absences.md): nights, mass departures and leaders on thin links.
 - [Councils](councils.md): how many Raft groups, on what library, and with what timeouts.
 - [Keeping a majority](keeping-a-majority.md): replacing voters faster than they die.
@@ -197,7 +199,6 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [A quarter of the `loom`](a-quarter-of-the-loom.md): ten real runs, from 2.31 bits per byte in ten minutes to 1.98.
 - [The whole `loom` again](the-whole-loom-again.md): 2.15 times as soon, at well under half the predicted rate.
 - [The small scenarios' timing](timing-of-rc3.md) and [the last checks](last-checks-of-rc3.md) of 1.0.0-rc.3.
-- [Slow relays](bug-slow-relays.md), and [deposing and confirming](deposing-and-confirming.md): traced, and still open.
 - [Four thousand members](four-thousand-members.md): simulated and real, and what binds beyond.
 - [The stand-in](the-stand-in.md): a toy that shows the whole `loom`'s bottlenecks on one core.
 - [The missing factor](the-missing-factor.md): why the real run made half of what its stand-in did.
@@ -218,6 +219,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 
 ### The export differed from the trained model, or learned wrongly
 
+- [Slow relays](bug-slow-relays.md): why the worst hosts lost rows; two causes are fixed, and a third is open.
 - [The export routed differently from the trainers](bug-export-routing.md): and the biases drifted.
 - [Trainers drop slow hosts' answers, and the export uses those experts](bug-slow-hosts-experts.md): open.
 - [Hosts near the limit](bug-hosts-near-the-limit.md) and [behind relays](bug-relayed-hosts-rows.md): their experts learned from too few rows.
