@@ -224,6 +224,8 @@ impl PartOwner {
         let is_handover_first = jobs.first()?.is_handover;
         jobs.retain(|job| is_handover_first || is_leaving || !job.is_handover);
         let bytes_max = match is_handover_first && !is_leaving {
+            // Parts that have learned nothing here have nothing to send.
+            true if queue.learning_since.is_none() => usize::MAX,
             true => scaled(HANDOVER_BYTES_MAX),
             false => scaled(SAVE_BATCH_BYTES_MAX),
         };

@@ -266,3 +266,16 @@ fn known_bug_a_handover_on_far_links_waits_for_no_other_save() {
     let times = Vec::from_iter((0..12).map(handover));
     assert!(times.iter().all(|&time| time <= seconds(11)), "handovers took {times:?}");
 }
+
+#[test]
+fn a_founder_that_began_alone_hands_over_its_untrained_parts_together() {
+    run(45, async |bed| {
+        let mut swarm = Swarm::new(bed, 202);
+        swarm.config.checkpoint_bytes = (200_000, 200_000);
+        swarm.grow(1).await;
+        swarm.serve_all(60).await;
+        swarm.grow(9).await;
+        swarm.until("the founder has only its share", 40, |swarm| owned(swarm, 0) <= 21).await;
+        swarm.settle(60).await;
+    });
+}
