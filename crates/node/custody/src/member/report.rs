@@ -62,8 +62,10 @@ impl Member {
 
     fn capacity(&self) -> Capacity {
         let (net, host) = (&self.context.directory.net, self.context.host.throughput());
+        let link_bytes_per_s = net.uplink_bytes_per_s().min(net.downlink_bytes_per_s());
         Capacity {
-            link_bytes_per_s: net.uplink_burst_bytes_per_s().min(net.downlink_bytes_per_s()),
+            link_bytes_per_s,
+            burst_bytes_per_s: Some(net.uplink_burst_bytes_per_s()).filter(|&rate| rate < link_bytes_per_s),
             processor_bytes_per_s: host.processor_bytes_per_s,
             is_busy: host.pressure > BUSY_PRESSURE || net.link_used() > BUSY_LINK_USED,
             is_backing_off: net.is_backing_off(),

@@ -55,6 +55,12 @@ struct Usual {
     borne: Duration,
 }
 
+impl Usual {
+    fn loss_allowed(&self, leniency: f32) -> f32 {
+        leniency * LOSS_ALLOWED + USUAL_LOSS_FACTOR * self.dropped_share
+    }
+}
+
 impl MemberTable {
     /// Brings the available members' shares up to date.
     pub fn review_shares(&mut self, layout: Layout, council_state: &CouncilState) {
@@ -70,8 +76,9 @@ impl MemberTable {
             let Some(member) = self.all.get_mut(&peer) else { continue };
             let Some(report) = &member.report else { continue };
             let standing = member.standing.get_or_insert_with(|| Standing::resumed(report));
+            let believed = standing.believed(report.capacity, &usual);
             for is_shard in [false, true] {
-                standing.follow(report.capacity, is_shard, owned == [0; 2], &usual, elapsed);
+                standing.follow(believed, is_shard, owned == [0; 2], &usual, elapsed);
             }
             if self.now.as_millis().is_multiple_of(10_000) {
                 let (capacity, shares) = (report.capacity, standing.shares);
@@ -124,6 +131,13 @@ impl Standing {
             limited_for,
             probation_left,
         }
+    }
+
+    /// Slow bursts count only against a member that can't show that it serves a full share of experts in time.
+    fn believed(&self, capacity: Capacity, usual: &Usual) -> Capacity {
+        let has_full_share = self.shares.get(false) >= 1.0 && self.shares.experts_max.is_none();
+        let is_in_time = capacity.dropped_share().is_some_and(|share| share <= usual.loss_allowed(0.5));
+        if has_full_share && is_in_time { capacity } else { capacity.by_bursts() }
     }
 
     /// Sets one of the shares by the member's capacity, once the two have differed for long enough.
@@ -185,7 +199,7 @@ impl Standing {
         let dropped_share = dropped_share.filter(|_| has_settled).unwrap_or(0.0);
         let is_on_probation = !self.probation_left.is_zero();
         let leniency = if is_on_probation { 0.5 } else { 1.0 };
-        let excess = dropped_share - leniency * LOSS_ALLOWED - USUAL_LOSS_FACTOR * usual.dropped_share;
+        let excess = dropped_share - usual.loss_allowed(leniency);
         self.lost_s = (self.lost_s + excess * elapsed.as_secs_f32()).max(0.0);
         // A host that has asked for fewer rows has good moments, which mustn't wipe out the bad ones.
         self.losing_for = if excess > 0.0 {

@@ -146,6 +146,8 @@ pub struct MemberReport {
 pub struct Capacity {
     /// In the narrower direction.
     pub link_bytes_per_s: u64,
+    /// The uplink's rate by its bursts, if that is lower. Busy processors and peers delay bursts as a slow link does.
+    pub burst_bytes_per_s: Option<u64>,
     /// The link whose calls to experts its processor could just keep up with.
     pub processor_bytes_per_s: u64,
     /// Its link or its processor has much to do.
@@ -173,6 +175,11 @@ impl Capacity {
     /// 4.4 Mbps. On a slower link even one expert's answers wait too long behind the member's own training. No estimate
     /// falls this low on doubtful evidence.
     const SURELY_SLOW_BYTES_PER_S: f64 = 550_000.0;
+
+    /// The same, if its bursts are to be believed.
+    pub fn by_bursts(self) -> Self {
+        Self { link_bytes_per_s: self.burst_bytes_per_s.unwrap_or(self.link_bytes_per_s), ..self }
+    }
 
     /// What it has for parts of a kind, beyond the trunk's exchange. A shard takes next to no processor.
     pub fn bytes_per_s(self, is_shard: bool) -> f32 {

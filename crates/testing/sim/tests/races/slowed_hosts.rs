@@ -16,7 +16,7 @@ fn slow_two_hosts(round_trips_ms: [u32; 2], up_mbps: f64) {
     ];
     let scenario = Scenario::parse(SLOW, &Overrides { sets, ..Overrides::default() }).unwrap();
     hivemesh_testbed::run(scenario.seed, async |bed| {
-        let plan = Plan::new(&scenario);
+        let (_logging, plan) = (hivemesh_sim::start_logging(&bed), Plan::new(&scenario));
         let swarm = Swarm::new(&bed, &plan, small_text().train);
         swarm.form(&mut Nemesis::new(&plan)).await.unwrap();
         swarm.begin();

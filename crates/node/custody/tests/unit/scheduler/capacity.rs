@@ -22,9 +22,9 @@ impl Harness {
         for (report, (link, processor)) in self.reports.values_mut().zip(members) {
             let [link_bytes_per_s, processor_bytes_per_s] =
                 [link, processor].map(|mbps| (mbps * 125e3) as u64);
-            let (is_busy, is_backing_off, dropped) = (true, false, Some(0));
+            let (is_busy, dropped) = (true, Some(0));
             report.capacity =
-                Capacity { link_bytes_per_s, processor_bytes_per_s, is_busy, is_backing_off, dropped };
+                Capacity { link_bytes_per_s, processor_bytes_per_s, is_busy, dropped, ..Capacity::default() };
         }
     }
 
@@ -81,6 +81,22 @@ fn estimates_of_links_that_have_little_to_do_move_nothing() {
     harness.reports.values_mut().for_each(|report| report.capacity.is_busy = false);
     harness.run(30 * MINUTE);
     assert_eq!(harness.moves(), 0);
+}
+
+#[test]
+fn slow_bursts_cost_a_host_its_parts_only_if_its_answers_are_late_too() {
+    let mut harness = Harness::formed(4, 24, 12, 2000);
+    harness.measure([(20.0, UNLIMITED); 4]);
+    harness.reports.get_mut(&peer(4)).unwrap().capacity.burst_bytes_per_s = Some(375_000);
+    let mut parts_after = |percents| {
+        harness.drop_percent(percents);
+        harness.run(MINUTE);
+        (harness.counts(false)[3], harness.counts(true)[3])
+    };
+    assert_eq!(parts_after([0, 0, 0, 3]), (6, 3));
+    assert_eq!(parts_after([10, 10, 10, 15]), (6, 3), "all are about as late");
+    assert_eq!(parts_after([0, 0, 0, 8]), (0, 0));
+    assert_eq!(parts_after([0; 4]), (0, 0), "it is in time only because it has nothing to do");
 }
 
 #[test]
