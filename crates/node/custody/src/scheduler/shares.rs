@@ -136,7 +136,9 @@ impl Standing {
     /// Slow bursts count only against a member that can't show that it serves a full share of experts in time.
     fn believed(&self, capacity: Capacity, usual: &Usual) -> Capacity {
         let has_full_share = self.shares.get(false) >= 1.0 && self.shares.experts_max.is_none();
-        let is_in_time = capacity.dropped_share().is_some_and(|share| share <= usual.loss_allowed(0.5));
+        // One that has lately lost rows may be in time only because it has asked for fewer.
+        let is_in_time = self.losing_for.is_zero()
+            && capacity.dropped_share().is_some_and(|share| share <= usual.loss_allowed(0.5));
         if has_full_share && is_in_time { capacity } else { capacity.by_bursts() }
     }
 

@@ -172,8 +172,8 @@ pub struct Room {
 }
 
 impl Capacity {
-    /// 4.4 Mbps. On a slower link even one expert's answers wait too long behind the member's own training. No estimate
-    /// falls this low on doubtful evidence.
+    /// 4.4 Mbps. On a slower link even one expert's answers wait too long behind the member's own training. The pacer's
+    /// estimate never falls this low on doubtful evidence, though the bursts' rate does.
     const SURELY_SLOW_BYTES_PER_S: f64 = 550_000.0;
 
     /// The same, if its bursts are to be believed.

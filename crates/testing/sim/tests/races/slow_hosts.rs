@@ -75,10 +75,9 @@ fn a_far_host_behind_a_relay_learns_from_its_rows() {
     rows_by_host(FAR, &[HALF_RELAYED, "seed=4"], 30);
 }
 
-/// With this seed three trainers take their peers' queues for their own, and lose their experts.
+/// With this seed three trainers take their peers' queues for their own.
 #[test]
-#[should_panic(expected = "a host")]
-fn known_bug_sound_hosts_among_busy_peers_keep_their_experts() {
+fn sound_hosts_among_busy_peers_keep_their_experts() {
     let rows = rows_by_host(FAR, &[HALF_RELAYED, "seed=9"], 30);
     assert!(rows.iter().all(|&(sent, _)| sent > 50_000), "a host has been left out: {rows:?}");
 }
