@@ -81,6 +81,7 @@ overloaded open hosts and the second cut. The leaders' logs showed neither.
 
 The last two rows can't be told apart by these runs. On seed 9 only an eighth of the bytes are relayed, and the delay probably comes from several busy peers at once. A lower limit would hide that case,
 but most members of a mixed swarm would then never find a link that really is slow. A needless move costs less than an expert that doesn't learn.
+[A later rule](bug-needless-moves.md) mended seed 9.
 
 A link that had fallen to 1 Mbps also spent 15 s sending its shards whole to a fifth and a sixth holder, while their handover waited. Ending that save early when a
 handover waits gained only 1.2 s, and was dropped. Such a link now leaves those copies to the heir.
