@@ -54,6 +54,12 @@ A batch of handovers was limited to 128 KiB of checkpoints, even when none had t
 
 It still forms only once it has been lent full-size links, at 100 s. We didn't trace the late joins or the worst hosts, and nothing shows that the second change cured those joins.
 
+## An optimizer's step was paid for twice
+
+With these changes and new relays' offers, `no_call_is_refused_for_another_experts_optimizer_step` counted one refusal. The fault was older. A job is charged to hosting's share of the cores
+when it ends, and calls that ended meanwhile had thrown the unused share away. So a step of 1.2 s left a debt of up to 686 ms, and calls are refused at a wait of 700.
+The unused share is now kept from the start of the oldest running job. The runs above were made before this fix, and its gain in tokens is not measured.
+
 ## The whole `loom`
 
 Could such moves be why [its rate fell](the-whole-loom-again.md)? They fit in kind: its cores were busy, and a false measure lasts until a fast burst clears it, so they add up over a run.

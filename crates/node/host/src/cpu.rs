@@ -226,6 +226,9 @@ impl CpuScheduler {
     fn charge(&self, lane: Lane, flops: f64, spent: Duration, took: Duration) {
         let (now, meter, mut account) = (self.world.now(), self.world.meter(), self.account.lock());
         let began = now.checked_sub(spent).unwrap_or(now);
+        // A job is charged when it ends, so the share that goes unused while it runs is kept for it.
+        let lanes = [&account.calls, &account.shards, &account.optimizer];
+        let began = lanes.iter().flat_map(|lane| &lane.running_since).copied().fold(began, Instant::min);
         account.paid_at = account.paid_at.max(began) + spent.div_f64(account.cores);
 
         if lane == Lane::Calls {
