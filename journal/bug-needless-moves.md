@@ -9,7 +9,7 @@
 
 A node [measures its uplink by its bursts](work-follows-capacity.md#the-slow-hosts-tests), and a link under 4.4 Mbps gets no experts. But a packet that
 waits for a processor looks like one that waits in a router. Among 150 real nodes on links of 10 to 50 Mbps, the median
-report fell to 5 Mbps, and 52 were under 4.4 at once. None of those dropped over 6% of its rows. Of 289 moves, 240 took experts from hosts
+report fell to 5 Mbps, and 52 were under 4.4 at once. None of those reported dropping over 6% of its rows. Of 289 moves, 240 took experts from hosts
 whose shares had fallen to next to nothing.
 
 ```sh
@@ -54,7 +54,7 @@ A batch of handovers was limited to 128 KiB of checkpoints, even when none had t
 
 It still forms only once it has been lent full-size links, at 100 s. We didn't trace the late joins or the worst hosts, and nothing shows that the second change cured those joins.
 
-## An optimizer's step was paid for twice
+## An optimizer's step left a debt
 
 With these changes and new relays' offers, `no_call_is_refused_for_another_experts_optimizer_step` counted one refusal. The fault was older. A job is charged to hosting's share of the cores
 when it ends, and calls that ended meanwhile had thrown the unused share away. So a step of 1.2 s left a debt of up to 686 ms, and calls are refused at a wait of 700.
@@ -64,4 +64,4 @@ The unused share is now kept from the start of the oldest running job. The runs 
 
 Could such moves be why [its rate fell](the-whole-loom-again.md)? They fit in kind: its cores were busy, and a false measure lasts until a fast burst clears it, so they add up over a run.
 But that run left no report, so its moves can't be counted. Its lab delivered packets on time, unlike ours above. And half of the model
-had only 0.3% of its calls end as `moved`, where 1.5% here went with a sixth fewer tokens. So this is a candidate, and no more.
+had only 0.3% of its calls end as `moved`, against 1.5 to 1.9% here. So this is a candidate, and no more.
