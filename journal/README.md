@@ -187,6 +187,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [A day of churn](a-day-of-churn.md): ten councils through a night with half the swarm off, and whether anything grows.
 - [Two hours of churn](two-hours-of-churn.md): the same question on real processes.
 - [Following the guides](following-the-guides.md): what a new user met.
+- [The outside check of 1.0.0-rc.3](outside-check-of-rc3.md)
 
 ## The code
 
@@ -234,6 +235,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 
 ### An owner's work was lost or went unsaved
 
+- [Parts moved in calm runs, and a founder kept its parts](bug-needless-moves.md): busy processors looked like slow links.
 - [The last ways to lose an owner's work](bug-last-ways-to-lose-work.md)
 - [A holder that died with the leader](bug-holder-that-died-with-the-leader.md): it cost its owner 90 s of work.
 - [`leave` and elections cut short the wait for held-back work](bug-held-back-waits.md)
@@ -380,6 +382,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 
 ### A volunteer's computer
 
+- [A node that backed off by mistake stayed backed off](bug-backing-off-among-busy-peers.md): among busy peers.
 - [A node forgot its limits, or stopped for a full disk or a missing key](bug-starting-and-resting.md)
 - [Other users of a computer could read a key and delete a node](bug-other-users.md)
 - [A clock that jumped ahead](bug-clock-ahead.md): it cleared the month's count of traffic.
