@@ -188,6 +188,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Two hours of churn](two-hours-of-churn.md): the same question on real processes.
 - [Following the guides](following-the-guides.md): what a new user met.
 - [The outside check of 1.0.0-rc.3](outside-check-of-rc3.md)
+- [Two thousand seeds of 1.0.0-rc.3](two-thousand-seeds-of-rc3.md): each failure, and its cause.
 
 ## The code
 

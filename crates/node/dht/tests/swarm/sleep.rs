@@ -80,6 +80,35 @@ fn a_short_sleep_does_not_lengthen_a_lease() {
     }
 }
 
+/// After four alarms `net` believes the next only after 3 s, and the server vouches for its old leases meanwhile.
+#[test]
+#[should_panic(expected = "the dead writer is still listed")]
+fn known_bug_a_fifth_sleep_does_not_lengthen_a_lease() {
+    run(20, |bed| async move {
+        let (swarm, key) = small_swarm(&bed).await;
+        let (server, writer) = (&swarm.nodes[1], &swarm.nodes[3]);
+        let sleep = async |time| {
+            server.machine.pause(true);
+            bed.sleep(time).await;
+            server.machine.resume();
+        };
+        for _ in 0..4 {
+            sleep(seconds(5)).await;
+            bed.sleep(seconds(40)).await;
+        }
+        assert!(server.lists(key, writer));
+        writer.machine.kill();
+        let promised = bed.now() + seconds(30);
+        sleep(seconds(20)).await;
+
+        let stranger = swarm.stranger(false);
+        stranger.join(&[server.machine.address()]).await;
+        stranger.get(key, seconds(4)).await.unwrap();
+        bed.sleep_until(promised).await;
+        assert!(!stranger.lists(key, writer), "the dead writer is still listed");
+    });
+}
+
 #[test]
 fn a_watcher_that_wakes_drops_the_dead_on_first_hearing_a_peer_and_soon_has_the_living_again() {
     run(21, |bed| async move {

@@ -91,6 +91,35 @@ fn loss_drift_and_the_death_of_a_peer_raise_no_false_alarm() {
     });
 }
 
+/// After a sleep each peer's clock is read anew. If that is from a message that was held up, the next ones seem to jump.
+#[test]
+#[should_panic(expected = "it believes that it has slept again")]
+fn known_bug_messages_held_up_by_a_partition_raise_no_false_alarm_after_a_sleep() {
+    run(8, |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let (sleeper, peers) = (Node::new(&bed), nodes(&bed, 4));
+        let (near, cut_off) = peers.split_at(1);
+        sleeper.meet(&peers).await;
+        keep_calling(&bed, near, &sleeper);
+        bed.block(&Vec::from_iter(cut_off.iter().map(|peer| &peer.machine)), &[&sleeper.machine]);
+        let call_at = async |second: u8| {
+            bed.sleep(s(second.into())).await;
+            join_all(cut_off.iter().map(|peer| peer.echo::<CONTROL>(&sleeper, 0, 0, s(30.0)))).await
+        };
+        let story = async {
+            sleeper.machine.pause(true);
+            bed.sleep(s(5.0)).await;
+            sleeper.machine.resume();
+            bed.sleep(s(5.0)).await;
+            let since = sleeper.net.online_since().unwrap();
+            bed.heal();
+            bed.sleep(s(15.0)).await;
+            assert_eq!(sleeper.net.online_since(), Some(since), "it believes that it has slept again");
+        };
+        join(join_all([0, 4, 8].map(call_at)), story).await;
+    });
+}
+
 #[test]
 fn a_node_that_is_cut_off_says_so_until_it_is_answered() {
     run(3, |bed| async move {

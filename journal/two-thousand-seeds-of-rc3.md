@@ -1,0 +1,61 @@
+# Two thousand seeds of 1.0.0-rc.3
+
+`lab sim --seeds 55000000..55002000` ran on a release build of `8daf1863`. No seed had been used before. The code was frozen, so
+nothing here is fixed, and no judge was changed.
+
+About 750 seeds had run when this was written.
+
+| seed | what failed | cause | kind |
+| --- | --- | --- | --- |
+| 55000275 | **Promise 2:** two versions of a shard each name two sets of weights. | Its hostile owner saved noise that was within the holders' bound. | known issue |
+| 55000553 | **Promise 5:** dead hosts were listed for 38 s. | A node that had slept doubted it for 3.6 s, and passed old records on. | **two new bugs** |
+| 55000274 | Work stayed unsaved for 88 s. | A restart waited a minute for one absent witness. | known issue |
+
+Times are seconds since training began, and hosts are numbered as in `hosts.json`.
+
+## 55000275: noise within the bound
+
+Host 0, the founder, has the attack `wreck` from 4.3 s. It serves true weights, and saves noise of 30 times their size under the same version.
+Both forked versions of `trunk.9` are in its epochs. The second was confirmed as saved at 157 s, and the heir went on from it. No honest owner forked.
+
+That shard is the head's bias, which begins at zero and has a high learning rate. Both times it was only two steps old, so 30 times its size was
+still 0.78 and 0.87 of the holders' bound. The liar's other parts were 16 to 2,764 times over theirs, and it was named at 155 s.
+
+The known issues have this twice: an owner can spoil a part within the bound, and a shard's owner can save other weights than it serves.
+The simulator sets a liar's own forks aside for three other attacks, but not for `wreck`, whose noise it expects holders to refuse. We left it that strict.
+
+## 55000553: false alarms, and then a doubted one
+
+A node whose clocks all stood still learns of it when a peer's timestamp jumps. It believes four such alarms in five minutes at once, and
+[further ones only after 3 s](bug-false-sleep.md). We replayed the seed with a log line for each timestamp and each listing, and the same history digest.
+
+| time | host 2 |
+| --- | --- |
+| 8.9 to 13.8 | It sleeps with its clocks frozen, and rightly believes the first alarm. |
+| 9.1 to 24.6 | What hosts 0, 6 and 8 send is lost. |
+| 25.0 to 25.6 | It believes **three false alarms**, one from each of them. |
+| 71.2 to 87.5 | It sleeps again. Four hosts die at 73.7 s. |
+| 87.5 | It doubts the fifth alarm, and lists the dead host 1 with 25.5 s of its lease left. |
+| 89.0 | Host 3 reads that listing, and passes it on. |
+| 91.1 | It believes the alarm, and drops its records. The probes list the dead until 112 s. |
+
+**The false alarms.** After a sleep, a node takes its next message from each peer as a new reading of that peer's clock. Host 0's had been held up for
+about 11 s, and the one behind it was stamped 4.4 s later, which looked like a jump.
+`known_bug_messages_held_up_by_a_partition_raise_no_false_alarm_after_a_sleep` forces this. With a call every 4 s, its story raised a false alarm on 16 runs of 16 at round trips
+of 100 and 400 ms, and on none without the sleep. It raised none with a call every second, or at 1,000 ms, and we didn't find out why.
+
+**The doubted one.** While an alarm is in doubt, the DHT still vouches for its leases. We had counted that wait's cost as 4 s, but a lease that is copied in
+that time lives for up to 26 s. `known_bug_a_fifth_sleep_does_not_lengthen_a_lease` forces this. Its assertion holds after no earlier sleep or one, and fails after four.
+
+The probes use `Client::listed`, by which calls are routed, so calls go to a dead host and fail. By our reading `lookup` is not misled, since it asks each host itself.
+
+Neither fix has been tried: a new reading could be checked by a round trip, and a server could vouch for nothing while it doubts an alarm. The second would give a liar a way to mute a server.
+
+## 55000274: a restart that waits for an absent witness
+
+Seven of 12 members are killed at 83.5 s and return between 105 and 128 s. Host 6, a witness, is cut off from 90 s for 13 minutes.
+While a witness is absent, a restart waits until the third youngest has run for 61 s. That one started at 119.5 s, so the wait ended at 180.5 s.
+The councils restarted at 189.7, 190.7 and 198.0 s, and the step of 110.9 s was saved at 199.4 s. Nothing was lost.
+
+This is `known_bug_work_is_saved_within_85_s_though_a_restart_misses_a_witness_that_has_gone`. The further 9 and 17 s fit the waits for an election and
+for an earlier candidate, which are 8 s each, but the log doesn't show them.
