@@ -3,12 +3,15 @@
 `lab sim --seeds 55000000..55002000` ran on a release build of `8daf1863`. No seed had been used before. The code was frozen, so
 nothing here is fixed, and no judge was changed.
 
-About 750 seeds had run when this was written.
+About 1,100 seeds had run when this was written.
 
 | seed | what failed | cause | kind |
 | --- | --- | --- | --- |
 | 55000275 | **Promise 2:** two versions of a shard each name two sets of weights. | Its hostile owner saved noise that was within the holders' bound. | known issue |
 | 55000553 | **Promise 5:** dead hosts were listed for 38 s. | A node that had slept doubted it for 3.6 s, and passed old records on. | **two new bugs** |
+| 55000792 | Saving stopped, with no loss. | Six members were left of ten, and a restart needs seven. | known issue |
+| 55000856 | One council stopped, with no loss. | Two of its three witnesses returned with old disks, where the bound is one. | the simulator's fault |
+| 55000780 | One council stayed stopped after `order give-up --all`. | The order was given through the hostile member. | the simulator's fault |
 | 55000274 | Work stayed unsaved for 88 s. | A restart waited a minute for one absent witness. | known issue |
 
 Times are seconds since training began, and hosts are numbered as in `hosts.json`.
@@ -50,6 +53,32 @@ that time lives for up to 26 s. `known_bug_a_fifth_sleep_does_not_lengthen_a_lea
 The probes use `Client::listed`, by which calls are routed, so calls go to a dead host and fail. By our reading `lookup` is not misled, since it asks each host itself.
 
 Neither fix has been tried: a new reading could be checked by a round trip, and a server could vouch for nothing while it doubts an alarm. The second would give a liar a way to mute a server.
+
+## 55000792: six left of ten
+
+Four of ten members die for good at 16 s. The list of witnesses keeps its floor of ten, and the six go on saving. In the sequel four of those restart together, so the council must restart.
+Replayed with a line for each canvass, it ends with ten witnesses, the four dead absent, and one more needed. A sequel allows no order, so the seed fails.
+
+This is `known_bug_six_members_that_are_left_of_eleven_restart_after_a_blackout`. It shows that four deaths of ten are enough, and that it takes no whole blackout.
+
+## 55000856: two old disks among three witnesses
+
+Two of six members are away for a quarter of an hour, and a liar is removed, which leaves council 1 with hosts 2, 3 and 4. Host 2 is killed at 911 s. The other two elect a leader, and
+begin to add host 5 again. At 917 s both are killed, and they return with disks that are a minute old.
+
+Host 5 has signed the mark of entry 265, and no candidate can get a state beyond 263. So the council waits for a log, as it should, and only `order give-up --all` would end that.
+Host 5 is the liar, but that mark is from the term in which host 3 led.
+
+The simulator means to stay within the design's bound, but lets two nodes forget however short the list is. Its organiser gives no order either, since nobody is gone.
+`known_bug_only_one_of_three_witnesses_is_made_to_forget` shows the first.
+
+## 55000780: an order given through the liar
+
+Four of 11 members are gone for good, and both councils get `order give-up --all`. The simulator gives it through the first running node that reports the outage. That is host 0, which has the attack `coup`.
+As the founder of a new generation it signs alone. Within a second it had certified itself for era 262,144 of council 0, and every member believed that. No replica of that council ran again.
+Council 1, which it doesn't attack, got its voters and owners back.
+
+The design [assumes](../docs/internals/custody.md#what-we-assume) that a founder that is the only voter doesn't lie. `known_bug_the_organiser_gives_no_council_to_a_liar` shows the simulator's choice.
 
 ## 55000274: a restart that waits for an absent witness
 

@@ -251,3 +251,17 @@ fn known_bug_no_stall_is_reported_while_routers_keep_the_last_members_apart() {
     let is_stall = |failure: &String| failure.contains("stayed unsaved");
     assert!(!outcome.failures.iter().any(is_stall), "a stall is reported: {outcome}");
 }
+
+/// The node that takes `give-up --all` founds the council anew and signs alone, so the design assumes that it is honest.
+#[test]
+#[should_panic(expected = "the liar founds the council")]
+fn known_bug_the_organiser_gives_no_council_to_a_liar() {
+    play(&[NINE_NODES], async |swarm| {
+        let liar = swarm.nodes()[0];
+        swarm.kill(&swarm.nodes()[4..], DiskLeft::Own);
+        swarm.turn(liar, Attack::Coup);
+        swarm.wait(90).await;
+        assert_eq!(swarm.restart_hopeless_councils(&CouncilGrowth::default()).await.len(), 1);
+        assert_ne!(swarm.leader(0).unwrap().0, liar, "the liar founds the council");
+    });
+}
