@@ -33,6 +33,18 @@ STAND_INS = {
     """,
     "pdh": "".join(f"int Pdh{name}(void) {{ return -1; }}" for name in COUNTERS),
 }
+# quinn-udp asks even an IPv4 socket whether it is only for IPv6. Windows answers, but Wine 8 passes on Linux's refusal.
+SOCKET_STAND_IN = """
+    #include <netinet/in.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    int getsockopt(int fd, int level, int name, void *value, socklen_t *size) {
+        int result = syscall(SYS_getsockopt, fd, level, name, value, size);
+        if (result == 0 || level != IPPROTO_IPV6 || name != IPV6_V6ONLY) return result;
+        *(int *)value = 1;
+        return 0;
+    }
+"""
 
 
 class Node:
@@ -75,6 +87,7 @@ def drill(archives: Path, nodes: list[Node]):
     for name, source in STAND_INS.items():
         compiler = ["x86_64-w64-mingw32-gcc", "-shared", "-x", "c", "-", "-o", windows.with_name(f"{name}.dll")]
         subprocess.run(compiler, input=source, text=True, check=True)
+    subprocess.run(["gcc", "-shared", "-x", "c", "-", "-o", "sockets.so"], input=SOCKET_STAND_IN, text=True, check=True)
     subprocess.run(["wine", windows, "--version"], check=True, stderr=subprocess.DEVNULL)
     init = [linux, "init", "run", "--data", TEXT, "--address", "127.0.0.1:17423"]
     subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
@@ -89,7 +102,7 @@ def drill(archives: Path, nodes: list[Node]):
     invite = Path("run/invite.txt").read_text().strip()
     for name in "second", "third":
         started([linux], name, invite)
-    node = started(["wine", windows], "windows-node", invite)
+    node = started(["env", f"LD_PRELOAD={Path.cwd()}/sockets.so", "wine", windows], "windows-node", invite)
     node.until("the Windows node trains", lambda status: status["totals"]["tokens"] > 0)
     node.until("it answers for its experts", lambda status: status["totals"]["answers"] > 0)
     time.sleep(20)
