@@ -28,10 +28,18 @@ The stand-in for 200 at K = 8, on three cores, with the whole `loom`'s links and
 The last two columns are tests in `back_off.rs`. The last row is the commit "Try one test of a queue, to begin backing off and to go on". It is the simplest, but after a loss TCP's queue
 stays short for longer than the node waits. Rates within 3% of each other are noise here.
 
+With twice as many toy nodes (K = 4, for 500 s) the old rule cost more, and its share of the time rose from 5% to about 10% through the run:
+
+| goes on at | time backed off | useful tokens/s a node | the same in each 100 s | `moved` calls |
+| --- | --- | --- | --- | --- |
+| 0.5 | 5.9% | 98.4 | 89, 114, 99, 100, 90 | 24,209 |
+| **0.9** | 1.5% | 104.7 | 90, 117, 104, 107, 107 | 11,080 |
+
 **The price.** In one of `measure household`'s four cases, a download from another device got 35% of the link, where it had 46%. In the other three its share is the same.
 
 ## What it doesn't show
 
 We had hoped that this was the whole `loom`'s decline: a spell gets harder to end as there are more acknowledgements to average, and the rate fell to about a third.
-But the old rule cost the stand-in only about 3%, and its rate didn't fall with time. Real nodes have more delay, from their processors, so it may cost them more. **The decline is still not explained.**
+The cost does grow with the swarm: 3% among 25 toy nodes, and 6% among 50, or 16% in their last 100 s. Real nodes have more delay too, from their processors. But that is far from two thirds, and a toy of 100 was too slow to finish.
+**The decline is still not explained,** and only another run of 200 real nodes can tell.
 [Needless moves](bug-needless-moves.md) are another candidate. At the end, 21 tokens/s is about what the controller's least share of the link gives, which is 8%.
