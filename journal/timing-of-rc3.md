@@ -1,10 +1,14 @@
 # The small scenarios, old code against new
 
 The speed work was aimed at the real size. What did it do to the small scenarios? We timed 1.0.0-rc.2 (`f9f28bba`: old) against
-the code of 1.0.0-rc.3 before its last fixes (new), on real processes.
+1.0.0-rc.3 (new), on real processes, before its last fixes and after.
 
-**Both aims are missed.** `thousand` was to make 1.5 times the useful tokens a second. It makes 0.83 times as many, learns
-more slowly still, and was void in all three new runs. `home`, `hot` and `hostile` were to be no slower. They make about as many tokens, but
+**Both aims are missed.** `thousand` was to make 1.5 times the useful tokens a second, and `home`, `hot` and `hostile` were to be no slower.
+[With the last fixes](#after-the-last-fixes), `thousand` makes 1.03 times the tokens and takes 1.29 times as long to reach a loss. `home` takes 1.14 times as long.
+
+## Before the last fixes
+
+`thousand` makes 0.83 times the tokens, learns more slowly still, and was void in all three new runs. `home`, `hot` and `hostile` make about as many tokens, but
 take 5 to 14% longer to reach a loss. No promise broke in any of the 24 runs.
 
 | median (range) of three | old | new | new over old |
@@ -131,7 +135,7 @@ physical ones for 3, 13 and 2 s (old) and 9, 30 and 7 s (new). Processor time in
 
 Only `home` had failovers to time.
 
-## What this leaves open
+## What those runs left open
 
 - **Why `thousand` is slower.** The new code starts faster, peaks before 40 s and falls back, while the old one keeps rising. It sends
   2.8 times the bytes for the DHT, and 19,000 of its calls end as `moved` in a calm run, against none. Both builds load the machine heavily,
@@ -188,3 +192,54 @@ We did not keep the histories, so neither finding is traced.
 
 - **The late calls** are probably of the fault that leaves 30 nodes a fiftieth of their 0.08 cores, which is beyond [the known limit](bug-sudden-starvation.md).
 - **The stalls** must have begun in the first 25 s, before the crowd came. One run of the new code with 40 nodes and a crowd of 20, on a busy machine, had no stall and no late call.
+
+## After the last fixes
+
+New is `8daf1863`, which has the fix of [the needless moves](bug-needless-moves.md). The method is the same, with a new seed and a shorter `home`.
+No promise broke and no part stalled. `hot` and `hostile` were not timed again.
+
+```sh
+run="target/release/hivemesh lab run --data /usr/share/dictd/gcide.dict.dz --seed 61873"
+$run scenarios/thousand.toml --out out/thousand --calm --set train_s=120
+$run scenarios/home.toml --out out/home --set train_s=80 --set faults.0.at_s=25 --set 'faults.0.restart_after_s=[25,40]'
+```
+
+| `thousand` | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **useful tokens/s** | 30,949 | 39,437 | 41,180 | 35,934 | 40,531 | 42,566 |
+| **time to 2.5,** s | 78 | 71 | 69 | 97 | 90 | 91 |
+| void, with this share of packets late | **1.5%** | no | no | **1.4%** | no | no |
+| saved loss at 20 s (new: 21) | 5.040 | 3.970 | 4.071 | 4.456 | 4.767 | 4.747 |
+| at 40 s | 3.326 | 3.054 | 3.050 | 3.416 | 3.320 | 3.319 |
+| at 60 s | 2.718 | 2.666 | 2.587 | 3.056 | 2.879 | 2.953 |
+| at 80 s | 2.475 | 2.355 | 2.384 | 2.656 | 2.590 | 2.614 |
+| at 100 s | 2.327 | 2.245 | 2.245 | 2.471 | 2.404 | 2.405 |
+| at 120 s | 2.237 | 2.166 | 2.160 | 2.362 | 2.328 | 2.319 |
+| a step, median s | 4.5 | 4.4 | 4.4 | 5.3 | 4.9 | 4.8 |
+| unsaved age, p99 s | 13.3 | 13.1 | 13.3 | 15.9 | 14.3 | 14.3 |
+| calls: `ok` | 3,955,986 | 4,691,827 | 4,876,336 | 3,065,389 | 3,599,920 | 3,672,370 |
+| `moved` | 80 | 0 | 0 | 2,419 | 1,319 | 1,658 |
+| `starved` | 133,089 | 28,238 | 34,635 | 92,557 | 37,096 | 15,594 |
+| `timeout` | 29,530 | 39,871 | 39,057 | 16,832 | 21,698 | 18,975 |
+| MB sent for the DHT | 243 | 239 | 239 | 362 | 311 | 306 |
+| for custody | 230 | 234 | 234 | 313 | 331 | 340 |
+| processor time, s | 4,983 | 5,067 | 5,093 | 5,263 | 5,383 | 5,107 |
+| the cores' wait for physical ones, in a turn of both, s | **261** | 20 | 6 | **95** | 5 | 2 |
+
+The gain in tokens, 1.03 times by the medians, is within the old runs' spread. The two void runs came in the turns when the machine was short of physical cores.
+Against the runs before the fixes, `moved` fell from 19,000 to 1,700, and the DHT's bytes from 2.8 times the old code's to 1.3 times.
+Those runs had another seed and machine, and no fix was timed alone here.
+
+| `home`, none void | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **time to 2.1,** s | 60 | 63 | 61 | 67 | 70 | 71 |
+| useful tokens/s | 79,496 | 79,800 | 79,059 | 78,709 | 77,514 | 78,012 |
+| saved loss at 20 s | 2.600 | 2.571 | 2.584 | 2.661 | 2.761 | 2.762 |
+| at 40 s | 2.236 | 2.236 | 2.231 | 2.262 | 2.270 | 2.263 |
+| at 60 s | 2.101 | 2.110 | 2.104 | 2.123 | 2.135 | 2.136 |
+| at 80 s | 2.040 | 2.049 | 2.046 | 2.059 | 2.066 | 2.073 |
+| failover, p99 s | 12.7 | 14.1 | 13.4 | 13.9 | 13.8 | 13.7 |
+| unsaved age, p99 s | 13.0 | 13.4 | 12.6 | 15.2 | 15.5 | 16.3 |
+| processor time, s | 1,268 | 1,269 | 1,182 | 1,305 | 1,270 | 1,252 |
+
+In both scenarios the builds now make about as many tokens, so a token of the new one teaches less. We still haven't told the architecture's share of that from the swarm's.
