@@ -180,6 +180,7 @@ are new unless marked "again".
 | `30348f0` | 2,024, from 981000 | 6, which fail on `c892159` too |
 | `41bb574` | 2,008, from 992000 | 6 |
 | `e1f0513`, the release | 512, from 995000 | 1 |
+| `8daf1863`, 1.0.0-rc.3 | 2,000, from 55000000 | [9](two-thousand-seeds-of-rc3.md) |
 
 The batches of `d772998`, `dbfedce` and `bd03f75`, and those from `4b87818` to `4f64467`, were built from those changes
 before a rebase, so not from exactly those commits.

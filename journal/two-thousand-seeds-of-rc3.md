@@ -3,7 +3,8 @@
 `lab sim --seeds 55000000..55002000` ran on a release build of `8daf1863`. No seed had been used before. The code was frozen, so
 nothing here is fixed, and no judge was changed.
 
-About 1,100 seeds had run when this was written.
+**1,991 passed and 9 failed.** Each failure is traced below. None broke promise 1, 3 or 4.
+Of those that passed, 146 were let off: 84 met a known issue with a liar, 64 needed the organiser to give up a part or a council whose members had gone for good, and two of those did both.
 
 | seed | what failed | cause | kind |
 | --- | --- | --- | --- |
@@ -11,8 +12,8 @@ About 1,100 seeds had run when this was written.
 | 55000553 | **Promise 5:** dead hosts were listed for 38 s. | A node that had slept doubted it for 3.6 s, and passed old records on. | **two new bugs** |
 | 55000792 | Saving stopped, with no loss. | Six members were left of ten, and a restart needs seven. | known issue |
 | 55000856 | One council stopped, with no loss. | Two of its three witnesses returned with old disks, where the bound is one. | the simulator's fault |
-| 55000780 | One council stayed stopped after `order give-up --all`. | The order was given through the hostile member. | the simulator's fault |
-| 55000274 | Work stayed unsaved for 88 s. | A restart waited a minute for one absent witness. | known issue |
+| 55000780, 55001211 | One council stayed stopped after `order give-up --all`. | The order was given through the hostile member. | the simulator's fault |
+| 55000274, 55001185, 55001626 | Work stayed unsaved for over 85 s. | A restart waited a minute for an absent witness. | known issue |
 
 Times are seconds since training began, and hosts are numbered as in `hosts.json`.
 
@@ -21,8 +22,9 @@ Times are seconds since training began, and hosts are numbered as in `hosts.json
 Host 0, the founder, has the attack `wreck` from 4.3 s. It serves true weights, and saves noise of 30 times their size under the same version.
 Both forked versions of `trunk.9` are in its epochs. The second was confirmed as saved at 157 s, and the heir went on from it. No honest owner forked.
 
-That shard is the head's bias, which begins at zero and has a high learning rate. Both times it was only two steps old, so 30 times its size was
-still 0.78 and 0.87 of the holders' bound. The liar's other parts were 16 to 2,764 times over theirs, and it was named at 155 s.
+By its place and size that shard is the head's bias, which begins at zero and has a high learning rate. Both times it was only two steps old, so 30 times its size was
+still 0.78 and 0.87 of the holders' bound. The liar's saves of other parts went up to 2,764 times as far as theirs allowed, and it was named at 155 s.
+The saved model ended at 8.38 bits per byte, which is worse than guessing. We didn't find out how much of that the noise caused.
 
 The known issues have this twice: an owner can spoil a part within the bound, and a shard's owner can save other weights than it serves.
 The simulator sets a liar's own forks aside for three other attacks, but not for `wreck`, whose noise it expects holders to refuse. We left it that strict.
@@ -76,7 +78,7 @@ The simulator means to stay within the design's bound, but lets two nodes forget
 
 Four of 11 members are gone for good, and both councils get `order give-up --all`. The simulator gives it through the first running node that reports the outage. That is host 0, which has the attack `coup`.
 As the founder of a new generation it signs alone. Within a second it had certified itself for era 262,144 of council 0, and every member believed that. No replica of that council ran again.
-Council 1, which it doesn't attack, got its voters and owners back.
+Council 1, which it doesn't attack, got its voters and owners back. In 55001211 the same attack took the same era, in one council of three.
 
 The design [assumes](../docs/internals/custody.md#what-we-assume) that a founder that is the only voter doesn't lie. `known_bug_the_organiser_gives_no_council_to_a_liar` shows the simulator's choice.
 
@@ -86,5 +88,7 @@ Seven of 12 members are killed at 83.5 s and return between 105 and 128 s. Host 
 While a witness is absent, a restart waits until the third youngest has run for 61 s. That one started at 119.5 s, so the wait ended at 180.5 s.
 The councils restarted at 189.7, 190.7 and 198.0 s, and the step of 110.9 s was saved at 199.4 s. Nothing was lost.
 
-This is `known_bug_work_is_saved_within_85_s_though_a_restart_misses_a_witness_that_has_gone`. The further 9 and 17 s fit the waits for an election and
-for an earlier candidate, which are 8 s each, but the log doesn't show them.
+This is `known_bug_work_is_saved_within_85_s_though_a_restart_misses_a_witness_that_has_gone`. Two more seeds met it in their sequels. In 55001185 two witnesses of ten were dead and five
+restarted, and in 55001626 one was dead and seven restarted. Both times the councils restarted 79 s later.
+
+**Not traced:** the 9 to 18 s that followed the minute. They fit the waits for an election and for an earlier candidate, which are 8 s each, but we didn't log those.
