@@ -2,7 +2,14 @@
 
 **The question.** Do real processes of the final code, `8daf1863`, keep [the promises](../check/PROMISES.md)? The check's author wrote none of that code.
 
-**So far** no run has lost a confirmed save of which its story left a copy, or given a wrong answer. The runs that are not listed are still under way.
+**The answer.** No run lost a confirmed save of which its story had left a copy. No version had two sets of weights, and no honest owner took a gradient twice. Every story and drill was played on the final code.
+
+| | runs | held | the others |
+| --- | --- | --- | --- |
+| 45 stories | 46 | 37 | One is a new bug: [a newcomer waits for an absent shard](#a-newcomer-waits-for-an-absent-shard). Three are known issues of late joins. In five, the cause is the story's own fault or setting. |
+| 32 drills | 34 | 32 | `patient` is a known issue, and `beside` can't hold across wire versions. |
+
+The earlier code also showed [a dip in the count of tokens](#the-count-of-tokens-dips-after-a-blackout) and [an owner's lost steps](#an-owner-that-slept-trains-in-vain). Nothing since has aimed at either.
 
 ## How
 
@@ -62,9 +69,18 @@ Each story had two or three cores that no other story used. But the machine was 
 | 520058 | `capped --trainers 4 --nodes 12` | **broke** [P23 once](#a-join-as-a-limit-is-set), of 504. All four limits held. |
 | 520059 | `small_router --nodes 13` | held |
 
-**Drills that held:** `imported_plug` (410026), `lone_founder` (520002), `full_disk` (520003), `failing_sync` (520004), `large_owner` (520005), `pulled_plug` (520006), `cut_off_export` (520007), `upgrade --older f9f28bba` (520008), `upgrade --older ba5fea5` (520009), `second_founding` (520010), `imported_plug` (520062), `mixes` (520065), `snapshot_share` (520068), `finishes` (520069), `invites` (520070), `gathering` (520071), `cut_off_init` (520072), `folders` (520073), `page` (520074), `other_versions --older f9f28bba` (520075), `false_text` (520077), `forgeries` (520078), `limits` (520079), `gradients` (520080), `loads` (520082).
+**Drills that held:** `imported_plug` (410026), `lone_founder` (520002), `full_disk` (520003), `failing_sync` (520004), `large_owner` (520005), `pulled_plug` (520006), `cut_off_export` (520007), `upgrade --older f9f28bba` (520008), `upgrade --older ba5fea5` (520009), `second_founding` (520010), `imported_plug` (520062), `diverges` (520064), `mixes` (520065), `short_run` (520066), `thinning` (520067), `snapshot_share` (520068), `finishes` (520069), `invites` (520070), `gathering` (520071), `cut_off_init` (520072), `folders` (520073), `page` (520074), `other_versions --older f9f28bba` (520075), `false_text` (520077), `forgeries` (520078), `limits` (520079), `gradients` (520080), `outvoted` (520081), `loads` (520082), `liars` (520084), `lone_accuser` (520086), `greed` (520087).
 
 - `beside --older f9f28bba` (520076) **failed,** as it must: 1.0.0-rc.2 has another wire version, and was refused with that reason, as P59 says.
+- `patient` (520085) **broke** P65, a known issue. The saved model went from 2.6 to 2,485 bits a byte.
+
+**The earlier bugs' reproductions.** All 50 ran, and 47 passed as they are. The other three were changed in a copy, by one line each.
+
+| reproduction | why it failed | the copy |
+| --- | --- | --- |
+| A lone founder restarts | It waits, as P72 says. | Gives `order recover`, and passed. |
+| The count with waiting experts | Its formula is the older architecture's. | Sets `architecture=hivemesh`, and passed. |
+| A full disk in the background | It watches for 30 minutes, and its runner stops it after 25. The node was still running. | The runner allows 2,000 s. It had not ended when this was written. |
 
 ## Earlier, on `29506178`
 
@@ -124,11 +140,32 @@ In `forgetful` (410029), all four holders of three parts were among the seven st
 ### Joins to a collapsed uplink
 
 In `overlaps` (520042), three leaders' uplinks fell in turn to 240 kbit/s for 35 s. Of the joins to their experts, 16 took 11 to 21 s, and 8 had no answer when they were given up after 20 s.
-This is [a known issue](bug-late-joins-and-floods.md#an-uplink-that-collapses), but worse than the 16 s that had been seen.
+This is [a known issue](bug-late-joins-and-floods.md#an-uplink-that-collapses), but worse than the 16 s that had been seen. With that seed the earlier code had 16 late joins, one of them unanswered. One run each can't tell whether it has got worse.
 
 ### A `leave` before the node had started
 
 In `sigkill` (520033), the story restarted a node, and told it to leave within 10 ms. The command said that no node was running, and failed. The story kept that folder, and nothing was lost. It should wait for the node, and is unchanged.
+
+### Starved nodes
+
+In `busiest` (520054), owners at the lowest priority shared a core with four busy programs. Twelve joins to them took 11 to 20 s, and 21 had no answer. With one busy program none was late.
+In `starved` (520053), three joins were late with three such programs, and 15 with eight. Both are a known issue. With eight, two calls of a starved caller took 3.2 and 3.5 s, of which its thread stood still for 1.5 and 2.3 s. That is [a limit](../docs/reference/limits.md#calls).
+
+### A join as a limit is set
+
+In `capped` (520058), an owner was given a monthly cap of 80 MB, which it had nearly used. It began to hand over, and rested within 5 s, at 77 MB and before it had finished.
+The guide allows that, but the judge doesn't. Its parts moved as after a crash. One that we traced lost six unsaved steps, and a join to it took 12.4 s.
+
+### A member that garbles
+
+In `garbled` (520052), every broken case is on the liar's own parts. It answered "taken" to one stale ticket that it had taken before, probably by replaying an old reply. It was then named, and its nine parts went on from their last saves,
+10 or 11 steps back. One join during that took 13.8 s. No honest member's part broke a promise. Neither of two snapshots that were ordered meanwhile was complete in the 40 s that the story gives them, which no rule judges.
+
+### A founder that dies at once
+
+In 520051 the founder died for good 3 s after the others had started, as the only voter, before any save and with the only copy of 25 of the text's 26 pieces. Nothing had been called safe, and the wait is [a limit](../docs/reference/limits.md#saving-waits).
+`give-up --all` founded the council anew, and said to give the order again for parts that wait. The story gives it once, so all 76 waited to the end, and nothing could be called or exported.
+The run says nothing about saves, and the second order was not tried.
 
 ## Changes to the check
 
@@ -139,10 +176,10 @@ In `sigkill` (520033), the story restarted a node, and told it to leave within 1
   Undoing it would have brought the wrong rule back, so "Judge P32 even when the order ends early" closes the gap instead.
 
 **`imported_plug`** was out of date, and failed twice with seed 410026. It restarted a lone founder without the `order recover` that P72 requires. With that order, it waited for the founder to host a part,
-which a link of 1 Mbps is no longer given. It now gives the order, and lets any member host. Its power cuts, its limits and its demands on the weights are the same.
+which a link of 1 Mbps is no longer given. It now gives the order, and lets any member host. Its power cuts, its limits and its demands on the weights are the same. On the final code it held, with that seed and a new one.
 
 Someone who didn't write those three changes read them, and found them as strict. The judge's note that a story has erased a save now also appears once the part has gone on. That changes no verdict.
 
 ## Not checked
 
- No story has IPv6, symmetric NAT, several councils, full-size parts, a graphics card or nodes that back off. The list marks the promises that nothing judges, among them the new P95, on who relays.
+Each story had one setting, and `founder_early` two. So `garbled` never had the leader lie, `split` never gave up, and `mix` drew only its default kinds. No story has IPv6, symmetric NAT, several councils, full-size parts, a graphics card or nodes that back off. The list marks the promises that nothing judges, among them the new P95, on who relays.
