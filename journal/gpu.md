@@ -1,8 +1,8 @@
 # The trunk and the experts on a graphics card
 
 **Decision.** Every download can train on a card, through `wgpu` on Vulkan and shaders of our own, in 32-bit floats. The driver
-runs in a child process. [The guide](../docs/guides/graphics-cards.md) says how it behaves. **We had no card for this work. Its speed on
-one is not measured, and the tile sizes are guesses.** Every figure here is from Mesa's software driver, on a machine that had
+runs in a child process. [The guide](../docs/guides/graphics-cards.md) says how it behaves. We had no card for this work, and
+[timed it on one later](on-a-real-card.md). Every figure here is from Mesa's software driver, on a machine that had
 two to three times more work than cores.
 
 The problem: a token cost 29 ms of processor, a quarter of it in the trunk, and [the first attempt](#the-first-attempt-with-burn) used
