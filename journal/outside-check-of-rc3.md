@@ -80,7 +80,7 @@ Each story had two or three cores that no other story used. But the machine was 
 | --- | --- | --- |
 | A lone founder restarts | It waits, as P72 says. | Gives `order recover`, and passed. |
 | The count with waiting experts | Its formula is the older architecture's. | Sets `architecture=hivemesh`, and passed. |
-| A full disk in the background | It watches for 30 minutes, and its runner stops it after 25. The node was still running. | The runner allows 2,000 s. It had not ended when this was written. |
+| A full disk in the background | It watches for 30 minutes, and its runner stops it after 25. The node was still running. | The runner allows 2,000 s, and it passed. |
 
 ## Earlier, on `29506178`
 
