@@ -143,7 +143,7 @@ Only `home` had failovers to time.
 - **How much is the architecture.** The run to make next is the new code with `--set model.architecture=hivemesh`.
 - **In four runs of `hostile`, two of each build, the saved loss did not move in the last 20 s,** and work stayed unsaved about twice as long.
   The coup at 55 s may have held saves up. We did not keep the histories, so we can't say, nor whether every suspect was a liar.
-- `deep` and `full-size` were not timed again. Their latest figures are those of [the second batch](speed-second-batch.md).
+- `deep` was not timed again. Its latest figures are those of [the second batch](speed-second-batch.md).
 
 ## `modest` and `routers`
 
@@ -243,3 +243,28 @@ Those runs had another seed and machine, and no fix was timed alone here.
 | processor time, s | 1,268 | 1,269 | 1,182 | 1,305 | 1,270 | 1,252 |
 
 In both scenarios the builds now make about as many tokens, so a token of the new one teaches less. We still haven't told the architecture's share of that from the swarm's.
+
+### `full-size`
+
+The builds are the same. The command is [the second batch's](speed-second-batch.md#method) with `--seed 73519`, and the loss to reach is again the old code's median at the end.
+**By the medians, the new code makes 1.48 times the tokens and reaches that loss 1.11 times as soon. The aim of 1.5 is missed, and one new run did not reach it at all.**
+The second batch measured 1.19 on another seed; three runs can't tell the two apart. No run was void, broke a promise or stalled a part.
+
+| | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **time to 2.4476,** s | over 120 | 115 | 120 | 109 | 107 | over 120 |
+| time to 2.75, s | 79 | 71 | 69 | 67 | 68 | 69 |
+| useful tokens/s | 4,564 | 5,328 | 4,952 | 7,338 | 7,317 | 6,753 |
+| saved loss at 20 s | 4.6784 | 4.6250 | 4.7609 | 4.3755 | 4.5796 | 4.4061 |
+| at 40 s | 3.5142 | 3.3067 | 3.3544 | 3.3827 | 3.2341 | 3.2572 |
+| at 60 s | 3.0465 | 2.8719 | 2.8673 | 2.8238 | 2.8322 | 2.8029 |
+| at 80 s | 2.7411 | 2.6398 | 2.6179 | 2.6005 | 2.6177 | 2.6798 |
+| at 100 s | 2.5625 | 2.5172 | 2.5138 | 2.4764 | 2.4799 | 2.5570 |
+| at 120 s | 2.4847 | 2.4254 | 2.4476 | 2.4090 | 2.3922 | 2.4540 |
+| a node's cores, median | 1.32 | 1.35 | 1.47 | 1.48 | 1.47 | 1.48 |
+| a node's memory, most MB | 870 | 956 | 906 | 962 | 1,017 | 976 |
+| unsaved age, p99 s | 38 | 40 | 41 | 30 | 29 | 29 |
+| calls: `timeout` | 1,180 | 1,080 | 1,124 | 1,941 | 2,216 | 1,366 |
+| the cores' wait for physical ones, s | 83 | 1 | 45 | 3 | 1 | 25 |
+
+Two old runs waited longer for cores than any new one, which favours the new code. In the second pair neither waited, and the gains were 1.37 times in tokens and 1.07 in time.
