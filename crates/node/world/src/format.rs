@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 /// The newest version of any format. A format that changes takes the next number, and so raises this.
 /// A folder is marked with it too, which keeps an older build away from files that it would not understand.
 /// Version 2 changed no layout, but councils' logs and orders have new kinds of entry.
-pub const DISK_VERSION: u16 = 3;
+pub const DISK_VERSION: u16 = 4;
 
 /// No first line is longer.
 const HEADER_BYTES_MAX: usize = 64;
