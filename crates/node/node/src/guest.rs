@@ -32,7 +32,7 @@ pub struct Guest {
     pub client: Client,
     pub archive: Archive,
     pub(crate) orders: Arc<OrderGossip>,
-    curve: Option<Arc<ScoreGossip>>,
+    pub(crate) curve: Option<Arc<ScoreGossip>>,
     _following_orders: Arc<Task>,
     finding_untrained: Arc<OnceLock<Task>>,
 }

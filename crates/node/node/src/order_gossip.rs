@@ -46,17 +46,21 @@ pub(crate) const ORDER_SET_BYTES_MAX: usize = hivemesh_run::ORDERS_MAX * 120;
 /// Earlier versions have the same layout, and only lack some kinds of order.
 const FILE: StateFile<Vec<SignedOrder>> = StateFile {
     name: "orders",
-    format: Format::new("orders", 3).reading_older(|_, body| postcard::from_bytes(body).ok()),
+    format: Format::new("orders", 4).reading_older(|_, body| postcard::from_bytes(body).ok()),
 };
 
-/// The manifests that a stopped node's orders name. Their signatures are not checked again.
+/// A stopped node's orders. Their signatures are not checked again.
+pub(crate) async fn stored_orders(disk: &dyn Disk) -> Vec<SignedOrder> {
+    FILE.format.decode(&disk.read(FILE.name).await.ok().flatten().unwrap_or_default()).unwrap_or_default()
+}
+
+/// The manifests that those name.
 pub async fn stored_manifests(disk: &dyn Disk) -> Vec<Digest> {
-    let file = disk.read(FILE.name).await.ok().flatten().unwrap_or_default();
     let named = |signed: SignedOrder| match signed.order() {
         Order::AddData(manifest) | Order::KeepData(manifest) => Some(manifest),
         _ => None,
     };
-    FILE.format.decode(&file).unwrap_or_default().into_iter().filter_map(named).collect()
+    stored_orders(disk).await.into_iter().filter_map(named).collect()
 }
 
 /// The caller's digest. The reply is the peer's whole set, if it differs.

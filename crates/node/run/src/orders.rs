@@ -68,6 +68,9 @@ pub enum Order {
     Finish(Finish),
     /// Shown to every volunteer until the next. An empty one shows nothing.
     Message(Notice),
+    /// Says where the first rollback with a number above `after` goes back to: a snapshot, and the last rollback before
+    /// that was taken, if the snapshot names it. All are kept, since the model's ancestry is read from them.
+    NoteOrigin { after: u64, snapshot: SnapshotId, side: Option<u64> },
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -97,6 +100,7 @@ enum Subject {
     Mix,
     MixNote(u8),
     Message,
+    Origin(u64),
 }
 
 impl Order {
@@ -115,6 +119,7 @@ impl Order {
             Self::Start => Subject::Start,
             Self::Mix(_) => Subject::Mix,
             Self::NoteMix(note) => Subject::MixNote(note.slot),
+            Self::NoteOrigin { after, .. } => Subject::Origin(after),
         }
     }
 }
@@ -147,6 +152,10 @@ impl SignedOrder {
 
     pub fn order(&self) -> Order {
         self.order
+    }
+
+    pub fn stamp(&self) -> u64 {
+        self.stamp
     }
 
     /// By the organiser's calendar.
@@ -356,6 +365,11 @@ impl OrderSet {
     /// When the last rollback was ordered, by the organiser's calendar.
     pub fn rolled_back_unix_s(&self) -> Option<u64> {
         Some(self.newest.get(&Subject::Rollback)?.unix_s())
+    }
+
+    /// Each `NoteOrigin`, oldest first.
+    pub fn origins(&self) -> impl Iterator<Item = Order> {
+        self.newest.range(Subject::Origin(0)..=Subject::Origin(u64::MAX)).map(|(_, signed)| signed.order)
     }
 
     pub fn signed_rollback(&self) -> Option<&SignedOrder> {
