@@ -45,6 +45,9 @@ pub trait PartHost: Send + Sync + 'static {
     /// callers. It comes before any lease. The host records `Event::Own`.
     fn entitle(&self, part: PartId, ownership_certificate: OwnershipCertificate);
 
+    /// The last rollback that the part has been through in this epoch. It may come before `install`, and again later.
+    fn note_rollback(&self, _: PartId, _epoch: Version, _number: u64) {}
+
     /// Whether any caller has said, since the last `entitle`, that it refuses that certificate. It may be lying.
     fn is_certificate_refused(&self, _: PartId) -> bool {
         false

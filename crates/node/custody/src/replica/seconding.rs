@@ -208,6 +208,7 @@ impl Replica {
                 && summaries.iter().zip(catalog.entries()).all(|(summary, manifest)| {
                     (summary.id, summary.hash, summary.rate_scale.to_bits())
                         == (manifest.header.id, manifest.hash, manifest.header.rate_scale_bits)
+                        && summary.stamps == manifest.header.stamps
                         && summary.parts as usize <= manifest.parts()
                 })
                 && located.iter().all(is_in_it)

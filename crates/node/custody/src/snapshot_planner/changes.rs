@@ -72,22 +72,24 @@ impl Planner {
             |record: &PartRecord| record.saved.is_none() && record.owner.is_none() && !record.in_census;
         let begin = |id| {
             let ordered = view.retention.is_ordered(id);
-            let unsaved = records.iter().filter(|(_, record)| is_unsaved(record)).map(|(&part, _)| part);
+            let unsaved = records
+                .iter()
+                .filter(|&(&part, record)| is_unsaved(record) && !self.awaits_rollback(view, part, record))
+                .map(|(&part, _)| part);
             let rate_scale_bits = view.orders.rate_scale.to_bits();
             ((ordered || has_saved) && !awaits_saves(id)).then(|| Change::Begin {
-                header: Header { id, rate_scale_bits, unsaved: unsaved.collect() },
+                header: Header { id, rate_scale_bits, unsaved: unsaved.collect(), stamps: view.stamps() },
                 ordered,
             })
         };
         view.due().into_iter().filter_map(begin).collect()
     }
 
-    /// Whether the part is about to be rolled back, and so holds what the organiser has thrown away.
+    /// Whether the part has yet to be rolled back, and so holds what the organiser has thrown away. One that stays at its
+    /// initial weights is the same on both sides.
     pub(super) fn awaits_rollback(&self, view: &View<'_>, part: PartId, record: &PartRecord) -> bool {
-        let due = view.orders.rollback.filter(|rollback| record.rollback < rollback.number);
-        due.is_some_and(|rollback| {
-            !view.knows_members() || self.target(view, rollback, part, record).is_some()
-        })
+        let target = || self.target(view, view.orders.rollback?, part, record);
+        record.rollback < view.side() && !(record.saved.is_none() && target() == Some(Target::Initial))
     }
 
     /// `None` if the part has gone back already, or can't yet.

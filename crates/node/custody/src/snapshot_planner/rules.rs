@@ -3,7 +3,7 @@
 
 use crate::snapshots::{
     DATE_SLACK_S, Elsewhere, Header, Manifest, ManifestId, Retention, SNAPSHOTS_MAX, SnapshotId,
-    SnapshotOrders, TAKING_S, Tier,
+    SnapshotOrders, Stamps, TAKING_S, Tier,
 };
 use crate::state_machine::catalog::{Entry, PLACES};
 use crate::state_machine::{Catalog, CouncilState};
@@ -28,6 +28,16 @@ impl<'a> Rules<'a> {
 
     pub fn council(&self) -> u16 {
         self.council_state.authority.chain.scope.council
+    }
+
+    /// The number of the last rollback, by this node's orders or by the catalog.
+    pub fn side(&self) -> u64 {
+        self.orders.rollback_number().max(self.catalog().order.as_ref().map_or(0, |kept| kept.number))
+    }
+
+    /// Those of a snapshot that begins now.
+    pub fn stamps(&self) -> Option<Stamps> {
+        Some(Stamps { rollback: self.side(), mix: self.orders.mix_stamp })
     }
 
     fn age_s(&self, id: SnapshotId) -> u64 {
@@ -62,12 +72,20 @@ impl<'a> Rules<'a> {
                 || (has_lived(self.retention.keep_s(id)) && self.retention.tiers.iter().all(has_served)))
     }
 
-    /// Whether it is from when the model was last at its best or before, and no later such one is full in every council.
+    /// Whether the model that was last at its best came from it, and no later such one is full in every council.
     fn may_be_best(&self, id: SnapshotId, elsewhere: Option<&Elsewhere>) -> bool {
-        let is_in_time = |id: SnapshotId| Some(id.0) <= self.orders.best_until_s;
+        let is_in_time = |one: &Entry| {
+            let at_s = one.header.id.0;
+            Some(at_s) <= self.orders.best_until_s && self.orders.best_ancestry.includes(one.side(), at_s)
+        };
         let is_full =
             |one: &Entry| self.is_full(one) && elsewhere.is_none_or(|all| all.full.contains(&one.header.id));
-        is_in_time(id) && !self.later(id).any(|later| is_in_time(later.header.id) && is_full(later))
+        // Of one that is yet to be inherited, only the date is known.
+        let may_be_in_time = match self.catalog().snapshots.contains_key(&id) {
+            true => self.catalog().entries_of(id).any(is_in_time),
+            false => Some(id.0) <= self.orders.best_until_s,
+        };
+        may_be_in_time && !self.later(id).any(|later| is_in_time(later) && is_full(later))
     }
 
     /// The best snapshot stays until there is a better one.
@@ -100,9 +118,12 @@ impl<'a> Rules<'a> {
         self.orders.last == Some(id) && self.now_s < id.0.saturating_add(LAST_SAVES_AWAITED_S)
     }
 
-    /// Whether it still takes saves. Later ones would be of another time than its other parts.
+    /// Whether it still takes saves. Later ones would be of another time than its other parts, or of another side.
     pub fn is_taking(&self, entry: &Entry) -> bool {
-        entry.hash.is_none() && self.age_s(entry.header.id) < TAKING_S && !self.is_full(entry)
+        entry.hash.is_none()
+            && entry.side().unwrap_or(0) >= self.side()
+            && self.age_s(entry.header.id) < TAKING_S
+            && !self.is_full(entry)
     }
 
     /// The manifests that are open, and take nothing more.
@@ -194,6 +215,7 @@ impl<'a> Rules<'a> {
 
     pub fn may_begin(&self, header: &Header, ordered: bool) -> bool {
         header.rate_scale_bits == self.orders.rate_scale.to_bits()
+            && header.stamps == self.stamps()
             && ordered == self.retention.is_ordered(header.id)
             && self.due().contains(&header.id)
     }
@@ -236,7 +258,7 @@ mod tests {
                 Change::Expire(id)
             };
             let begin = |id| Change::Begin {
-                header: Header { id, rate_scale_bits: 0, unsaved: Default::default() },
+                header: Header { id, rate_scale_bits: 0, unsaved: Default::default(), stamps: None },
                 ordered: retention.is_ordered(id),
             };
             for change in Vec::from_iter(expired.map(expire).chain(rules.due().into_iter().map(begin))) {

@@ -55,6 +55,11 @@ impl Manifest {
         ReceiptEntry { digest, serial: 0, base: None, elapsed_s: None }
     }
 
+    /// The last rollback that its parts have been through. `None` if an earlier release began it.
+    pub fn side(&self) -> Option<u64> {
+        Some(self.header.stamps?.rollback)
+    }
+
     pub fn item(&self, part: PartId) -> Option<Item> {
         Some(Item { id: self.header.id, part, label: *self.labels.get(&part)? })
     }

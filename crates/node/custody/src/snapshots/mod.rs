@@ -6,7 +6,9 @@
 //! and their manifests in a `snapshot_store` until the run file's `retention` and its council both let them go.
 //! No step rests on the leader's word: another replica checks it by the same `rules`.
 
+mod ancestry;
 mod change;
+mod header;
 mod manifest;
 mod name;
 mod retention;
@@ -17,7 +19,9 @@ use std::fmt;
 use hivemesh_ids::{PartId, PeerId};
 use serde::{Deserialize, Serialize};
 
+pub use ancestry::{Ancestry, Origin};
 pub use change::{Change, KeptOrder, Target, statement};
+pub use header::{Header, Stamps};
 pub use manifest::{Manifest, ManifestId, Seal, Sealed};
 pub use name::{Manifests, NameError, SnapshotName};
 pub use retention::{Retention, RetentionError, Tier};
@@ -57,14 +61,26 @@ pub struct SnapshotOrders {
     pub last: Option<SnapshotId>,
     /// When the held-out loss was last at its best, in Unix seconds.
     pub best_until_s: Option<u64>,
+    /// That of the model which was then scored.
+    pub best_ancestry: Ancestry,
     pub rollback: Option<Rollback>,
     /// The factor on the learning rate, which a snapshot records.
     pub rate_scale: f32,
+    /// That of the last order of a mix, which a snapshot records too.
+    pub mix_stamp: u64,
 }
 
 impl Default for SnapshotOrders {
     fn default() -> Self {
-        Self { snapshot: None, last: None, best_until_s: None, rollback: None, rate_scale: 1.0 }
+        Self {
+            snapshot: None,
+            last: None,
+            best_until_s: None,
+            best_ancestry: Ancestry::default(),
+            rollback: None,
+            rate_scale: 1.0,
+            mix_stamp: 0,
+        }
     }
 }
 
@@ -96,16 +112,6 @@ impl Rollback {
     pub(crate) fn hash_for(&self, council: u16) -> Option<u64> {
         self.manifests.map(|manifests| manifests.of(council))
     }
-}
-
-/// What a manifest has beside its checkpoints.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Header {
-    pub id: SnapshotId,
-    /// The `f32` as bits, so that headers can be compared for equality.
-    pub rate_scale_bits: u32,
-    /// The council's parts that had neither a save nor an owner, and so were at their initial weights.
-    pub unsaved: Vec<PartId>,
 }
 
 /// One part of one snapshot.

@@ -7,7 +7,7 @@ use hivemesh_net::{Contact, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Copies, Label};
-use crate::snapshots::{Change, Item, ManifestId, Seal, Sealed, SnapshotId};
+use crate::snapshots::{Change, Item, ManifestId, Seal, Sealed, SnapshotId, Stamps};
 
 /// Anyone to anyone: the date by your calendar, in Unix seconds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -81,6 +81,7 @@ pub struct Summary {
     /// That of its manifest. `None` while it is being taken, and no part counts until then.
     pub hash: Option<u64>,
     pub rate_scale: f32,
+    pub stamps: Option<Stamps>,
     /// The parts that can be had now.
     pub parts: u32,
     /// The fewest running holders that any of those has.

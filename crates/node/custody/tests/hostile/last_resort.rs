@@ -263,7 +263,14 @@ fn a_leader_cannot_pass_off_its_own_weights_as_a_snapshot_that_an_honest_leader_
             std::future::ready(Some(Listed {
                 since_s,
                 now_s: id.0,
-                summaries: vec![Summary { id, hash, rate_scale: 10.0, parts: 28, copies: 5 }],
+                summaries: vec![Summary {
+                    id,
+                    hash,
+                    rate_scale: 10.0,
+                    stamps: Some(Default::default()),
+                    parts: 28,
+                    copies: 5,
+                }],
                 located: located.clone(),
                 contacts: Vec::new(),
                 rolled_back: Vec::new(),
@@ -285,7 +292,12 @@ fn a_leader_cannot_pass_off_its_own_weights_as_a_snapshot_that_an_honest_leader_
 async fn forge_snapshot(swarm: &Swarm, id: SnapshotId) -> usize {
     let (liar, usurper) = usurp(swarm).await;
     let forgeries = serve_forgeries(swarm, liar);
-    let header = Header { id, rate_scale_bits: 10f32.to_bits(), unsaved: Vec::new() };
+    let header = Header {
+        id,
+        rate_scale_bits: 10f32.to_bits(),
+        unsaved: Vec::new(),
+        stamps: Some(Default::default()),
+    };
     let items = Vec::from_iter(forgeries.values().map(|one| Item { id, part: one.part, label: one.label }));
     let begin = Change::Begin { header, ordered: swarm.config.retention.is_ordered(id) };
     let changes = [begin].into_iter().chain(items.iter().copied().map(Change::Enter));

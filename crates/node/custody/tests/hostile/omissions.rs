@@ -156,7 +156,12 @@ fn forget_all_but_the_first_leaders_copies(has_liar: bool) {
         if has_liar {
             let holder = |node| swarm.life(node).custody.member().holder.clone();
             let liar = swarm.up().into_iter().max_by_key(|&node| holder(node).snapshots.items().len());
-            let header = Header { id, rate_scale_bits: 1f32.to_bits(), unsaved: Vec::new() };
+            let header = Header {
+                id,
+                rate_scale_bits: 1f32.to_bits(),
+                unsaved: Vec::new(),
+                stamps: Some(Default::default()),
+            };
             claim_to_hold(
                 &swarm,
                 liar.unwrap(),

@@ -22,7 +22,12 @@ use crate::wire::{DiskInventory, Keep, List, Proposal, RaftCall, RaftCallReply, 
 use crate::{ArchiveError, SnapshotId, Tier};
 
 fn header(id: SnapshotId, rate_scale: f32) -> Header {
-    Header { id, rate_scale_bits: rate_scale.to_bits(), unsaved: Vec::new() }
+    Header {
+        id,
+        rate_scale_bits: rate_scale.to_bits(),
+        unsaved: Vec::new(),
+        stamps: Some(Default::default()),
+    }
 }
 
 fn now_s(swarm: &Swarm) -> u64 {

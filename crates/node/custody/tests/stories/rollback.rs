@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hivemesh_custody::{PartState, Rollback, SnapshotId};
+use hivemesh_custody::{ArchiveError, PartState, Rollback, SnapshotId};
 use hivemesh_ids::PartId;
 use hivemesh_testbed::{Testbed, run};
 
@@ -235,6 +235,52 @@ fn a_council_that_hears_of_it_late_goes_back_then_and_the_other_does_not_again()
         swarm.spread_orders();
         swarm.all_go_back(1, 20).await;
         swarm.save_all(30).await;
+    });
+}
+
+#[test]
+fn a_snapshot_that_waits_for_a_part_takes_nothing_that_a_rollback_restores() {
+    run(169, async |bed| {
+        let (mut swarm, snapshot) = ruined(bed, 24).await;
+        swarm.rest().await;
+        let voters = swarm.voters();
+        let seats = |part: &PartId| swarm.holders(*part).iter().filter(|one| voters.contains(one)).count();
+        let part = swarm.parts().min_by_key(seats).unwrap();
+        let holders = swarm.holders(part);
+        swarm.kill(&holders);
+        swarm.wait(30).await;
+        let waiting = swarm.order_snapshot().await;
+        swarm.wait(30).await;
+        assert_eq!(swarm.snapshots().await.get(waiting).unwrap().name, None);
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm.all_go_back(1, 60).await;
+        swarm.wait(30).await;
+        assert!(!swarm.snapshots().await.get(waiting).unwrap().is_complete());
+        assert!(matches!(swarm.try_reading(waiting.into()).await, Err(ArchiveError::NotInSnapshot(_))));
+    });
+}
+
+#[test]
+fn a_snapshot_takes_no_part_that_has_yet_to_go_back() {
+    run(164, async |bed| {
+        let (mut swarm, snapshot) = ruined(bed, 24).await;
+        let (part, holders) = swarm.least_seated_snapshot_holders(snapshot.0);
+        holders.iter().for_each(|&holder| swarm.life(holder).custody.set_disk_limit(Some(0)));
+        swarm.wait(40).await;
+        swarm.kill(&holders);
+        swarm.wait(15).await;
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm.wait(40).await;
+        let waiting = swarm.order_snapshot().await;
+        swarm.wait(40).await;
+        assert_eq!(swarm.history(part).rollbacks, 0);
+        assert!(!swarm.snapshots().await.get(waiting).unwrap().is_complete());
+        for holder in holders {
+            swarm.restart(holder).await;
+        }
+        swarm.fill_snapshot(waiting, 90).await;
     });
 }
 

@@ -167,7 +167,7 @@ fn with_snapshot(id: SnapshotId) -> (CouncilState, Copies) {
     assert!(save(&mut council_state, ANN, (1, 5), 1, &[0, 1, 2]));
     let saved = council_state.records[&PART].saved.clone().unwrap();
     council_state.catalog = crate::codec::decode(&[0, 0]).unwrap();
-    let header = crate::snapshots::Header { id, rate_scale_bits: 0, unsaved: Vec::new() };
+    let header = crate::snapshots::Header { id, rate_scale_bits: 0, unsaved: Vec::new(), stamps: None };
     change(&mut council_state, Change::OpenV2 { now_s: 1 });
     change(&mut council_state, Change::Begin { header, ordered: true });
     change(&mut council_state, Change::Enter(crate::snapshots::Item { id, part: PART, label: saved.label }));

@@ -7,6 +7,7 @@ mod figures;
 mod gossip;
 mod scores;
 mod settling;
+mod steering;
 
 use hivemesh_run::Schedule;
 use serde::{Deserialize, Serialize};
