@@ -120,8 +120,7 @@ impl Manifest {
     pub fn add_volume(&mut self, source: usize, tokens: &[u8], storage: VolumeStorage) -> Vec<Piece> {
         let replicated = storage == VolumeStorage::Replicated;
         let passage_bytes = PASSAGE_TOKENS * usize::from(self.token_bytes);
-        let chunk_bytes = if tokens.len() < VOLUME_BYTES { CHUNK_BYTES_MIN } else { PIECE_BYTES_MAX };
-        let count = tokens.len().div_ceil(chunk_bytes);
+        let count = self.chunks_in((tokens.len() / usize::from(self.token_bytes)) as u32);
         let chunks = (0..count)
             .map(|chunk| Vec::from_iter(tokens.chunks(passage_bytes).skip(chunk).step_by(count)).concat());
         let path = if replicated { Digest::file_name } else { Digest::nested_name };
@@ -135,6 +134,12 @@ impl Manifest {
         let tokens = (tokens.len() / usize::from(self.token_bytes)) as u32;
         self.sources[source].volumes.push(Volume { tokens, chunks });
         pieces
+    }
+
+    /// How many chunks a volume of this many tokens has.
+    pub(crate) fn chunks_in(&self, tokens: u32) -> usize {
+        let bytes = tokens as usize * usize::from(self.token_bytes);
+        bytes.div_ceil(if bytes < VOLUME_BYTES { CHUNK_BYTES_MIN } else { PIECE_BYTES_MAX })
     }
 
     /// Returns the pieces that are to be stored.
@@ -193,11 +198,18 @@ impl Manifest {
 
     /// Whether two of its sources are made of the same pieces.
     pub fn is_same_text(&self, one: &Source, other: &Source) -> bool {
-        let pieces = |source: &Source| {
-            let replicated = source.replicated().flat_map(|range| &self.pieces[range.clone()]).copied();
-            Vec::from_iter(replicated.chain(source.mirrored().map(|(index, _)| index)))
-        };
-        pieces(one) == pieces(other)
+        self.pieces_of(one) == self.pieces_of(other)
+    }
+
+    /// How many of the first sources are the same text in both.
+    pub(crate) fn sources_shared_with(&self, other: &Self) -> usize {
+        let pairs = self.sources.iter().zip(&other.sources);
+        pairs.take_while(|(own, others)| self.pieces_of(own) == other.pieces_of(others)).count()
+    }
+
+    fn pieces_of(&self, source: &Source) -> Vec<Digest> {
+        let replicated = source.replicated().flat_map(|range| &self.pieces[range.clone()]).copied();
+        replicated.chain(source.mirrored().map(|(index, _)| index)).collect()
     }
 
     /// The same, though one may be mirrored where the other is replicated.

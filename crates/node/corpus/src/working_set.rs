@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use hivemesh_world::Rng;
 use rand::Rng as _;
+use rand::distr::weighted::WeightedIndex;
 
 use crate::limits::{FRESH_PER_DRAWN, PASSAGE_TOKENS};
 use crate::{Digest, Tokens};
@@ -54,11 +55,13 @@ impl WorkingSet {
         self.chunks.truncate(WORKING_CHUNKS_MAX);
     }
 
+    /// Chunks of all sizes are loaded equally often, so each counts by its size here.
     pub fn draw(&mut self, rng: &mut Rng, sequences: usize, length: usize) -> Option<Vec<u32>> {
-        let last = self.chunks.len().checked_sub(1)?;
+        let sizes = self.chunks.iter().map(|chunk| chunk.tokens.count());
+        let chunks = WeightedIndex::new(sizes.map(|size| if size < length { 0 } else { size })).ok()?;
         let mut tokens = Vec::with_capacity(sequences * length);
         for _ in 0..sequences {
-            let chunk = &self.chunks[rng.random_range(0..=last)];
+            let chunk = &self.chunks[rng.sample(&chunks)];
             tokens.extend(chunk.draw(rng, length)?);
         }
         self.credit = self.credit.saturating_sub(tokens.len() as u64);

@@ -25,6 +25,11 @@ impl Mixture {
         self.sets.iter().map(WorkingSet::len).sum()
     }
 
+    /// Other text may take the places of the rest.
+    pub fn keep_first(&mut self, sources: usize) {
+        self.sets.truncate(sources);
+    }
+
     fn set(&mut self, source: usize) -> &mut WorkingSet {
         self.sets.resize_with(self.sets.len().max(source + 1), WorkingSet::default);
         &mut self.sets[source]
@@ -71,8 +76,9 @@ impl StoreInner {
     /// Any of the source's chunks is as likely as another, as long as they can all be had.
     async fn next_chunk(&self, corpus: &Corpus, source: usize) -> Option<(Digest, Bytes)> {
         let listed = &corpus.manifest.sources[source];
-        let is_mirrored =
-            self.net.world().rng().random_range(0..listed.tokens().max(1)) < listed.mirrored_tokens();
+        let mirrored: usize = listed.mirrored().map(|(_, tokens)| corpus.manifest.chunks_in(tokens)).sum();
+        let all = mirrored + listed.replicated().map(|chunks| chunks.len()).sum::<usize>();
+        let is_mirrored = self.net.world().rng().random_range(0..all.max(1) as u64) < mirrored as u64;
         if is_mirrored && let Some(chunk) = self.next_mirrored(&corpus.manifest, source).await {
             return Some(chunk);
         }

@@ -210,7 +210,8 @@ impl StoreInner {
 
     fn choose_volume(&self, manifest: &Manifest, source: usize) -> Option<Digest> {
         let volumes: Vec<_> = manifest.sources.get(source)?.mirrored().collect();
-        Some(volumes.choose_weighted(&mut self.net.world().rng(), |&(_, tokens)| u64::from(tokens)).ok()?.0)
+        let chunks = |&(_, tokens): &(Digest, u32)| manifest.chunks_in(tokens);
+        Some(volumes.choose_weighted(&mut self.net.world().rng(), chunks).ok()?.0)
     }
 
     async fn borrow(&self, manifest: &Manifest, source: usize) -> Option<FetchedChunk> {
