@@ -14,7 +14,7 @@ once (`corpus/src/store/leave.rs`). Steps that could not be saved are counted an
 holders that have reported, and keeps every member that has copies during a search.
 
 **Tests.** The five cases in `stories/durability.rs`, which failed before; `stories/leaving.rs`; the three `holders_...`
-tests in `corpus/tests/sharing.rs`; `the_last_members_are_told_by_pause_and_by_leave_to_keep_their_folders`.
+tests in `corpus/tests/sharing/`; `the_last_members_are_told_by_pause_and_by_leave_to_keep_their_folders`.
 
 **On real processes.** Of five that left in turn, the last three were told to keep their folders, and all 541 parts were
 exported from those. The drill in which the text's holders leave through the page lost no piece.

@@ -61,6 +61,25 @@ pub struct Machine {
     pub is_trial: bool,
 }
 
+/// In place of a computer's own number.
+const UNTOLD: u32 = u32::MAX;
+
+impl Machine {
+    /// `kind` is the same for all nodes on a computer, and for computers that are much alike. `own` tells those apart,
+    /// unless the node's container hides it.
+    pub fn id_of(kind: u32, own: Option<u32>) -> u64 {
+        u64::from(kind) << 32 | u64::from(own.unwrap_or(UNTOLD))
+    }
+
+    pub fn may_be_same(one: u64, other: u64) -> bool {
+        one == other || one >> 32 == other >> 32 && (is_untold(one) || is_untold(other))
+    }
+}
+
+fn is_untold(machine: u64) -> bool {
+    machine as u32 == UNTOLD
+}
+
 pub(crate) struct Availability {
     peers: BTreeMap<PeerId, Sampled>,
     machine: Option<u64>,
@@ -89,12 +108,17 @@ impl Availability {
     /// Nodes on one computer have one disk between them, so only the fullest counts, and none beside the organiser.
     fn find_replicas(&mut self) {
         let mut peers = Vec::from_iter(self.peers.values_mut());
-        peers.sort_by_cached_key(|peer| (!peer.bitfield.is_organiser, Reverse(peer.bitfield.len())));
-        let mut counted = BTreeSet::new();
+        peers.sort_by_cached_key(|Sampled { bitfield, .. }| {
+            (!bitfield.is_organiser, bitfield.machine.is_some_and(is_untold), Reverse(bitfield.len()))
+        });
+        let mut counted = BTreeSet::from_iter(self.machine.filter(|_| !self.counts_own_machine));
         for Sampled { bitfield, is_replica, .. } in peers {
             let is_apart = |machine: u64| match self.machine == Some(machine) {
                 true => self.counts_own_machine,
-                false => counted.insert(machine),
+                false => {
+                    let mut alike = counted.range(machine >> 32 << 32..=machine | u64::from(UNTOLD));
+                    !alike.any(|&other| Machine::may_be_same(machine, other)) && counted.insert(machine)
+                }
             };
             let may_count = bitfield.stays() || bitfield.is_organiser;
             *is_replica = may_count && bitfield.machine.is_none_or(is_apart) && bitfield.stays();
@@ -115,7 +139,9 @@ impl Availability {
     /// may be lying.
     pub fn lacks(&self, peer: PeerId, piece: usize) -> bool {
         self.peers.get(&peer).is_some_and(|Sampled { bitfield, .. }| {
-            let is_apart = self.counts_own_machine || bitfield.machine != self.machine;
+            let both = bitfield.machine.zip(self.machine);
+            let is_apart =
+                self.counts_own_machine || both.is_none_or(|(its, own)| !Machine::may_be_same(its, own));
             bitfield.stays() && is_apart && !bitfield.holds(piece)
         })
     }

@@ -86,3 +86,9 @@ impl<'de> Deserialize<'de> for Digest {
 pub fn is_piece(file_name: &str) -> bool {
     Digest::from_name(file_name, FILE_PREFIX).is_some()
 }
+
+/// Whether the path names a piece, and these are not its bytes.
+pub fn is_other_than_named(path: &str, bytes: &[u8]) -> bool {
+    let named = path.rsplit('/').next().and_then(|name| Digest::from_name(name, FILE_PREFIX));
+    named.is_some_and(|digest| digest != Digest::of(bytes))
+}

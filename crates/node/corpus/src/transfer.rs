@@ -1,10 +1,13 @@
 //! How pieces travel. Whatever arrives is checked against the hash that was asked for.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::{Either, select};
 use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Class, Net, Purpose, Rpc};
@@ -14,10 +17,13 @@ use serde::{Deserialize, Serialize};
 use crate::Digest;
 use crate::availability::Bitfield;
 use crate::excerpt::Excerpt;
-use crate::limits::{PIECE_BYTES_MAX, PIECES_MAX, RETRY_EVERY};
+use crate::limits::{ASK_TIMEOUT, PIECE_BYTES_MAX, PIECES_MAX, RETRY_EVERY};
 
 /// Chunks yield the link to calls, so this is far more than their size needs.
 pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// A mirror spares volunteers' uplinks, but one that is silent must keep nobody from asking them.
+const MIRRORS_HEAD_START: Duration = Duration::from_secs(1);
+const ASKS_AT_ONCE: usize = 32;
 
 /// A place outside the swarm that has the corpus, such as the run file's URLs.
 #[async_trait]
@@ -74,6 +80,19 @@ impl Rpc for AskFirstCopy {
     const PURPOSE: Purpose = Purpose::Saves;
     const BYTES_MAX: usize = 32;
     const REPLY_BYTES_MAX: usize = AskPiece::REPLY_BYTES_MAX;
+}
+
+/// Asks whether the peer has no such piece on its disk. There is no answer if it is too busy to look, or can't.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskWhetherLacking(pub Digest);
+
+impl Rpc for AskWhetherLacking {
+    type Reply = Option<bool>;
+    const METHOD: u8 = 237;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Saves;
+    const BYTES_MAX: usize = 32;
+    const REPLY_BYTES_MAX: usize = 8;
 }
 
 /// The most pieces in one [`AskProof`].
@@ -163,16 +182,27 @@ pub(crate) async fn from_mirror(
     mirror?.fetch(&path(&digest)).await.filter(|piece| Digest::of(piece) == digest)
 }
 
-/// Fetches a replicated piece whose holders are unknown. It asks the mirror, and then every peer in turn.
+/// Fetches a replicated piece whose holders are unknown. It asks the mirror, and soon also every peer in turn.
 pub(crate) async fn search_for_piece(
     net: &Net,
     dht: &Dht,
     mirror: Option<&dyn Mirror>,
     digest: Digest,
 ) -> Option<Bytes> {
-    if let Some(piece) = from_mirror(mirror, digest, Digest::file_name).await {
-        return Some(piece);
+    let mut mirrored = pin!(from_mirror(mirror, digest, Digest::file_name));
+    let shared = pin!(from_any_peer(net, dht, digest));
+    match net.world().within(MIRRORS_HEAD_START, &mut mirrored).await {
+        Some(Some(piece)) => Some(piece),
+        Some(None) => shared.await,
+        None => match select(mirrored, shared).await {
+            Either::Left((Some(piece), _)) | Either::Right((Some(piece), _)) => Some(piece),
+            Either::Left((None, shared)) => shared.await,
+            Either::Right((None, mirrored)) => mirrored.await,
+        },
     }
+}
+
+async fn from_any_peer(net: &Net, dht: &Dht, digest: Digest) -> Option<Bytes> {
     let mut peers = dht.peers();
     peers.shuffle(&mut net.world().rng());
     peers.sort_by_key(|&peer| !net.is_connected(peer));
@@ -194,8 +224,21 @@ pub async fn fetch_piece(net: &Net, dht: &Dht, mirror: Option<&dyn Mirror>, dige
     }
 }
 
+/// Whether every member in touch says now that it lacks the piece. A search that fails shows nothing of the kind.
+pub async fn is_lacked_by_all(net: &Net, dht: &Dht, digest: Digest) -> bool {
+    let ask = |peer| async move {
+        (peer, net.call(peer, &AskWhetherLacking(digest), net.world().now() + ASK_TIMEOUT).await)
+    };
+    let members = BTreeSet::from_iter(dht.peers().into_iter().chain(dht.members()));
+    let mut answers: Vec<_> =
+        futures::stream::iter(members).map(ask).buffer_unordered(ASKS_AT_ONCE).collect().await;
+    answers.retain(|(peer, answer)| answer.is_ok() || net.is_connected(*peer) && !net.is_silent(*peer));
+    !answers.is_empty() && answers.iter().all(|(_, answer)| matches!(answer, Ok(Some(true))))
+}
+
 #[test]
 fn golden() {
+    hivemesh_testbed::golden::call::<AskWhetherLacking>();
     hivemesh_testbed::golden::call::<AskBitfield>();
     hivemesh_testbed::golden::call::<AskToTakeOver>();
     hivemesh_testbed::golden::call::<AskPiece>();

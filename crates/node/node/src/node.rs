@@ -270,7 +270,7 @@ impl Node {
         }
         self.0.corpus.iter().for_each(|corpus| corpus.set_mix(self.0.orders.read(OrderSet::mix)));
         if let (Some(corpus), Some(manifest)) = (&self.0.corpus, self.0.orders.read(OrderSet::manifest)) {
-            corpus.set_earlier_manifest(self.0.orders.read(OrderSet::earlier_manifest));
+            corpus.set_earlier_manifests(self.0.orders.read(OrderSet::earlier_manifests));
             corpus.set_manifest(manifest);
         }
         if let Some(trainer) = &self.0.trainer {
@@ -496,10 +496,17 @@ fn start_corpus_store(net: &Net, dht: &Dht, run: &RunFile, config: &NodeConfig) 
         disk_bytes_max: config.allowance.corpus_disk_bytes(),
     };
     let store = CorpusStore::start(net.clone(), dht.clone(), corpus);
-    let addresses = config.invite.addresses();
-    let is_trial = !addresses.is_empty() && addresses.iter().all(|address| address.ip().is_loopback());
+    let is_trial = is_trial(&config.invite);
     config.machine.into_iter().for_each(|id| store.set_machine(Machine { id, is_trial }));
     Some(Arc::new(store))
+}
+
+/// Whether the invite leads only to this computer. Its own name leads here from others too, whatever its list of hosts says.
+fn is_trial(invite: &Invite) -> bool {
+    let addresses = invite.addresses();
+    invite.host_names().iter().all(|host| host.name == "localhost")
+        && !addresses.is_empty()
+        && addresses.iter().all(|address| address.ip().is_loopback())
 }
 
 fn custody_config(
@@ -528,4 +535,15 @@ fn custody_config(
         parts_max: None,
         room_bytes: Some(room.parts_bytes),
     }
+}
+
+#[test]
+fn a_host_name_that_this_computer_takes_for_loopback_makes_no_trial() {
+    let resolved = hivemesh_run::Organiser::from_seed([1; 32]).invite([([127, 0, 1, 1], 7423).into()]);
+    let named =
+        |name: &str| resolved.with_host_names([hivemesh_run::HostName { name: name.into(), port: 7423 }]);
+    assert_eq!(
+        [&resolved, &named("localhost"), &named("loom.example.org")].map(is_trial),
+        [true, true, false]
+    );
 }

@@ -99,6 +99,8 @@ pub(crate) struct Checked {
     pub is_unwritten: bool,
     /// How many other members it has known, in touch or not, up to [`MET_MAX`]. Zero only if it is sure to be alone.
     pub others: u8,
+    /// That count includes a council's list of its witnesses.
+    pub has_list: bool,
 }
 
 impl Rpc for CheckOrder {
@@ -204,21 +206,25 @@ impl OrderGossip {
                 if order.is_some() {
                     _ = gossip.awaits_write.subscribe().wait_for(|awaits| !awaits).await;
                 }
+                let (others, has_list) = gossip.count_others();
                 Checked {
                     stands,
+                    has_list,
                     is_unwritten: gossip.has_write_failed.load(Ordering::Relaxed),
-                    others: gossip.count_others().max(remembered).min(MET_MAX) as u8,
+                    others: others.max(remembered).min(MET_MAX) as u8,
                 }
             }
         });
     }
 
-    /// Having met nobody doesn't show that a node is alone, since its disk may be empty or an old copy.
-    fn count_others(&self) -> usize {
+    /// Having met nobody doesn't show that a node is alone, since its disk may be empty or an old copy. Also returns
+    /// whether a council's list is among what it counted.
+    fn count_others(&self) -> (usize, bool) {
         let status = self.custody.get().map(Custody::status).unwrap_or_default();
         let may_have_forgotten = status.replicas.is_empty() || status.awaits_confirmation;
+        let has_list = status.replicas.iter().any(|one| one.votes || !one.witnesses.is_empty());
         let on_record = status.replicas.into_iter().flat_map(|one| [one.voters, one.witnesses]).flatten();
-        self.note_met(on_record).max(usize::from(may_have_forgotten))
+        (self.note_met(on_record).max(usize::from(may_have_forgotten)), has_list)
     }
 
     /// Adds these and the DHT's members, and returns how many there are now. One that has fallen silent counts too: it may

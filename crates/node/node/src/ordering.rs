@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
-use hivemesh_run::{ORDERS_MAX, Order, Organiser, Replacement, SignedOrder};
+use hivemesh_run::{ORDERS_MAX, Order, OrderSet, Organiser, Replacement, SignedOrder};
 use rand::Rng as _;
 
 use crate::issuers::{ListIssuers, MEMBERS_NAMED, Met};
@@ -75,10 +75,11 @@ impl Guest {
     }
 
     /// Whether the members in touch are the run, and not a few that are cut off together. They are if they are most of
-    /// those that they have known. A swarm may also have shrunk, and then a council that can commit shows it.
+    /// those that they have known, and one has a council's list. The others forget whom they knew when they restart.
+    /// A swarm may also have shrunk, and then a council that can commit shows it.
     pub async fn reaches_the_run(&self) -> bool {
         let most_answer = async {
-            let (mut answered, mut known) = (BTreeSet::new(), 0);
+            let (mut answered, mut known, mut is_on_record) = (BTreeSet::new(), 0, false);
             loop {
                 let unasked =
                     self.orders.likeliest_peers().into_iter().filter(|peer| !answered.contains(peer));
@@ -88,8 +89,9 @@ impl Guest {
                     let Some((peer, checked)) = answer else { continue };
                     answered.insert(peer);
                     known = known.max(usize::from(checked.others).min(MET_MAX) + 1);
+                    is_on_record |= checked.has_list;
                     // One that has just come knows few, so the first answer can't decide.
-                    if 2 * answered.len() > known && answered.len() >= known.min(WITNESSES) {
+                    if is_on_record && 2 * answered.len() > known && answered.len() >= known.min(WITNESSES) {
                         return;
                     }
                 }
@@ -124,6 +126,18 @@ impl Guest {
     /// How many members the order stands with, even if they are cut off. Zero for any other failure.
     pub async fn give(&self, organiser: &Organiser, order: Order) -> usize {
         self.hand_out(organiser, order).await.unwrap_or(0)
+    }
+
+    /// Under earlier releases, an issuer's ban erased the order that kept its invites good after a replacement of the
+    /// key. If that is missing, this signs it, to go out with the next order, and returns true.
+    pub fn keep_invites_of(&self, organiser: &Organiser, issuer: PeerId) -> bool {
+        let policy = self.orders.read(OrderSet::membership);
+        let is_missing =
+            policy.invite_only && !policy.replacements.is_empty() && !policy.admitted.contains(&issuer);
+        if is_missing {
+            self.orders.merge(vec![organiser.order(Order::Admit(issuer), 0)]);
+        }
+        is_missing
     }
 
     /// From now on this guest talks to banned members too. A thief may have banned them all.

@@ -9,6 +9,8 @@ use hivemesh_corpus::Mix;
 use hivemesh_custody::SnapshotId;
 use serde::{Deserialize, Serialize};
 
+use crate::Order;
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MixNote {
     /// It takes the place of an earlier note in the same slot. There are five times as many as a swarm has snapshots.
@@ -68,6 +70,24 @@ impl MixHistory {
         next.notes.into_values().filter(|note| self.notes.get(&note.slot) != Some(note)).collect()
     }
 
+    /// The order as it stands once only the first `sources` are left. A mix that has none of them gives way to the last
+    /// on record that has, or else to their first weights.
+    pub(crate) fn within(&self, sources: usize, order: Order) -> Order {
+        let date = |note: &&MixNote| match note.of {
+            Taken::Snapshot(SnapshotId(unix_s)) | Taken::Before(unix_s) => unix_s,
+        };
+        let has_text = |mix: Mix| mix.left_out().filter(|&source| source < sources).count() < sources;
+        let last = self.notes.values().filter(|note| has_text(note.mix)).max_by_key(date);
+        let narrowed = |mix| if has_text(mix) { mix } else { last.map(|note| note.mix).unwrap_or_default() };
+        match order {
+            Order::Mix(mix) => Order::Mix(narrowed(mix).of_first(sources)),
+            Order::NoteMix(note) => {
+                Order::NoteMix(MixNote { mix: narrowed(note.mix).of_first(sources), ..note })
+            }
+            other => other,
+        }
+    }
+
     fn note_of(&self, id: SnapshotId) -> Option<&MixNote> {
         self.notes.values().find(|note| note.of == Taken::Snapshot(id))
     }
@@ -99,7 +119,7 @@ mod tests {
     use hivemesh_corpus::{Manifest, Source};
 
     use super::*;
-    use crate::{Order, OrderSet, Organiser};
+    use crate::{OrderSet, Organiser};
 
     fn manifest() -> Manifest {
         let mut manifest = Manifest::new(1);

@@ -4,9 +4,10 @@
 //! sequence to the same result, so orders can spread by gossip, and the organiser needn't know the earlier ones to
 //! give another.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hivemesh_corpus::{Digest, Mix};
+use hivemesh_corpus::{Digest, Mix, SOURCES_MAX};
 use hivemesh_custody::{Manifests, Rollback, SnapshotId, SnapshotOrders};
 use hivemesh_ids::PeerId;
 use hivemesh_net::{AccessPolicy, Identity, Signature, verify};
@@ -24,6 +25,12 @@ const DOMAIN: &str = "hivemesh order";
 /// A stamp has a time in milliseconds in these low bits, and the number of the key that signed it above them. So a
 /// new key's orders outrank whatever a stolen key has ordered.
 const TIME_BITS: u32 = 48;
+
+/// The stamp of the orders that a new key begins with. Any that is given later has a higher one.
+const WITH_THE_KEY: u64 = 0;
+
+/// A run has a manifest for each addition. This leaves room for as many again that were lost before they went out.
+const EARLIER_MANIFESTS_MAX: usize = 2 * SOURCES_MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
@@ -43,11 +50,12 @@ pub enum Order {
     Extend(u64),
     /// Ends the gathering, though there may not be room for every part yet.
     Start,
-    /// Undoes a ban. It also keeps an issuer's invites good, if a replaced key signed them, or all of a replaced key's.
+    /// Two orders have this form, and the signed stamp tells them apart. With a stamp of zero, it keeps good the invites
+    /// of an issuer that a replaced key certified, or all of a replaced key's. With any other, it only undoes a ban.
     Admit(PeerId),
     /// Only the run file's recovery key can give this order.
     ReplaceKey(Replacement),
-    /// Names the manifest that the last `AddData` adds to. Nodes keep to that one until the new one has reached them.
+    /// Names a manifest that an `AddData` adds to. All stand, and a node keeps to the latest that has reached it.
     KeepData(Digest),
     /// A `Snapshot` as 1.0.0-rc.2 gave it. The numbers mean nothing now, but its signature covers them.
     SnapshotAfter(SnapshotId, [u32; 32]),
@@ -96,7 +104,8 @@ enum Subject {
     Length,
     Start,
     Peer(PeerId),
-    EarlierData,
+    Invites(PeerId),
+    EarlierData(Digest),
     Mix,
     MixNote(u8),
     Message,
@@ -104,16 +113,17 @@ enum Subject {
 }
 
 impl Order {
-    fn subject(&self) -> Subject {
+    fn subject(&self, stamp: u64) -> Subject {
         match *self {
             Self::Pause(_) => Subject::Pause,
             Self::ScaleRate(_) => Subject::Rate,
+            Self::Admit(issuer) if stamp == WITH_THE_KEY => Subject::Invites(issuer),
             Self::Ban(peer) | Self::Admit(peer) => Subject::Peer(peer),
             Self::ReplaceKey(replacement) => Subject::Key(replacement.number),
             Self::Snapshot(_) | Self::SnapshotAfter(..) => Subject::Snapshot,
             Self::Rollback { .. } | Self::RollbackTo { .. } => Subject::Rollback,
             Self::AddData(_) => Subject::Data,
-            Self::KeepData(_) => Subject::EarlierData,
+            Self::KeepData(manifest) => Subject::EarlierData(manifest),
             Self::Extend(_) | Self::Finish(_) => Subject::Length,
             Self::Message(_) => Subject::Message,
             Self::Start => Subject::Start,
@@ -130,8 +140,10 @@ pub struct Carry {
     /// Those whose invites stay good. With `None` all do, even those that the old key signs later.
     pub issuers: Option<Vec<PeerId>>,
     pub lift_bans: bool,
-    /// The corpus to go on with, if not the one that was last ordered.
-    pub manifest: Option<Digest>,
+    /// The corpus to go on with and its number of sources, if not the one that was last ordered.
+    pub manifest: Option<(Digest, usize)>,
+    /// Earlier manifests that no node may fall back on.
+    pub void_manifests: Vec<Digest>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -218,11 +230,15 @@ impl OrderSet {
     fn merge_each(&mut self, orders: Vec<SignedOrder>) -> Vec<Order> {
         let (mut news, (number, key)) = (Vec::new(), self.key());
         for signed in orders {
-            let subject = signed.order.subject();
+            let subject = signed.order.subject(signed.stamp);
             let wanted = match self.newest.get(&subject) {
                 Some(known) => known.rank() < signed.rank(),
                 // No number of bans may keep out another kind of order.
-                None => self.newest.len() < ORDERS_MAX || !matches!(subject, Subject::Peer(_)),
+                None => match subject {
+                    Subject::Peer(_) | Subject::Invites(_) => self.newest.len() < ORDERS_MAX,
+                    Subject::EarlierData(_) => self.newest.len() < ORDERS_MAX + EARLIER_MANIFESTS_MAX,
+                    _ => true,
+                },
             };
             if !wanted {
                 continue;
@@ -267,18 +283,33 @@ impl OrderSet {
     pub fn carried_over(&self, carry: &Carry) -> Option<Vec<(Order, u64)>> {
         // Only a run of personal invites asks who issued them.
         let issuers = carry.issuers.clone().unwrap_or_else(|| vec![self.key().1]);
-        let admissions = issuers.into_iter().filter(|_| self.invite_only).map(|id| (Order::Admit(id), 0));
+        let admissions =
+            issuers.into_iter().filter(|_| self.invite_only).map(|id| (Order::Admit(id), WITH_THE_KEY));
+        let (earlier, mixes) = (self.earlier_manifests(), self.mixes());
         let standing = self.newest.values().filter(|signed| match signed.order {
-            Order::ReplaceKey(_) | Order::KeepData(_) => false,
-            Order::Admit(_) => carry.issuers.is_none(),
+            Order::ReplaceKey(_) => false,
+            Order::KeepData(manifest) => {
+                earlier.contains(&manifest) && !carry.void_manifests.contains(&manifest)
+            }
+            Order::Admit(_) => signed.stamp == WITH_THE_KEY && carry.issuers.is_none(),
             Order::Ban(_) => !carry.lift_bans,
             _ => true,
         });
-        let text = carry.manifest.map(|manifest| (Order::AddData(manifest), 0));
+        let adapted = |order| carry.manifest.map_or(order, |(_, sources)| mixes.within(sources, order));
+        let text = carry.manifest.map(|(manifest, _)| (Order::AddData(manifest), WITH_THE_KEY));
         // Of two on one subject, the later here stands.
-        let orders = admissions.chain(standing.map(|signed| (signed.order, signed.stamp))).chain(text);
-        let orders: BTreeMap<_, _> = orders.map(|stamped| (stamped.0.subject(), stamped)).collect();
+        let orders =
+            admissions.chain(standing.map(|signed| (adapted(signed.order), signed.stamp))).chain(text);
+        let orders: BTreeMap<_, _> =
+            orders.map(|(order, stamp)| (order.subject(stamp), (order, stamp))).collect();
         (orders.len() + self.keys().count() < ORDERS_MAX).then(|| orders.into_values().collect())
+    }
+
+    /// The present key's orders whose stamps are `stamp` or higher.
+    pub fn given_since(&self, stamp: u64) -> Vec<(Order, u64)> {
+        let later =
+            self.newest.values().filter(|signed| signed.stamp >= stamp && signed.replacement().is_none());
+        later.map(|signed| (signed.order, signed.stamp)).collect()
     }
 
     /// Whether this set has the order, and nothing that overrides it.
@@ -290,18 +321,20 @@ impl OrderSet {
             Order::ReplaceKey(replacement) => self.replacement() != Some(replacement),
             _ => false,
         };
-        let known = self.newest.get(&signed.order.subject());
+        let known = self.newest.get(&signed.order.subject(signed.stamp));
         !is_overridden && known.is_some_and(|known| known.rank() == signed.rank())
     }
 
     pub fn membership(&self) -> AccessPolicy {
-        let orders = || self.newest.values().map(SignedOrder::order);
         let ban = |signed: &SignedOrder| match signed.order {
             Order::Ban(id) => Some((id, postcard::to_stdvec(signed).ok()?.into())),
             _ => None,
         };
-        let admitted: BTreeSet<_> =
-            orders().filter_map(|order| if let Order::Admit(id) = order { Some(id) } else { None }).collect();
+        let admitted: BTreeSet<_> = self
+            .newest
+            .keys()
+            .filter_map(|&at| if let Subject::Invites(id) = at { Some(id) } else { None })
+            .collect();
         let keys = [self.first_key].into_iter().chain(self.replacements().map(|one| one.key));
         let inviting = keys.filter(|key| *key == self.key().1 || admitted.contains(key));
         AccessPolicy {
@@ -332,7 +365,10 @@ impl OrderSet {
     /// A stamp that beats every order here, even if the organiser's calendar has gone back.
     pub fn next_stamp(&self, unix_ms: u64) -> u64 {
         let now = (u64::from(self.key().0) << TIME_BITS) + unix_ms % (1 << TIME_BITS);
-        self.newest.values().map(|signed| signed.stamp.saturating_add(1)).fold(now, u64::max)
+        self.newest
+            .values()
+            .map(|signed| signed.stamp.saturating_add(1))
+            .fold(now.max(WITH_THE_KEY + 1), u64::max)
     }
 
     pub fn paused(&self) -> bool {
@@ -434,12 +470,17 @@ impl OrderSet {
         MixHistory::new(self.mix(), notes)
     }
 
-    /// The manifest to use while the newest can't be had, if that is not the run file's.
-    pub fn earlier_manifest(&self) -> Option<Digest> {
-        match self.newest.get(&Subject::EarlierData)?.order {
-            Order::KeepData(manifest) => Some(manifest),
+    /// The manifests to fall back on while the newest can't be had, the latest first.
+    pub fn earlier_manifests(&self) -> Vec<Digest> {
+        let kept = self.newest.values().filter_map(|signed| match signed.order {
+            Order::KeepData(manifest) => Some((Reverse(signed.stamp), manifest)),
             _ => None,
-        }
+        });
+        BTreeSet::from_iter(kept)
+            .into_iter()
+            .take(EARLIER_MANIFESTS_MAX)
+            .map(|(_, manifest)| manifest)
+            .collect()
     }
 
     /// The run file's schedule, at the length that the organiser last ordered.
@@ -561,6 +602,28 @@ mod tests {
         let orders = carried(4100).unwrap();
         assert!(orders.len() == 4103 && orders.contains(&(Order::Ban(PeerId([5; 32])), 2)));
         assert_eq!(carried(ORDERS_MAX), None);
+    }
+
+    #[test]
+    fn every_manifest_that_was_added_to_stays_named_even_by_a_new_key() {
+        let [a, b, c, d] = [b"a", b"b", b"c", b"d"].map(|name| Digest::of(name));
+        let mut set = OrderSet::new(organiser().id());
+        for (base, added) in [(a, b), (b, c), (c, d)] {
+            for order in [Order::KeepData(base), Order::AddData(added)] {
+                set.merge([organiser().order(order, set.next_stamp(0))]);
+            }
+        }
+        assert_eq!((set.manifest(), set.earlier_manifests()), (Some(d), vec![c, b, a]));
+        assert_eq!(carried(&set, &Carry::default()).earlier_manifests(), [c, b, a]);
+        let dropped =
+            carried(&set, &Carry { manifest: Some((b, 2)), void_manifests: vec![c], ..Carry::default() });
+        assert_eq!((dropped.manifest(), dropped.earlier_manifests()), (Some(b), vec![b, a]));
+    }
+
+    fn carried(set: &OrderSet, carry: &Carry) -> OrderSet {
+        let (mut new, orders) = (OrderSet::new(organiser().id()), set.carried_over(carry).unwrap());
+        new.merge(orders.into_iter().map(|(order, stamp)| organiser().order(order, stamp)));
+        new
     }
 
     proptest! {

@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use hivemesh_corpus::Digest;
 use hivemesh_ids::{FoundingId, PeerId};
 use hivemesh_net::Identity;
 use hivemesh_node::Founding;
@@ -60,7 +61,8 @@ pub struct NextKeyFile {
     /// That of the replacement. A later attempt takes a higher one, so this one can never override it.
     pub number: u8,
     pub secret: Secret,
-    /// The signed orders that make it the key, and the members whom they shut out. With those, another command can finish it.
+    /// The signed orders that make it the key, the members whom they shut out, and the lowest stamp that a later order can
+    /// have. With those, another command can finish it.
     #[serde(default, with = "hex::serde")]
     pub replacement: Vec<u8>,
 }
@@ -134,6 +136,21 @@ impl OrganiserFolder {
         let (run, founding) = (self.run.clone(), FoundingState::Done);
         let key = OrganiserKeyFile { run, founding, ..OrganiserKeyFile::new(organiser, passphrase)? };
         files::write_json(&self.dir.join(KEY), &key)
+    }
+
+    /// Adds what `join --key` looks for, to a new folder or one that has only keys.
+    pub fn complete(&self, run: &RunFile, in_toml: &str) -> Result<()> {
+        if run.data.is_some() {
+            fs::create_dir_all(self.dir.join(CORPUS)).map_err(|error| files::unwritable(&self.dir, error))?;
+        }
+        if !self.dir.join(RUN_FILE).exists() {
+            files::replace(&self.dir.join(RUN_FILE), in_toml.as_bytes())?;
+        }
+        Ok(())
+    }
+
+    pub fn has_piece(&self, digest: Digest) -> bool {
+        self.dir.join(CORPUS).join(digest.file_name()).exists()
     }
 
     /// Nothing else uses the key until this is dropped.
@@ -258,7 +275,8 @@ impl OrganiserFolder {
 
     pub fn is_invite_only(&self) -> bool {
         let text = fs::read_to_string(self.dir.join(RUN_FILE)).unwrap_or_default();
-        RunFile::from_toml(&text).is_ok_and(|run| run.invite_only)
+        let has_invited = |_| self.issuers().is_ok_and(|issuers| !issuers.is_empty());
+        RunFile::from_toml(&text).map_or_else(has_invited, |run| run.invite_only)
     }
 
     pub fn may_found(&self, invite: &Invite, node: PeerId) -> Result<bool> {

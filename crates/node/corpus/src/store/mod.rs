@@ -8,6 +8,7 @@ mod audit;
 mod feeder;
 mod hearsay;
 mod leave;
+mod mirror_check;
 mod neighbours;
 mod overflow;
 mod proofs;
@@ -23,7 +24,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{Either, join3, join5, select};
+use futures::future::{Either, join4, join5, select};
 use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Net, Turns};
@@ -40,10 +41,11 @@ use crate::piece::FILE_PREFIX;
 use crate::seeding::Seeding;
 use crate::transfer::{
     self, AskBitfield, AskExcerpt, AskFirstCopy, AskMirroredChunk, AskPiece, AskProof, AskToKeep,
-    AskToTakeOver,
+    AskToTakeOver, AskWhetherLacking,
 };
 use crate::{Attachment, Batches, Digest, Manifest, Mirror, Mix, SourceShare, Token};
 use feeder::Mixture;
+use mirror_check::MirrorCheck;
 use neighbours::FirstCopies;
 use proofs::Proofs;
 use read_ahead::ReadAhead;
@@ -113,8 +115,10 @@ struct StoreInner {
     began: Instant,
     /// The newest manifest that the organiser has named, which need not be the one in use.
     ordered: Mutex<Digest>,
-    /// The one that the newest adds to, if the organiser has named it.
-    earlier: Mutex<Option<Digest>>,
+    /// Those that have been added to, the latest first.
+    earlier: Mutex<Vec<Digest>>,
+    /// The run file's.
+    first: Digest,
     machine: Mutex<Option<Machine>>,
     first_copies: Mutex<FirstCopies>,
     corpus: Mutex<Option<Arc<Corpus>>>,
@@ -130,6 +134,7 @@ struct Corpus {
     losses: Mutex<Losses>,
     replication: Mutex<Option<Replication>>,
     seeding: Mutex<Seeding>,
+    mirror_check: Mutex<MirrorCheck>,
     /// Pieces that replication is fetching, and from whom. Room is set aside for them.
     in_flight: Mutex<BTreeMap<usize, PeerId>>,
     /// Peers that have asked this node to keep a piece, and which piece.
@@ -159,6 +164,7 @@ impl CorpusStore {
             began: world.now(),
             ordered: Mutex::new(config.manifest),
             earlier: Mutex::default(),
+            first: config.manifest,
             machine: Mutex::default(),
             first_copies: Mutex::default(),
             corpus: Mutex::default(),
@@ -213,22 +219,32 @@ impl CorpusStore {
         net.serve::<AskToKeep, _, _>(move |from, plea| {
             std::future::ready(weak.upgrade().is_some_and(|inner| inner.agree_to_keep(from, plea)))
         });
-        Self { _tasks: world.spawn_owned(inner.clone().run(config.manifest)), inner }
+        let weak = Arc::downgrade(&inner);
+        net.serve::<AskWhetherLacking, _, _>(move |from, AskWhetherLacking(digest)| {
+            let inner = weak.upgrade();
+            async move {
+                let inner = inner?;
+                let on_disk =
+                    inner.reading.take(inner.net.member_behind(from), inner.cache.on_disk()).await??;
+                Some(!on_disk.contains(&digest) && !inner.holds(digest))
+            }
+        });
+        Self { _tasks: world.spawn_owned(inner.clone().run()), inner }
     }
 
     pub fn set_disk_limit(&self, bytes: u64) {
         *self.inner.disk_bytes_max.lock() = bytes;
     }
 
-    /// Moves to a manifest that has more sources. Training goes on with the old one until it has come.
+    /// Until it has come, training goes on with the run file's manifest, or one of [`Self::set_earlier_manifests`].
     pub fn set_manifest(&self, manifest: Digest) {
         *self.inner.ordered.lock() = manifest;
     }
 
-    /// The manifest to use until the newest has come. Otherwise a node that starts meanwhile would go back to the run
-    /// file's, and stop keeping the text that was added before.
-    pub fn set_earlier_manifest(&self, manifest: Option<Digest>) {
-        *self.inner.earlier.lock() = manifest;
+    /// The manifests to use until the newest has come, the latest first. Otherwise a node that starts meanwhile would go
+    /// back to the run file's, and stop keeping the text that was added before.
+    pub fn set_earlier_manifests(&self, manifests: Vec<Digest>) {
+        *self.inner.earlier.lock() = manifests;
     }
 
     /// It holds from the next sequence that is drawn.
@@ -306,15 +322,17 @@ impl CorpusStore {
 impl Batches for CorpusStore {
     fn draw(&self, rng: &mut Rng, sequences: usize, length: usize) -> Option<Vec<u32>> {
         let corpus = self.inner.corpus().filter(|corpus| !self.inner.is_seeding(corpus))?;
+        // A manifest that is no longer named has text that the organiser has dropped.
+        self.inner.named_manifests().contains(&corpus.digest).then_some(())?;
         self.inner.mixture.lock().draw(&corpus.manifest, rng, sequences, length)
     }
 }
 
 impl StoreInner {
-    async fn run(self: Arc<Self>, first: Digest) {
+    async fn run(self: Arc<Self>) {
         self.cache.scan().await;
         self.read_ahead.scan().await;
-        let mut corpus = self.first_corpus(first).await;
+        let mut corpus = self.first_corpus().await;
         loop {
             if let Some(originals) = &self.originals {
                 originals.scan().await;
@@ -326,6 +344,7 @@ impl StoreInner {
                 Either::Left((never, _)) => match never {},
                 Either::Right((next, _)) => next,
             };
+            self.mixture.lock().keep_first(corpus.manifest.sources_shared_with(&old.manifest));
         }
     }
 
@@ -336,7 +355,8 @@ impl StoreInner {
             self.replicate_forever(corpus),
             self.fill_ahead(manifest),
             self.feed(corpus),
-            join3(
+            join4(
+                self.check_mirror_forever(corpus),
                 self.challenge_forever(corpus),
                 self.audit_forever(corpus),
                 self.check_hearsay_forever(corpus),
@@ -348,14 +368,14 @@ impl StoreInner {
 
     /// The manifests that the organiser has named, newest first.
     fn named_manifests(&self) -> Vec<Digest> {
-        [*self.ordered.lock()].into_iter().chain(*self.earlier.lock()).collect()
+        let (ordered, mut seen) = (*self.ordered.lock(), BTreeSet::new());
+        let all = [ordered].into_iter().chain(self.earlier.lock().clone()).chain([self.first]);
+        all.filter(|&manifest| seen.insert(manifest)).collect()
     }
 
-    async fn first_corpus(&self, first: Digest) -> Arc<Corpus> {
+    async fn first_corpus(&self) -> Arc<Corpus> {
         loop {
-            let mut wanted = self.named_manifests();
-            wanted.extend((!wanted.contains(&first)).then_some(first));
-            for digest in wanted {
+            for digest in self.named_manifests() {
                 if let Some(corpus) = self.open(digest).await {
                     return corpus;
                 }
@@ -401,6 +421,7 @@ impl StoreInner {
             agreed,
             disputed,
             falsely_claimed: Mutex::default(),
+            mirror_check: Mutex::default(),
         }))
     }
 

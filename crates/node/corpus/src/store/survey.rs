@@ -27,7 +27,7 @@ const OFFERS_AT_ONCE: usize = 4;
 /// What the organiser's peers confirmed, all in one survey, to be synced on their disks, and have shown that they had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replication {
-    /// No copy is missing, and the mirror has been seen to hold what isn't replicated.
+    /// No copy is missing, and a mirror has given every piece that isn't replicated.
     pub safe_to_leave: bool,
     /// The copies that must yet be made for every piece to have [`COPIES_WANTED`].
     pub copies_missing: usize,
@@ -36,6 +36,9 @@ pub struct Replication {
     /// The run is a trial that only this machine can join, so the copies are other nodes' and not other disks'.
     #[serde(default)]
     pub is_on_this_machine: bool,
+    /// The mirrored text is still being read back, and none has been missing so far.
+    #[serde(default)]
+    pub is_checking_mirror: bool,
 }
 
 impl StoreInner {
@@ -113,7 +116,7 @@ impl StoreInner {
             let missing = corpus.manifest.pieces.iter().copied().filter(|&piece| !self.holds(piece));
             originals.look_for(missing.collect()).await;
         }
-        let mirror_has_the_rest = self.sample_mirror(&corpus.manifest).await;
+        let mirror_answers = self.sample_mirror(&corpus.manifest).await;
         let (mut asked, new): (Vec<_>, Vec<_>) =
             peers.iter().partition(|&&peer| corpus.availability.lock().asked_at(peer).is_some());
         asked.extend(new.into_iter().take(4 * SURVEY_ASKS_AT_ONCE));
@@ -139,9 +142,21 @@ impl StoreInner {
         let disks = peers.len().saturating_sub(availability.sharing_a_machine());
         let (copies_missing, copies_awaited) = (short_of(COPIES_WANTED), short_of(COPIES_WANTED.min(disks)));
         let is_on_this_machine = availability.relies_on_own_machine();
-        let safe_to_leave = copies_missing == 0 && mirror_has_the_rest;
-        *corpus.replication.lock() =
-            Some(Replication { safe_to_leave, copies_missing, copies_awaited, is_on_this_machine });
+        let check = corpus.mirror_check.lock();
+        let safe_to_leave = copies_missing == 0
+            && mirror_answers
+            && (check.is_complete || corpus.manifest.mirrored_tokens() == 0);
+        let is_checking_mirror = corpus.manifest.mirrored_tokens() > 0
+            && mirror_answers
+            && !check.is_complete
+            && check.missing.is_empty();
+        *corpus.replication.lock() = Some(Replication {
+            safe_to_leave,
+            copies_missing,
+            copies_awaited,
+            is_on_this_machine,
+            is_checking_mirror,
+        });
         let only_here = (0..corpus.manifest.pieces.len()).filter(|&piece| !availability.is_seen(piece));
         corpus.seeding.lock().note(only_here.count(), self.net.world().now());
         let is_shown = |peer, piece: usize| self.is_shown(peer, pieces[piece]);

@@ -2,13 +2,14 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use hivemesh_corpus::{Attachment, Digest, Manifest, Source};
+use hivemesh_corpus::{Attachment, Digest, Manifest, Source, is_lacked_by_all};
 use hivemesh_dataset::{BuildJob, Input, Tokenizer};
 use hivemesh_node::Guest;
 use hivemesh_run::{Order, RunFile};
 
 use super::order::{send_order, visit};
 use super::{data, mix};
+use crate::files;
 use crate::guest::{self, Target};
 use crate::organiser_folder::{CORPUS, OrganiserFolder, STAGING};
 
@@ -81,6 +82,11 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
         guest.catch_up().await?;
         ensure!(guest.manifest() == Some(current.ordered), "other text was added meanwhile; run this again");
         hivemesh_dataset::publish(&staging, &corpus)?;
+        // A backup may lack the manifest that it adds to, and a new key keeps only those that are on record.
+        let base = corpus.join(current.digest.file_name());
+        if !base.exists() {
+            files::replace(&base, &piece(guest, folder, current.digest).await.context(LACKING)?)?;
+        }
         let mix = mix::with_added(&built.manifest, guest.mix(), &args.data);
         data::explain(&built, mix, &corpus, urls);
         // The mix goes first, since a node ignores its weights for sources that it doesn't have yet.
@@ -106,23 +112,27 @@ impl Current {
     }
 }
 
-/// The last manifest that was ordered, or the one before if that order's text never went out.
+/// The last manifest that was ordered. One is passed over only if the run's members say that it never reached them.
 pub(super) async fn current_manifest(guest: &Guest, folder: &OrganiserFolder) -> Result<(Digest, Manifest)> {
     let (ordered, first) = guest.manifest().zip(guest.run.data.as_ref()).context(NO_CORPUS)?;
-    let earlier = guest.orders(|orders| orders.earlier_manifest()).unwrap_or(first.manifest);
-    let (digest, file) = match piece(guest, folder, ordered).await {
-        Some(file) => (ordered, file),
-        None if earlier == ordered => bail!(LACKING),
-        None => {
-            let file = piece(guest, folder, earlier).await.context(LACKING)?;
-            eprintln!(
-                "Warning: the text that was last added has reached no member in touch, and is not in this \
-                 folder. This goes on from the text before it, so add that again if you want it."
-            );
-            (earlier, file)
+    let earlier = guest.orders(|orders| orders.earlier_manifests());
+    for digest in [ordered].into_iter().chain(earlier).chain([first.manifest]) {
+        if let Some(file) = piece(guest, folder, digest).await {
+            if digest != ordered {
+                eprintln!(
+                    "Warning: the text that was last added has reached no member in touch, and is not in this \
+                     folder. This goes on from the text before it, so add that again if you want it."
+                );
+            }
+            return Ok((digest, Manifest::decode(&file).context("can't read the run's manifest")?));
         }
-    };
-    Ok((digest, Manifest::decode(&file).context("can't read the run's manifest")?))
+        ensure!(
+            guest.reaches_the_run().await && is_lacked_by_all(&guest.net, &guest.dht, digest).await,
+            "the run's text can't be had now, though members may have it; check `hivemesh status`, and try again"
+        );
+        ensure!(digest != first.manifest, LACKING);
+    }
+    bail!(LACKING)
 }
 
 pub(super) async fn manifest_of(guest: &Guest, folder: &OrganiserFolder, digest: Digest) -> Option<Manifest> {

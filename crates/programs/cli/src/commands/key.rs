@@ -5,13 +5,14 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use hivemesh_corpus::Digest;
+use hivemesh_corpus::{Digest, SOURCES_MAX};
 use hivemesh_ids::PeerId;
 use hivemesh_node::{Guest, OrderError};
 use hivemesh_run::{Carry, ORDERS_MAX, Order, Organiser, SignedOrder};
 
+use super::add_data::manifest_of;
 use super::manifests::manifests_in;
-use super::order;
+use super::{order, run_template};
 use crate::guest::Target;
 use crate::organiser_folder::{CORPUS, KEY, NextKeyFile, OrganiserFolder, RECOVERY_KEY, RecoveryFile};
 use crate::passphrase::Secret;
@@ -97,14 +98,21 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
             outcasts = args.outcasts(members, &known);
         }
         // `--void-unknown` answers both questions, so whoever gives it must have seen both.
-        let (outcasts, manifest) = match (outcasts, args.text_to_go_back_to(guest, &folder)) {
+        let (outcasts, manifest) = match (outcasts, args.text_to_go_back_to(guest, &folder).await) {
             (Err(issuers), Err(text)) => bail!("nothing was changed, because {issuers}; and {text}"),
             (Err(why), _) | (_, Err(why)) => bail!("nothing was changed, because {why}"),
             (Ok(outcasts), Ok(manifest)) => (outcasts, manifest),
         };
+        let mut void_manifests = guest.orders(|book| book.earlier_manifests());
+        void_manifests.retain(|&earlier| !args.keep_text && !folder.has_piece(earlier));
         let carry = |issuers| {
             let issuers = Some(issuers).filter(|_| !args.keep_all_invites);
-            let carry = Carry { issuers, lift_bans: args.lift_bans, manifest };
+            let carry = Carry {
+                issuers,
+                lift_bans: args.lift_bans,
+                manifest,
+                void_manifests: void_manifests.clone(),
+            };
             guest.orders(|book| book.carried_over(&carry)).with_context(|| {
                 format!("a key takes over at most {ORDERS_MAX} bans and issuers; add --lift-bans or --keep-all-invites")
             })
@@ -119,14 +127,20 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
             let invite = invite.or(folder.invite()).context("give the run's invite with --invite")?;
             folder.restore(&new, &passphrase, &invite)?;
         }
+        folder.complete(&guest.run, &run_template::write(&guest.run, "tiny")?)?;
         // This folder may be a backup from before a council was recovered.
         let generations = [guest.archive.generation(), guest.orders(|book| book.replaced_generation())];
         let generation = saves().map(|saved| saved.version.generation).chain(generations).max();
         let generation = folder.last_generation(generation.unwrap_or(0))?;
         let mut signed = Vec::new();
         let next = folder.begin_replacement(&args.keep_issuer, |issuers| {
+            let next_stamp = guest.orders(|book| book.next_stamp(0));
             signed = guest.sign_replacement(&recovery, &new, (number, generation), &carry(issuers)?);
-            Ok(NextKeyFile { number, secret, replacement: postcard::to_stdvec(&(&signed, &outcasts))? })
+            Ok(NextKeyFile {
+                number,
+                secret,
+                replacement: postcard::to_stdvec(&(&signed, &outcasts, next_stamp))?,
+            })
         })?;
         let confirmations = guest.replace_key(&signed, &outcasts).await?;
         folder.finish_replacement(next)?;
@@ -188,19 +202,43 @@ fn spread(next: &NextKeyFile, folder: &OrganiserFolder, target: &Target) -> Resu
             Ok(())
         })
     };
-    let replacement = postcard::from_bytes::<(Vec<SignedOrder>, Vec<PeerId>)>(&next.replacement);
-    let Ok((signed, outcasts)) = replacement else { return confirm() };
+    let replacement = postcard::take_from_bytes::<(Vec<SignedOrder>, Vec<PeerId>)>(&next.replacement);
+    let Ok(((signed, outcasts), rest)) = replacement else { return confirm() };
+    // Earlier releases didn't note it. The first order is the recovery key's, and the rest were standing.
+    let after_the_last = signed.iter().skip(1).map(|one| one.stamp().saturating_add(1)).max();
+    let next_stamp = postcard::from_bytes(rest).unwrap_or(after_the_last.unwrap_or(1));
     for _ in 0..PASSES_MAX {
         if confirm().is_ok() {
             return Ok(());
         }
         // If the old key is refused, the new one has just arrived.
-        let _ = order::visit(folder, target, async |guest| {
-            guest.pass_on_replacement(&signed, &outcasts).await;
-            Ok(())
+        let is_passed_on = order::visit(folder, target, async |guest| {
+            guest.catch_up().await?;
+            if guest.orders(|book| book.key().1) == new.id() {
+                return Ok(true);
+            }
+            let later = guest.orders(|book| book.given_since(next_stamp));
+            if later.iter().any(|&(order, _)| needs_a_choice(order, &signed, guest)) {
+                return Ok(false);
+            }
+            let later = later.into_iter().map(|(order, stamp)| new.order(order, stamp));
+            guest.pass_on_replacement(&Vec::from_iter(signed.iter().cloned().chain(later)), &outcasts).await;
+            Ok(true)
         });
+        ensure!(is_passed_on.unwrap_or(true), "another copy of the old key has ordered bans or text since");
     }
     confirm()
+}
+
+/// Whether only the options of `replace-key` can say what becomes of an order that is later than the `signed` ones.
+fn needs_a_choice(later: Order, signed: &[SignedOrder], guest: &Guest) -> bool {
+    let drops_text =
+        |one: &SignedOrder| matches!(one.order(), Order::AddData(to) if Some(to) != guest.manifest());
+    match later {
+        Order::Ban(_) | Order::AddData(_) | Order::KeepData(_) => true,
+        Order::Mix(_) | Order::NoteMix(_) => signed.iter().any(drops_text),
+        _ => false,
+    }
 }
 
 fn read_recovery_key(path: &Path) -> Result<Organiser> {
@@ -236,11 +274,14 @@ impl ReplaceArgs {
         Ok(members.into_values().flatten().collect())
     }
 
-    /// `None` if the run goes on with the text that it has.
-    fn text_to_go_back_to(&self, guest: &Guest, folder: &OrganiserFolder) -> Result<Option<Digest>> {
+    /// With its number of sources. `None` if the run goes on with the text that it has.
+    async fn text_to_go_back_to(
+        &self,
+        guest: &Guest,
+        folder: &OrganiserFolder,
+    ) -> Result<Option<(Digest, usize)>> {
         let (Some(data), Some(current)) = (&guest.run.data, guest.manifest()) else { return Ok(None) };
-        let corpus = folder.dir.join(CORPUS);
-        if self.keep_text || current == data.manifest || corpus.join(current.file_name()).exists() {
+        if self.keep_text || current == data.manifest || folder.has_piece(current) {
             return Ok(None);
         }
         ensure!(
@@ -248,6 +289,11 @@ impl ReplaceArgs {
             "the run has added text that this folder has no record of; give \
              --keep-text if you added it, or --void-unknown to drop it"
         );
-        Ok(Some(manifests_in(&corpus).last().map_or(data.manifest, |newest| newest.digest)))
+        if let Some(newest) = manifests_in(&folder.dir.join(CORPUS)).last() {
+            return Ok(Some((newest.digest, newest.sources)));
+        }
+        // Text that can't be had must not stop this either.
+        let first = manifest_of(guest, folder, data.manifest).await;
+        Ok(Some((data.manifest, first.map_or(SOURCES_MAX, |first| first.sources.len()))))
     }
 }

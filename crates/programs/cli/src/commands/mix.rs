@@ -64,8 +64,9 @@ pub async fn prepare_addition(
 /// Earlier releases added text with no note of the mix. The orders tell when the last of it came, and the dates of the
 /// organiser's files when the rest did.
 pub async fn date_earlier_additions(guest: &Guest, folder: &OrganiserFolder) -> Result<()> {
-    let (history, last_s, earlier) =
-        guest.orders(|orders| (orders.mixes(), orders.added_data_unix_s(), orders.earlier_manifest()));
+    let (history, last_s, earlier) = guest.orders(|orders| {
+        (orders.mixes(), orders.added_data_unix_s(), orders.earlier_manifests().first().copied())
+    });
     let (true, Some(last_s), Some(data)) = (history.is_empty(), last_s, &guest.run.data) else {
         return Ok(());
     };

@@ -192,6 +192,7 @@ pub fn main(args: Args) -> Result<()> {
             );
         }
         if let Order::Admit(peer) = order
+            && !(folder.issuers()?.contains(&peer) && guest.keep_invites_of(folder.organiser()?, peer))
             && !guest.orders(|book| book.bans(peer))
         {
             guest.catch_up().await?;

@@ -1,3 +1,6 @@
+#[path = "replaced_keys.rs"]
+mod replaced_keys;
+
 use super::*;
 
 fn has_peers(node: &Node, count: u64) {

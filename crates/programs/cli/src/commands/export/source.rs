@@ -247,5 +247,5 @@ impl ExportSource for SnapshotSource<'_> {
 }
 
 fn ordered_manifests(guest: &Guest) -> Vec<Digest> {
-    guest.orders(|orders| orders.manifest().into_iter().chain(orders.earlier_manifest()).collect())
+    guest.orders(|orders| orders.manifest().into_iter().chain(orders.earlier_manifests()).collect())
 }

@@ -1,6 +1,9 @@
 //! A corpus spreads through a swarm on home links, on virtual time.
 #![allow(clippy::unwrap_used)]
 
+mod drawing;
+mod mirrors;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -366,6 +369,30 @@ fn nodes_that_share_a_machine_count_as_one_disk_and_those_beside_the_organiser_a
 }
 
 #[test]
+fn a_container_that_hides_its_computer_is_taken_to_be_on_any_that_is_alike() {
+    let [host, hidden] = [Some(1), None].map(|own| hivemesh_corpus::Machine::id_of(7, own));
+    let [a, b, c, d] = [8, 9, 10, 11].map(|kind| hivemesh_corpus::Machine::id_of(kind, None));
+    let beside_c = hivemesh_corpus::Machine::id_of(10, Some(1));
+    for (organisers, fourth, is_safe) in
+        [(host, hidden, false), (hidden, host, false), (host, beside_c, false), (hidden, d, true)]
+    {
+        hivemesh_testbed::run(64, |bed| async move {
+            let data = corpus(&bed);
+            let first = founder(&bed, &data).await;
+            first.store.set_machine(hivemesh_corpus::Machine { id: organisers, is_trial: false });
+            let join = async |id| {
+                let joined = member(&bed, bed.machine(), Some(&first.machine), config(&data, PLENTY)).await;
+                joined.store.set_machine(hivemesh_corpus::Machine { id, is_trial: false });
+                joined
+            };
+            let _members = join_all([a, b, c, fourth].map(join)).await;
+            bed.sleep(Duration::from_secs(90)).await;
+            assert_eq!(first.store.status().replication.unwrap().safe_to_leave, is_safe);
+        });
+    }
+}
+
+#[test]
 fn a_newcomer_keeps_the_text_that_was_added_before_while_the_last_addition_has_not_gone_out() {
     hivemesh_testbed::run(65, |bed| async move {
         let (founding, added, unsent) = (corpus_of(&bed, 2), corpus_of(&bed, 4), corpus_of(&bed, 6));
@@ -374,7 +401,7 @@ fn a_newcomer_keeps_the_text_that_was_added_before_while_the_last_addition_has_n
         for orders_are_late in [false, true] {
             let late = member(&bed, bed.machine(), Some(&first.machine), config(&founding, PLENTY)).await;
             bed.sleep(Duration::from_secs(if orders_are_late { 10 } else { 0 })).await;
-            late.store.set_earlier_manifest(Some(added.manifest));
+            late.store.set_earlier_manifests(vec![added.manifest]);
             late.store.set_manifest(unsent.manifest);
             bed.sleep(Duration::from_secs(20)).await;
             assert_eq!(late.store.status().tokens, 4 << 18);

@@ -1,0 +1,116 @@
+//! Who gets into a run of personal invites.
+
+use hivemesh_net::DialError;
+use hivemesh_run::{Carry, MemberKey, Order};
+use hivemesh_testbed::run;
+
+use crate::*;
+
+fn key(seed: u8) -> Organiser {
+    Organiser::from_seed([seed; 32])
+}
+
+const FIRST: u8 = 1;
+const RECOVERY: u8 = 2;
+const SECOND: u8 = 3;
+const ISSUER: u8 = 4;
+
+fn invite(bed: &Testbed, signer: u8, issuer: &Identity) -> MemberKey {
+    key(signer).certify(issuer, &Identity::generate(&mut bed.rng()))
+}
+
+impl Swarm {
+    /// Four members of one issuer.
+    async fn invited(bed: &Testbed) -> Self {
+        let (organiser, machine) = (key(FIRST), bed.machine());
+        let run = RunFile {
+            invite_only: true,
+            recovery_key: Some(key(RECOVERY).id().to_string()),
+            ..RunFile::new("test", Self::small_model())
+        };
+        let (steps, members, allowance) = Default::default();
+        let bare = organiser.invite([machine.address()]);
+        let mut swarm = Self { bed: bed.clone(), organiser, invite: bare, steps, members, allowance };
+        let founding = Some(Founding { organiser: key(FIRST), run });
+        let config = NodeConfig { founding, ..swarm.config_of(&invite(bed, FIRST, key(ISSUER).identity())) };
+        swarm.members.push(Member::start(machine, config).await);
+        for _ in 0..3 {
+            swarm.admit(&invite(bed, FIRST, key(ISSUER).identity())).await;
+        }
+        bed.sleep(seconds(40)).await;
+        swarm
+    }
+
+    fn config_of(&self, member: &MemberKey) -> NodeConfig {
+        NodeConfig {
+            identity: member.identity(),
+            invite: self.invite.with_personal(Some(member)),
+            ..self.config()
+        }
+    }
+
+    async fn admit(&mut self, member: &MemberKey) {
+        self.members.push(Member::start(self.bed.machine(), self.config_of(member)).await);
+    }
+
+    async fn visit_by(&self, signer: u8, issuer: &Identity) -> Result<(Machine, Guest), JoinError> {
+        let invite = self.invite.with_personal(Some(&invite(&self.bed, signer, issuer)));
+        self.visit(Identity::generate(&mut self.bed.rng()), &invite).await
+    }
+
+    async fn order_by(&self, signer: u8, order: Order) {
+        let (machine, guest) = self.visit_by(signer, key(99).identity()).await.unwrap();
+        machine.run(guest.try_give(&key(signer), order)).await.unwrap().unwrap();
+        self.bed.sleep(seconds(30)).await;
+    }
+
+    async fn replace_key(&self) {
+        let (machine, guest) = self.visit_by(RECOVERY, key(99).identity()).await.unwrap();
+        let carry = Carry { issuers: Some(vec![key(ISSUER).id()]), ..Carry::default() };
+        let standing = guest.orders(|set| set.carried_over(&carry)).unwrap();
+        let signed = guest.sign_replacement(&key(RECOVERY), &key(SECOND), (1, 0), &standing);
+        machine.run(guest.replace_key(&signed, &[])).await.unwrap().unwrap();
+        self.bed.sleep(seconds(30)).await;
+    }
+}
+
+/// These are also the very orders that earlier releases have stored.
+#[test]
+fn a_member_that_was_banned_and_unbanned_invites_nobody_even_with_a_replaced_key() {
+    for (organiser, forger) in [(FIRST, 66), (SECOND, FIRST)] {
+        run(1, |bed| async move {
+            let swarm = Swarm::invited(&bed).await;
+            if organiser == SECOND {
+                swarm.replace_key().await;
+            }
+            let member = &swarm.members[3].config.identity;
+            for order in [Order::Ban, Order::Admit] {
+                swarm.order_by(organiser, order(member.id())).await;
+            }
+            let refusal = swarm.visit_by(forger, member).await.err();
+            assert!(matches!(refusal, Some(JoinError::Refused(_, DialError::Uninvited))), "{refusal:?}");
+        });
+    }
+}
+
+#[test]
+fn an_unban_gives_an_issuer_back_what_it_had_and_a_replaced_key_nothing() {
+    run(2, |bed| async move {
+        let mut swarm = Swarm::invited(&bed).await;
+        swarm.replace_key().await;
+        for _ in 0..6 {
+            swarm.admit(&invite(&bed, SECOND, key(5).identity())).await;
+        }
+        swarm.invite = swarm.invite.with_addresses([swarm.members[4].machine.address()]);
+        bed.sleep(seconds(40)).await;
+        for order in [Order::Ban, Order::Admit] {
+            let (machine, guest) = swarm.visit_by(SECOND, key(99).identity()).await.unwrap();
+            for banned in [FIRST, ISSUER] {
+                assert!(machine.run(guest.give(&key(SECOND), order(key(banned).id()))).await.unwrap() > 0);
+            }
+            bed.sleep(seconds(30)).await;
+        }
+        assert!(swarm.visit_by(FIRST, key(ISSUER).identity()).await.is_ok());
+        assert!(swarm.visit_by(FIRST, key(66).identity()).await.is_err());
+    });
+}
