@@ -11,10 +11,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use hivemesh_corpus::Mirror;
 use hivemesh_corpus::limits::PIECE_BYTES_MAX;
+use hivemesh_corpus::{Mirror, is_other_than_named};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tokio::sync::{Semaphore, oneshot};
 use ureq::http::{Response, StatusCode, header};
 use ureq::{Agent, Body, Error};
 
@@ -25,11 +26,16 @@ const WAIT_UNNAMED: Duration = Duration::from_secs(60);
 /// A wrong clock, here or there, must neither make a mirror's wait vanish nor lose us the mirror for good.
 const WAIT_MIN: Duration = Duration::from_secs(1);
 const WAIT_MAX: Duration = Duration::from_secs(3600);
+/// The wait after a request that got no answer at all. Each of those holds its caller up for half a minute.
+const WAIT_AFTER_SILENCE: Duration = Duration::from_secs(120);
 /// The volunteer is told once this many requests in a row have failed at every mirror.
 const FAILURES_TOLD: u32 = 3;
 /// A node that has asked for nothing in this time has the text that it needs.
 const TROUBLE_LASTS: Duration = Duration::from_secs(300);
 
+/// A request can't be called off, so it has a thread of its own. The runtime's are few, are needed for the disk, and are
+/// waited for when the node rests.
+static THREADS: Semaphore = Semaphore::const_new(16);
 static FETCHES: AtomicU64 = AtomicU64::new(0);
 static TROUBLE: Mutex<Option<(Instant, String)>> = Mutex::new(None);
 
@@ -55,7 +61,10 @@ impl Mirror for Web {
         let (mut sites, path) = (self.0.clone(), path.to_owned());
         sites.shuffle(&mut rand::rng());
         let get = move || sites.iter().find_map(|site| site.get(&path, Instant::now()));
-        let bytes = tokio::task::spawn_blocking(get).await.ok()?;
+        let (turn, (sender, bytes)) = (THREADS.acquire().await.ok()?, oneshot::channel());
+        let thread = std::thread::Builder::new().name("mirror".into());
+        thread.spawn(move || drop((sender.send(get()), turn))).ok()?;
+        let bytes = bytes.await.ok()?;
 
         let troubles: Option<Vec<_>> = self.0.iter().map(|site| site.trouble()).collect();
         *TROUBLE.lock() = troubles.filter(|troubles| !troubles.is_empty()).map(|troubles| {
@@ -102,13 +111,22 @@ impl Site {
     }
 
     fn request(&self, path: &str, now: Instant) -> Result<Vec<u8>, Error> {
-        let reply = self.agent.get(format!("{}/{path}", self.url)).call()?;
-        if !reply.status().is_success() {
+        let leave_alone = |wait: Option<Duration>| {
             let mut wait_until = self.wait_until.lock();
-            *wait_until = wait_until.max(wait_asked(&reply).map(|wait| now + wait));
+            *wait_until = wait_until.max(wait.map(|wait| now + wait));
+        };
+        let reply = self.agent.get(format!("{}/{path}", self.url)).call().inspect_err(|error| {
+            leave_alone(matches!(error, Error::Timeout(_)).then_some(WAIT_AFTER_SILENCE));
+        })?;
+        if !reply.status().is_success() {
+            leave_alone(wait_asked(&reply));
             return Err(Error::StatusCode(reply.status().as_u16()));
         }
-        reply.into_body().into_with_config().limit(PIECE_BYTES_MAX as u64 + 1).read_to_vec()
+        let file = reply.into_body().into_with_config().limit(PIECE_BYTES_MAX as u64 + 1).read_to_vec()?;
+        if is_other_than_named(path, &file) {
+            return Err(Error::Other("it gives another file than was asked for, such as a web page".into()));
+        }
+        Ok(file)
     }
 
     fn trouble(&self) -> Option<String> {

@@ -144,3 +144,39 @@ async fn a_mirror_is_trusted_if_the_system_trusts_it() {
     assert_eq!(fetched_with(&[], &url), 0);
     assert_eq!(fetched_with(&[("SSL_CERT_FILE", trusted.path().to_str().unwrap())], &url), 3);
 }
+
+/// The proxy answers by itself, so nothing goes to the places that are named.
+#[tokio::test]
+async fn a_proxy_is_asked_for_no_private_place_that_a_mirror_redirects_to() {
+    if has_only_fetched().await {
+        return;
+    }
+    for place in
+        ["http://127.0.0.2:9", "https://127.0.0.2:9", "https://localhost:9", "//127.0.0.2:9", "itself"]
+    {
+        let asked = Arc::new(AtomicU64::new(0));
+        let count = asked.clone();
+        let proxy = listen(move |stream| {
+            let to = place.replace("itself", &format!("http://{}", stream.local_addr().unwrap()));
+            match count.fetch_add(1, Ordering::Relaxed) {
+                0 => reply(stream, &answer(&format!("302 Found\r\nLocation: {to}/admin"), 0)),
+                _ => reply(stream, &answer("403 Forbidden", 0)),
+            }
+        });
+        fetched_with(&[("http_proxy", &format!("http://{proxy}"))], &serve(Vec::new()));
+        assert_eq!(asked.load(Ordering::Relaxed), 1, "{place}");
+    }
+}
+
+#[tokio::test]
+async fn a_mirror_that_gives_a_web_page_is_named_and_hides_no_sound_one() {
+    let path = hivemesh_corpus::Digest::of(&[7; 3]).nested_name();
+    let urls = [5, 3].map(|bytes| serve(vec![answer("200 OK", bytes); 40]));
+    let mirror = on_the_web(&urls);
+    for _ in 0..20 {
+        assert_eq!(mirror.fetch(&path).await, Some(vec![7; 3].into()));
+    }
+    let site = Site::new(&urls[0], &urls);
+    assert_eq!([(); 3].map(|()| site.get(&path, Instant::now())), [None, None, None]);
+    assert!(site.trouble().unwrap().contains("another file"));
+}
