@@ -256,12 +256,11 @@ impl Node {
 
     fn apply_orders(&self) {
         let (paused, mut snapshot_orders) = self.0.orders.read(|set| (set.paused(), set.snapshot_orders()));
+        let is_informed = self.steer(self.0.curve.as_deref(), &mut snapshot_orders);
         let progress = self.progress();
         self.0.host.set_rate_scale(snapshot_orders.rate_scale * progress.rate);
         self.0.host.set_paused(paused || progress.has_stopped());
         snapshot_orders.last = self.last_snapshot(&progress);
-        let schedule = self.orders(|set| set.schedule(self.0.run.schedule));
-        snapshot_orders.best_until_s = self.0.curve.as_ref().and_then(|curve| curve.best_until_s(schedule));
         let signed = self.0.orders.read(|set| postcard::to_stdvec(&set.signed_rollback()));
         self.0.custody.set_signed_rollback(signed.unwrap_or_default().into());
         self.0.custody.set_orders(snapshot_orders);
@@ -274,7 +273,8 @@ impl Node {
             corpus.set_manifest(manifest);
         }
         if let Some(trainer) = &self.0.trainer {
-            let is_useful = !paused && !progress.has_stopped() && !*self.0.is_at_standstill.lock();
+            let is_useful =
+                is_informed && !paused && !progress.has_stopped() && !*self.0.is_at_standstill.lock();
             trainer.set_running(self.wants_to_train() && is_useful);
         }
     }

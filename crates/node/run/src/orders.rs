@@ -414,7 +414,11 @@ impl OrderSet {
 
     /// A rollback's number is its order's stamp.
     pub fn snapshot_orders(&self) -> SnapshotOrders {
-        let mut orders = SnapshotOrders { rate_scale: self.rate_scale(), ..SnapshotOrders::default() };
+        let mut orders = SnapshotOrders {
+            rate_scale: self.rate_scale(),
+            mix_stamp: self.mix_stamp(),
+            ..SnapshotOrders::default()
+        };
         for signed in
             [Subject::Snapshot, Subject::Rollback].iter().filter_map(|subject| self.newest.get(subject))
         {
@@ -459,6 +463,10 @@ impl OrderSet {
             Some(Order::Mix(mix)) => mix,
             _ => Mix::default(),
         }
+    }
+
+    fn mix_stamp(&self) -> u64 {
+        self.newest.get(&Subject::Mix).map_or(0, SignedOrder::stamp)
     }
 
     pub fn mixes(&self) -> MixHistory {
