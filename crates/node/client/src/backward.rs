@@ -1,6 +1,7 @@
 //! Backward calls: gradients to experts, and pushes to shards.
 
-use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, InputGradient, Push, Refusal};
+use futures::future::{OptionFuture, join};
+use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, InputGradient, Push, Refusal, WereTaken};
 use hivemesh_world::Work;
 use hivemesh_world::history::Op;
 
@@ -32,26 +33,53 @@ impl Client {
         Message { to, calls, .. }: Message<Gradient>,
         timing: Timing,
     ) -> Arrival<GradientAck<InputGradient>> {
-        let (host, deadline) = (calls[0].1.ticket.host, timing.deadline());
-        let reply_bytes =
-            calls.iter().flat_map(|(_, call)| call.payload.rows()).map(|rows| self.reply_bytes(rows)).sum();
         // A deposed owner that hasn't heard yet would take these, and nothing that it learns is ever saved.
         let (void, calls): (Vec<_>, Vec<_>) = calls.into_iter().partition(|(_, Gradient { ticket, .. })| {
             self.shared.owners.lock().is_deposed(ticket.part, ticket.version)
         });
-        let refuse = |(position, Gradient { ticket, .. })| {
-            self.record_ends(
-                &[ended(ticket.part, Op::Backward, ticket.id, Some(&CallError::Moved), None)],
-                timing,
-            );
-            (position, Err(CallError::Moved))
-        };
-        let refused: Arrival<_> = void.into_iter().map(refuse).collect();
-        if calls.is_empty() {
-            return refused;
+        // Boxed because it is rare, and would make every call's task larger.
+        let refused =
+            OptionFuture::from((!void.is_empty()).then(|| Box::pin(self.refuse_void(void, timing))));
+        let (refused, mut arrival) = join(refused, self.send_gradients(to, calls, timing)).await;
+        arrival.extend(refused.into_iter().flatten());
+        arrival
+    }
+
+    /// A gradient that was sent before may have gone to the heir with its part, which only the old owner can tell.
+    async fn refuse_void(
+        &self,
+        calls: Vec<(usize, Gradient)>,
+        timing: Timing,
+    ) -> Arrival<GradientAck<InputGradient>> {
+        let tickets = Vec::from_iter(calls.iter().map(|(_, call)| &call.ticket));
+        let mut taken = Vec::new();
+        if tickets.iter().any(|ticket| self.shared.gradients_sent.lock().contains(ticket.id.number)) {
+            let question = WereTaken(tickets.iter().map(|one| (one.part, one.version, one.number)).collect());
+            let ask = async { Ok(self.net().call(tickets[0].host, &question, timing.deadline()).await?) };
+            taken = self.in_time(timing, ask).await.unwrap_or_default();
         }
+        let mut taken = taken.into_iter();
+        let refuse = |(position, Gradient { ticket, .. })| {
+            let error = if taken.next() == Some(true) { CallError::Duplicate } else { CallError::Moved };
+            self.record_ends(&[ended(ticket.part, Op::Backward, ticket.id, Some(&error), None)], timing);
+            (position, Err(error))
+        };
+        calls.into_iter().map(refuse).collect()
+    }
+
+    async fn send_gradients(
+        &self,
+        to: Destination,
+        calls: Vec<(usize, Gradient)>,
+        timing: Timing,
+    ) -> Arrival<GradientAck<InputGradient>> {
+        let Some((_, first)) = calls.first() else { return Arrival::new() };
+        let (host, deadline) = (first.ticket.host, timing.deadline());
+        let reply_bytes =
+            calls.iter().flat_map(|(_, call)| call.payload.rows()).map(|rows| self.reply_bytes(rows)).sum();
         let describe = |(position, Gradient { ticket, payload })| {
             let Ticket { part, id, version, number, .. } = ticket;
+            self.shared.gradients_sent.lock().insert(id.number);
             let rows = payload.rows().map_or(0, |rows| rows.rows(self.spec().expert_width));
             ((position, part, id, rows), BackwardItem { part, version, ticket: number, gradient: payload })
         };
@@ -81,7 +109,7 @@ impl Client {
             ends.push(ended(part, Op::Backward, id, result.as_ref().err(), None));
             (position, result)
         };
-        let arrival = calls.into_iter().map(finish).chain(refused).collect();
+        let arrival = calls.into_iter().map(finish).collect();
         self.record_ends(&ends, timing);
         arrival
     }

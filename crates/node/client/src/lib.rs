@@ -31,6 +31,7 @@ use hivemesh_dht::Dht;
 use hivemesh_ids::{CallId, ClientId, PartId, PeerId, Version};
 use hivemesh_model::{Bits, ModelSpec, Quantized, Routes};
 use hivemesh_net::{Net, OrganiserKeys};
+use hivemesh_protocol::RecentNumbers;
 use hivemesh_trust::TrustStore;
 use hivemesh_world::{Task, World};
 use parking_lot::Mutex;
@@ -79,6 +80,8 @@ struct Shared {
     throttle: throttle::Throttle,
     sampler: sampler::CallSampler,
     next_number: AtomicU64,
+    /// The calls whose gradients have been sent.
+    gradients_sent: Mutex<RecentNumbers>,
     watching: OnceLock<Task>,
     hedging: Semaphore,
     /// Slow to make and quick to copy.
@@ -94,6 +97,7 @@ impl Client {
             throttle: Default::default(),
             sampler: Default::default(),
             next_number: AtomicU64::new(0),
+            gradients_sent: Mutex::default(),
             watching: OnceLock::new(),
             hedging: Semaphore::new(hedge::HEDGING_MAX),
             no_routes: OnceLock::new(),

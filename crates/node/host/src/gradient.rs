@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use hivemesh_custody::PartState;
 use hivemesh_ids::stand_in::scaled;
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Bits;
 use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, BackwardReply, Payload, Refusal};
@@ -54,11 +54,22 @@ impl Host {
             self.dropped_rows.lock().note_refused_gradients(self.net.member_behind(caller), rows);
         }
 
+        let tickets = Vec::from_iter(message.items.iter().map(|item| (item.part, item.version, item.ticket)));
         let calls = message.items.into_iter().zip(costs.clone());
         let calls = calls.map(|(item, cost)| self.backward_one(caller, item, message.reply_bits, cost));
-        let results = answer_all(admitted, calls).await;
+        let mut results = answer_all(admitted, calls).await;
+        // After any other refusal a caller may run its batch again, which would then be learned twice.
+        for (result, ticket) in results.iter_mut().zip(tickets) {
+            if result.is_err() && self.was_taken(ticket) {
+                *result = Err(Refusal::Duplicate);
+            }
+        }
         self.count_answers(&results, &costs);
         BackwardReply { results }
+    }
+
+    pub(crate) fn was_taken(&self, (part, version, ticket): (PartId, Version, u64)) -> bool {
+        self.tickets_for(part).lock().was_taken(ticket, part, version)
     }
 
     /// 2. Each gradient joins its part's next batch. Once it has been accumulated, the part's stepping task is woken.
@@ -97,8 +108,8 @@ impl Host {
         let rows = gradients.iter().filter_map(|gradient| Some(gradient.payload.rows()?.rows(width))).sum();
         let job = self.job(part.id, state, move |mut state| {
             let accumulated = state.accumulate(&gradients, width, now);
-            let describe = |(accumulated, CheckedGradient { member, staleness, .. })| {
-                (accumulated, member, staleness, state.is_reversing(member))
+            let describe = |(accumulated, CheckedGradient { member, number, staleness, .. })| {
+                (accumulated, member, number, staleness, state.is_reversing(member))
             };
             Vec::from_iter(accumulated.into_iter().zip(gradients).map(describe))
         });
@@ -106,9 +117,10 @@ impl Host {
         let mut results = self.cpu.run(self.lane_of_calls(part.id), flops, job).await.into_iter();
 
         let accept = |check: Result<(), Refusal>| {
-            let (accumulated, member, staleness, is_reversing) =
+            let (accumulated, member, number, staleness, is_reversing) =
                 check.and_then(|()| results.next().ok_or(Refusal::Invalid))?;
-            let Accumulated { input_gradient, visits } = accumulated?;
+            let Accumulated { input_gradient, visits } =
+                accumulated.inspect_err(|_| self.tickets_for(part.id).lock().note_refused(number))?;
             self.world.saw_work(Work::Training, member, visits);
             self.rows_learned.fetch_add(visits, Ordering::Relaxed);
             if is_reversing {
@@ -147,12 +159,19 @@ impl Host {
         {
             return Err(Refusal::Stale);
         }
-        let ticket =
-            self.tickets_for(item.part).lock().spend(item.ticket, caller, item.part, item.version)?;
         if self.refused_trainers.lock().contains(&member) {
             return Err(Refusal::Invalid);
         }
-        Ok(CheckedGradient { member, ticket, payload: item.gradient, reply_bits, staleness })
+        let ticket =
+            self.tickets_for(item.part).lock().spend(item.ticket, caller, item.part, item.version)?;
+        Ok(CheckedGradient {
+            member,
+            number: item.ticket,
+            ticket,
+            payload: item.gradient,
+            reply_bits,
+            staleness,
+        })
     }
 
     fn report_reversing(&self, suspect: PeerId, part: PartId) {

@@ -73,6 +73,7 @@ pub struct QueuedBackward {
 /// A gradient whose ticket has been spent.
 pub struct CheckedGradient {
     pub member: PeerId,
+    pub number: u64,
     pub ticket: TicketRecord,
     pub payload: Payload,
     pub reply_bits: Bits,

@@ -10,7 +10,8 @@ use hivemesh_model::offload::offering;
 use hivemesh_model::{Bits, Quantized};
 use hivemesh_net::Class;
 use hivemesh_protocol::calls::{
-    Backward, CertificatesRefused, Forward, ForwardInput, ForwardItem, MESSAGE_BYTES_MAX, Pull, Push, Refusal,
+    Backward, CertificatesRefused, Forward, ForwardInput, ForwardItem, MESSAGE_BYTES_MAX, Pull, Push,
+    Refusal, WereTaken,
 };
 use hivemesh_world::Lane;
 use hivemesh_world::history::{Event, Op};
@@ -66,6 +67,9 @@ impl Host {
         serve!(Pull, |host, from, message| host.forward(from, message.0));
         serve!(Backward, |host, from, message| host.backward(from, message));
         serve!(Push, |host, from, message| host.backward(from, message.0));
+        serve!(WereTaken, |host, _from, message| async {
+            message.0.into_iter().map(|ticket| host.was_taken(ticket)).collect()
+        });
         serve!(CertificatesRefused, |host, _from, message| async { host.note_refusals(&message.0) });
     }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{CallId, PartId, PeerId, Version};
 use hivemesh_model::Quantized;
+use hivemesh_protocol::RecentNumbers;
 use hivemesh_protocol::calls::{ForwardInput, Refusal};
 
 /// Longer than a step of `loom` with a round for each layer (about 50 s).
@@ -83,8 +84,10 @@ pub struct TicketTable {
     borrowers: BTreeSet<PeerId>,
     bytes: usize,
     last_issued: u64,
-    /// The highest number that was dropped unspent. A ticket above it that is missing must have been spent.
-    last_dropped: u64,
+    /// Those whose gradients were taken.
+    taken: RecentNumbers,
+    /// The lowest version of each part's tickets. A ticket below it has its number from an earlier life of this host.
+    lowest: BTreeMap<PartId, Version>,
 }
 
 impl TicketTable {
@@ -96,7 +99,8 @@ impl TicketTable {
             borrowers: BTreeSet::new(),
             bytes: 0,
             last_issued: 0,
-            last_dropped: 0,
+            taken: RecentNumbers::default(),
+            lowest: BTreeMap::new(),
         }
     }
 
@@ -110,17 +114,19 @@ impl TicketTable {
             && (crowding || self.bytes + bytes > self.limits.bytes / SPARE_DIVISOR)
             && let Some(&oldest) = held.numbers.first()
         {
-            self.drop_unspent(oldest);
+            self.remove(oldest);
         }
         while self.bytes + bytes > self.limits.bytes
             && let borrowed =
                 self.borrowers.first().and_then(|borrower| self.callers.get(borrower)?.numbers.first())
             && let Some(&oldest) = borrowed.or(self.live.keys().next())
         {
-            self.drop_unspent(oldest);
+            self.remove(oldest);
         }
 
         self.last_issued += 1;
+        let lowest = self.lowest.entry(record.part).or_insert(record.version);
+        *lowest = record.version.min(*lowest);
         let held = self.callers.entry(caller).or_default();
         held.numbers.insert(self.last_issued);
         held.bytes += bytes;
@@ -142,26 +148,31 @@ impl TicketTable {
     ) -> Result<TicketRecord, Refusal> {
         match self.live.get(&number) {
             Some(record) if (record.caller, record.part, record.version) == (caller, part, version) => {
+                self.taken.insert(number);
                 self.remove(number).ok_or(Refusal::Duplicate)
             }
             Some(_) => Err(Refusal::Invalid),
             None if number > self.last_issued => Err(Refusal::Invalid),
-            None if number > self.last_dropped => Err(Refusal::Duplicate),
+            None if self.was_taken(number, part, version) => Err(Refusal::Duplicate),
             None => Err(Refusal::Expired),
         }
+    }
+
+    /// For a ticket that was spent on a gradient which then proved to be invalid.
+    pub fn note_refused(&mut self, number: u64) {
+        self.taken.remove(number);
+    }
+
+    pub fn was_taken(&self, number: u64, part: PartId, version: Version) -> bool {
+        self.taken.contains(number) && self.lowest.get(&part).is_some_and(|&lowest| lowest <= version)
     }
 
     pub fn expire(&mut self, now: Instant) {
         while let Some((&oldest, record)) = self.live.first_key_value()
             && record.issued + self.limits.life <= now
         {
-            self.drop_unspent(oldest);
+            self.remove(oldest);
         }
-    }
-
-    fn drop_unspent(&mut self, number: u64) {
-        self.remove(number);
-        self.last_dropped = self.last_dropped.max(number);
     }
 
     fn remove(&mut self, number: u64) -> Option<TicketRecord> {
@@ -223,6 +234,16 @@ mod tests {
         assert_eq!(tickets.spend(number, ANN, PART, VERSION.next()).err(), Some(Refusal::Invalid));
         assert!(tickets.spend(number, ANN, PART, VERSION).is_ok());
         assert_eq!(tickets.spend(number, ANN, PART, VERSION).err(), Some(Refusal::Duplicate));
+    }
+
+    #[test]
+    fn a_spent_ticket_is_a_duplicate_after_later_ones_have_expired() {
+        let (mut tickets, now) = (tickets(), Instant::now());
+        let [spent, unspent] = [ANN, BOB].map(|caller| tickets.issue(record(caller, now), false));
+        assert!(tickets.spend(spent, ANN, PART, VERSION).is_ok());
+        tickets.expire(now + LIFE);
+        assert_eq!(tickets.spend(spent, ANN, PART, VERSION).err(), Some(Refusal::Duplicate));
+        assert_eq!(tickets.spend(unspent, BOB, PART, VERSION).err(), Some(Refusal::Expired));
     }
 
     #[test]

@@ -221,8 +221,9 @@ pub enum Refusal {
     /// It doesn't serve the part now, or not in the ticket's epoch.
     Moved,
     Stale,
+    /// The ticket's gradient was taken before. A host says this in place of any other refusal.
     Duplicate,
-    /// The ticket was spent or dropped too long ago to say which.
+    /// The ticket was dropped.
     Expired,
     /// Wrongly shaped, non-finite or enormous numbers.
     Invalid,
@@ -273,6 +274,21 @@ impl Rpc for CertificatesRefused {
     const REPLY_BYTES_MAX: usize = 0;
 }
 
+/// Asks a host that no longer owns these parts which of their tickets' gradients it took.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WereTaken(
+    #[serde(deserialize_with = "at_most::<ITEMS_MAX, _, _>")] pub Vec<(PartId, Version, u64)>,
+);
+
+impl Rpc for WereTaken {
+    type Reply = Vec<bool>;
+    const METHOD: u8 = 69;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Calls;
+    const BYTES_MAX: usize = 40 * ITEMS_MAX;
+    const REPLY_BYTES_MAX: usize = 2 * ITEMS_MAX;
+}
+
 macro_rules! rpc {
     ($request:ty => $reply:ty, $method:literal, $purpose:ident) => {
         impl Rpc for $request {
@@ -297,6 +313,7 @@ fn golden() {
     hivemesh_testbed::golden::call::<Backward>();
     hivemesh_testbed::golden::call::<Pull>();
     hivemesh_testbed::golden::call::<Push>();
+    hivemesh_testbed::golden::call::<WereTaken>();
     hivemesh_testbed::golden::call::<CertificatesRefused>();
 }
 

@@ -2,9 +2,12 @@
 
 pub mod calls;
 pub mod listing;
+mod recent_numbers;
 pub mod trunk;
 
 use std::time::Duration;
+
+pub use recent_numbers::RecentNumbers;
 
 /// Promise 3: every call returns within this time.
 pub const CALL_DEADLINE: Duration = Duration::from_secs(3);
