@@ -40,16 +40,13 @@ use tokio::sync::Semaphore;
 
 pub use backpressure::Backpressure;
 pub use error::CallError;
-pub use hivemesh_protocol::calls::{InputGradient, Payload};
+pub use hivemesh_protocol::calls::{CALL_BYTES_MAX, InputGradient, Payload};
 pub use pull::{CachedShard, ShardPull};
 pub use replies::{Arrival, Replies, ReplyRelay};
 pub use sampler::CallSample;
 pub use ticket::{Answer, Gradient, GradientAck, Ticket};
 
 use owner_cache::OwnerCache;
-
-/// The most that one call's rows may take. The rest of a message is for what goes with them, such as certificates.
-pub const CALL_BYTES_MAX: usize = hivemesh_protocol::calls::MESSAGE_BYTES_MAX / 16 * 15;
 
 /// Cheap to clone; clones share what they have seen.
 #[derive(Clone)]

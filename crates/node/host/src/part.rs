@@ -183,9 +183,9 @@ impl Part {
         self.state.clone().lock_owned().await
     }
 
-    /// The size of the deltas since `held`, if that is sure to be the answer. It doesn't wait to find out.
+    /// The size of the deltas since `held`, if there are any.
     pub fn delta_bytes(&self, held: Fingerprint) -> Option<usize> {
-        Some(self.state.try_lock().ok()?.log.as_ref()?.lock().since(held)?.map(ShardDelta::wire_bytes).sum())
+        Some(self.log.as_ref()?.lock().since(held)?.map(ShardDelta::wire_bytes).sum())
     }
 
     pub fn is_serving(&self, now: Instant) -> bool {

@@ -10,8 +10,8 @@ use hivemesh_model::offload::offering;
 use hivemesh_model::{Bits, Quantized};
 use hivemesh_net::Class;
 use hivemesh_protocol::calls::{
-    Backward, CertificatesRefused, Forward, ForwardInput, ForwardItem, MESSAGE_BYTES_MAX, Pull, Push,
-    Refusal, WereTaken,
+    Backward, CALL_BYTES_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, Pull, Push, Refusal,
+    WereTaken,
 };
 use hivemesh_world::Lane;
 use hivemesh_world::history::{Event, Op};
@@ -140,7 +140,7 @@ impl Host {
             work: self.cpu.time_for(lane, flops) + sending,
             reply_bytes,
         };
-        let fits = reply_bytes <= MESSAGE_BYTES_MAX / 2;
+        let fits = reply_bytes <= CALL_BYTES_MAX;
         let member = self.net.member_behind(caller);
         if fits && self.admission.lock().admit(member, op, estimate) {
             return Some(self.cpu.enqueue(lane, flops));

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 /// More than this could not cross a fast home link within the deadline.
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
+/// The most that the rows of one call, or of its answer, may take. The rest of a message is for what goes with them, such as
+/// certificates.
+pub const CALL_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 16 * 15;
 pub const ITEMS_MAX: usize = 1024;
 /// A host with more experts than this reports their biases in turn.
 pub const BIASES_MAX: usize = 128;

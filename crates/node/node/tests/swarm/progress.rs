@@ -107,3 +107,40 @@ fn known_bug_the_best_snapshot_follows_a_run_that_is_down_to_one_trainer() {
         assert!(best_until_s >= Some(last.0), "an earlier snapshot is called the best");
     });
 }
+
+#[test]
+fn a_newcomer_trains_on_a_shard_that_no_call_can_carry_whole() {
+    run(1, |bed| async move {
+        let large = |run: RunFile| RunFile {
+            model: hivemesh_model::ModelSpec {
+                vocab: 4_200_000 / run.model.width,
+                vocabulary_shard_params: Some(1 << 23),
+                ..run.model
+            },
+            ..run
+        };
+        let mut swarm = Swarm::of_run(&bed, 4, large, TrainConfig { step_tokens_max: Some(16) }).await;
+        swarm.members[0].node.set_training(true);
+        let trains = async |member: &Member, tokens| {
+            for _ in 0..240 {
+                if member.tokens() >= tokens {
+                    return;
+                }
+                bed.sleep(seconds(1)).await;
+            }
+            panic!("it doesn't train: {:?}", member.node.status().train);
+        };
+        trains(&swarm.members[0], 48).await;
+        swarm.members[0].node.set_training(false);
+        bed.sleep(seconds(120)).await;
+        // Restarted owners have no deltas from the initial weights.
+        swarm.members.iter().for_each(|member| member.machine.power_loss());
+        for member in &mut swarm.members {
+            member.restart().await;
+        }
+        bed.sleep(seconds(40)).await;
+        swarm.add().await;
+        swarm.members[4].node.set_training(true);
+        trains(&swarm.members[4], 1).await;
+    });
+}

@@ -5,6 +5,9 @@
 //! is trusted once the owner has answered a pull from it. While an owner is away or too slow, newcomers train on the
 //! shard's last save, or, if that can't be had, on a copy on which two members agree. An owner's first answer is
 //! trusted once it is like a borrowed copy or the save.
+//!
+//! A shard may be too large for a call, or for what a link carries by the deadline. Its save has no such bounds, so a
+//! trainer then fetches that, and pulls the deltas since.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,6 +36,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const UNTRAINED_PAUSE: Duration = Duration::from_secs(5);
 /// An owner that would not send a shard is asked again after this many lenders have been.
 const LENDERS_PER_OWNER: u32 = 12;
+/// So many pulls in a row that can't be served in time suggest that none can.
+const UNSERVED_PULLS_MAX: u32 = 2;
 /// Enough shards of the largest size to fill 50 Mbps at a round trip of a second.
 const TRANSFERS_MAX: usize = 48;
 /// Before training has begun an owner only confirms the initial weights, so this many pulls count as one transfer.
@@ -62,6 +67,16 @@ struct CatchUp {
     /// The last peer that lent a shard promptly. Until it fails, it is asked every other time, since few peers may be trainers.
     lender: Mutex<Option<PeerId>>,
     save_failed_at: Mutex<Option<Instant>>,
+    /// Pulls also go unserved because a link is full, which many saves at once would make worse.
+    fetching_save: tokio::sync::Mutex<()>,
+}
+
+/// Where the weights that a pull goes on from have come from.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Own,
+    Lender(PeerId),
+    Save,
 }
 
 /// Another trainer's copy of a shard.
@@ -86,6 +101,7 @@ pub async fn run(exchange: Arc<TrunkExchange>) {
         is_trained: false.into(),
         lender: Mutex::default(),
         save_failed_at: Mutex::default(),
+        fetching_save: Default::default(),
     });
     let (client, mut resyncs) = (&catch_up.exchange.client, BTreeMap::<PartId, Task>::new());
     let _renewing = client.world().spawn_owned(catch_up.clone().renew_references());
@@ -126,6 +142,7 @@ impl CatchUp {
         let (mut lenders_left, mut borrowed_at) = (0, client.world().now());
         let (mut was_lent, mut save_due) = (false, client.world().now());
         let (mut last_loan, mut is_save_away) = (None, false);
+        let mut unserved_pulls = 0;
         loop {
             let (is_behind, held) = {
                 let mut copy = shard.copy.lock();
@@ -139,7 +156,14 @@ impl CatchUp {
                 || client.world().since(borrowed_at) >= UNTRAINED_PAUSE;
             if is_behind && has_owner && lenders_left == 0 {
                 lenders_left = LENDERS_PER_OWNER;
-                if self.pull(part, shard, held, None).await.is_err() {
+                if let Err(error) = self.pull(part, shard, held, Source::Own).await {
+                    let is_unserved =
+                        matches!(error, CallError::Busy | CallError::Congested | CallError::Timeout);
+                    unserved_pulls += u32::from(is_unserved);
+                    if unserved_pulls >= UNSERVED_PULLS_MAX {
+                        unserved_pulls = 0;
+                        self.pull_since_save(part, shard).await;
+                    }
                     continue;
                 }
             } else if is_behind && (has_owner || may_be_lent) {
@@ -150,7 +174,7 @@ impl CatchUp {
                     }
                     if has_owner {
                         let _tried_again_if_need_be =
-                            self.pull(part, shard, loan.copy.clone(), Some(loan.lender)).await;
+                            self.pull(part, shard, loan.copy.clone(), Source::Lender(loan.lender)).await;
                     }
                     (was_lent, last_loan) = (true, is_save_away.then_some(loan));
                 }
@@ -170,10 +194,11 @@ impl CatchUp {
         part: PartId,
         shard: &ShardState,
         held: CachedShard,
-        lender: Option<PeerId>,
+        source: Source,
     ) -> Result<(), CallError> {
-        let (client, base, is_borrowed) = (&self.exchange.client, held.fingerprint, lender.is_some());
-        let lent = lender.map(|lender| (lender, held.weights.clone()));
+        let (client, base, is_borrowed) = (&self.exchange.client, held.fingerprint, source != Source::Own);
+        let lent =
+            if let Source::Lender(lender) = source { Some((lender, held.weights.clone())) } else { None };
         let mut turn = self.take_turn().await;
         let was_unchanged = self.was_unchanged.load(Ordering::Relaxed);
         if was_unchanged && !self.is_trained.load(Ordering::Relaxed) {
@@ -302,6 +327,16 @@ impl CatchUp {
             copy.set_reference(&later.copy.weights, version, self.exchange.draw());
             copy.take_lent(version, &later.copy, net.world().now());
         }
+    }
+
+    async fn pull_since_save(&self, part: PartId, shard: &ShardState) -> Option<()> {
+        let _turn = self.fetching_save.lock().await;
+        let patience =
+            REFERENCE_PATIENCE + Duration::from_secs_f64(shard.whole_bytes() as f64 / delta_bytes_per_s());
+        let (version, weights) = self.fetch_reference(part, shard, patience).await?;
+        let saved = CachedShard::new(weights.into());
+        shard.copy.lock().take_saved(version, &saved, self.exchange.client.world().now());
+        self.pull(part, shard, saved, Source::Save).await.ok()
     }
 
     async fn take_saved(&self, part: PartId, shard: &ShardState) -> Option<()> {

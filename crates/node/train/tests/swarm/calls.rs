@@ -391,3 +391,20 @@ fn rows_that_never_left_their_trainer_do_not_move_a_bias_later() {
         assert_eq!(biases, vec![0.0; biases.len()]);
     });
 }
+
+#[test]
+fn a_host_answers_a_call_of_nearly_the_largest_size() {
+    hivemesh_testbed::run(1, |bed| async move {
+        bed.set_links(hivemesh_testbed::Links::steady(10.0));
+        let swarm = Swarm::start(&bed, small_spec(), 1, 1).await;
+        swarm.members.iter().for_each(|member| member.machine.set_mbps(1000.0, 1000.0));
+        let caller = &swarm.members[1];
+        let client = caller.client.with_bits(hivemesh_model::Bits::Full);
+        let mut answer = Ok(0);
+        // The smaller calls let both ends learn how fast the link is. The last has 3.8 MB.
+        for count in (1..=30).map(|thousands| 1000 * thousands) {
+            answer = caller.run(client.forward(EXPERT, &rows(count))).await.map(|answer| answer.output.len());
+        }
+        assert_eq!(answer, Ok(30_000 * 32));
+    });
+}
