@@ -17,6 +17,11 @@ use crate::kernels::matrix::{add_scaled, dot, scale};
 const MEDIANS_MAX: f32 = 3.0;
 /// With fewer, there is no majority to compare a member with.
 pub(crate) const MEMBERS_MIN: usize = 3;
+/// The tokens that a push claims raise the learning rate, and the first member to reach a shard that has just been loaded
+/// has nobody to be compared with. So its claim is believed only gradually.
+const TOKENS_BELIEVED_FIRST: f32 = 128.0;
+/// At 1, a liar that came a few seconds before the others still ruined a young model.
+const PERIODS_PER_DOUBLING: f32 = 2.0;
 /// Twice the planned swarm. The gradients of any more are not counted.
 pub(crate) const MEMBERS_MAX: usize = 8192;
 /// The share of a member's totals that is left after a period.
@@ -168,6 +173,14 @@ impl Influence {
             self.end_period();
         }
         share
+    }
+
+    /// The most tokens for which the next push to a shard may count. It is a slow start, as in TCP.
+    pub fn tokens_believed(&self) -> f32 {
+        match self.medians {
+            Some(_) => f32::INFINITY,
+            None => TOKENS_BELIEVED_FIRST * (self.period as f32 / PERIODS_PER_DOUBLING).exp2(),
+        }
     }
 
     pub fn note_step(&mut self) {

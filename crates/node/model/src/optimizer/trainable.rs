@@ -196,22 +196,28 @@ impl TrainablePart {
         &self.served.weights
     }
 
-    /// [`TrainablePart::add_gradient_from`], for a shard that has only one trainer.
+    /// [`TrainablePart::add_gradient_from`], where there is no swarm, so the tokens are believed at once.
     pub fn add_gradient(&mut self, gradient: &[f32], tokens: u32) {
-        self.add_gradient_from(SOLE_TRAINER, gradient, tokens);
+        self.add_share_of_gradient(SOLE_TRAINER, gradient, tokens, 1.0);
     }
 
     /// Keeps as much of a shard's gradient for the next step as `member` may contribute. It must be as long
     /// as the shard, and is said to be a sum over `tokens`.
     pub fn add_gradient_from(&mut self, member: PeerId, gradient: &[f32], tokens: u32) {
+        let believed = (self.influence.tokens_believed() / tokens as f32).min(1.0);
+        self.add_share_of_gradient(member, gradient, tokens, believed);
+    }
+
+    /// The member's allowance pays for its whole claim, however little of it is `believed`.
+    fn add_share_of_gradient(&mut self, member: PeerId, gradient: &[f32], tokens: u32, believed: f32) {
         charge_shard(Kernel::ShardAccumulate, 1.0, gradient.len());
         let (size, tokens) = (root_mean_square(gradient), tokens as f32);
         let weight = self.outliers.weight(member, size / tokens);
         let contribution = Contribution { norm: weight * size, tokens: weight * tokens, direction: gradient };
         let share = self.influence.weigh(member, contribution);
         if share.weight > 0.0 {
-            add_scaled(&mut self.gradient, weight * share.weight, gradient);
-            self.gradient_rows += share.tokens;
+            add_scaled(&mut self.gradient, believed * weight * share.weight, gradient);
+            self.gradient_rows += believed * share.tokens;
         }
     }
 
