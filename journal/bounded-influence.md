@@ -50,7 +50,7 @@ a fast liar push the slow members out of the medians.
 
 ## The first to reach a shard
 
-This is open. In simulator seed 44000162, one of three trainers reverses its gradients, and is back from a blackout 2 to 4 s before the others. The saved loss went from 8.20 bits to 9.95.
+This was [fixed later](bug-first-to-reach-a-shard.md). In simulator seed 44000162, one of three trainers reverses its gradients, and is back from a blackout 2 to 4 s before the others. The saved loss went from 8.20 bits to 9.95.
 Since "Call the roll before deposing, and confirm heirs sooner" the seed has other timings. It reaches 9.09, which the simulator excuses as a lone liar's doing.
 
 **The cause.** A part that has just been loaded has no medians until it has heard three members, and counts everything in full until then. In that time each shard counted one to five of the liar's pushes, at 3,200 tokens each, beside under 100 honest tokens.
