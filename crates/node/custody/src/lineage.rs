@@ -34,6 +34,13 @@ impl Lineage {
         !self.includes(version) && self.earlier.first().is_none_or(|&(first, _)| first < version)
     }
 
+    /// Whether the range that would say what became of this version may have been dropped to make room.
+    pub fn has_forgotten(&self, version: Version) -> bool {
+        let Some(oldest) = self.earlier.len().checked_sub(RANGES_MAX) else { return false };
+        // Without the empty range in front, the lineage began with a census, which never knew the generations before.
+        version < self.earlier[oldest].0 && (oldest > 0 || version.generation == self.since.generation)
+    }
+
     /// What the part went on from instead of an abandoned version. That is `None` for the initial weights, and the default
     /// version if it is no longer known.
     pub fn last_before(&self, version: Version) -> Option<Version> {

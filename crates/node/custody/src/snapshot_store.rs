@@ -251,7 +251,7 @@ impl SnapshotStore {
     }
 
     pub async fn retry_failed_reads(&self) {
-        for name in self.store.read_failures.names(PREFIX) {
+        for name in self.store.read_failures.to_retry(PREFIX) {
             self.verify(&name).await;
         }
     }
@@ -259,8 +259,20 @@ impl SnapshotStore {
     /// A file that is corrupt is set aside, and the council has another copy made.
     async fn verify(&self, name: &str) -> Option<SnapshotFile> {
         let (disk, owned_name) = (self.world.disk(), name.to_owned());
-        let Ok(content) = disk.read(name).await.map(Option::unwrap_or_default) else {
+        let Ok(content) = disk.read(name).await else {
             if self.store.read_failures.note(name, self.world.now()) {
+                self.enter(name.into(), None);
+            }
+            return None;
+        };
+        let Some(content) = content else {
+            // A file that this node has just removed is no longer known.
+            let was_counted =
+                self.files.lock().get(name).is_some_and(|(_, held)| !matches!(held, Content::BeingWritten));
+            if self.store.read_failures.clear(name) || was_counted {
+                self.store.read_failures.note_vanished(name);
+            }
+            if was_counted {
                 self.enter(name.into(), None);
             }
             return None;

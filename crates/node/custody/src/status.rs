@@ -19,6 +19,9 @@ pub struct CustodyStatus {
     pub disk_bytes: u64,
     /// The files that this node keeps but can't read, with their sizes, which `disk_bytes` includes.
     pub unreadable: Vec<(String, u64)>,
+    /// The files that it keeps of saves that, as far as anyone knows, were never confirmed. `disk_bytes` includes them.
+    #[serde(default)]
+    pub unconfirmed: Vec<String>,
     /// The imported parts that may be on no other disk yet. Only a founder has any.
     pub imports_held: usize,
     /// The councils on which this node sits.
@@ -94,7 +97,7 @@ pub struct WaitingPart {
     pub holders: Vec<PeerId>,
 }
 
-/// A checkpoint that turned up after its part had gone on without it. Its holder keeps it until the
+/// A checkpoint that its part has gone on without, or may have. Its holder keeps it until the
 /// organiser discards it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AbandonedCopy {

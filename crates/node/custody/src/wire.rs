@@ -95,6 +95,7 @@ calls! {
     154: CheckListing [LIST] => Opinion [SMALL], Call, Custody;
     155: SignManifest [SMALL] => Option<Voucher> [SMALL], Call, Custody;
     215: KeepSpare [8 * SMALL] => bool [SMALL], Call, Custody;
+    156: AskVoucher [SMALL] => Option<Voucher> [SMALL], Call, Custody;
     216: Complain [SMALL] => bool [SMALL], Call, Custody;
     224: AskGiven [SMALL] => bool [SMALL], Control, Custody;
     225: Unseat [SMALL] => bool [SMALL], Control, Custody;

@@ -39,6 +39,8 @@ pub enum JoinError {
          out, or give the other swarm a folder of its own with --dir"
     )]
     OtherFounding,
+    #[error("this folder holds the saves of another run; give this run a folder of its own with --dir")]
+    OtherRun,
     #[error(transparent)]
     RunFile(#[from] SignedRunFileError),
     #[error(transparent)]

@@ -25,6 +25,16 @@ pub async fn stored_run_file(disk: &dyn Disk) -> Option<SignedRunFile> {
     FILE.format.decode(&disk.read(FILE.name).await.ok()??).ok()
 }
 
+/// Sets aside a stored run file that is damaged. One of another run stays, since that run's copies would be taken for old saves of
+/// this one, and dropped.
+async fn make_way_for(signed: &SignedRunFile, disk: &dyn Disk) -> Result<(), JoinError> {
+    let Some(file) = disk.read(FILE.name).await? else { return Ok(()) };
+    if FILE.format.decode(&file).is_ok_and(|stored| stored.is_unrelated_to(signed)) {
+        return Err(JoinError::OtherRun);
+    }
+    Ok(disk.set_aside(FILE.name, &file).await?)
+}
+
 pub(crate) struct LoadedRun {
     pub run: RunFile,
     /// Only while founding.
@@ -41,7 +51,7 @@ impl LoadedRun {
             let signed = FILE.format.decode(file).ok()?;
             Some(Self { run: signed.open(organiser).ok()?, founding_key: None, signed, on_disk: true })
         };
-        if let Some(loaded) = world.disk().load_with(FILE.name, open).await? {
+        if let Some(loaded) = world.disk().read(FILE.name).await?.and_then(|file| open(&file)) {
             let is_another = invited_to.is_some_and(|founding| founding != loaded.founding());
             return if is_another { Err(JoinError::OtherFounding) } else { Ok(Some(loaded)) };
         }
@@ -51,6 +61,7 @@ impl LoadedRun {
         };
         // The founder reads the run file as everyone else will, from what was signed.
         let signed = founding.organiser.sign_run_file(&founding.run, FoundingId(world.rng().random()));
+        make_way_for(&signed, world.disk()).await?;
         let founding_key = Some(FoundingKey::founding(founding.organiser.identity()));
         Ok(Some(Self { run: signed.open(organiser)?, founding_key, signed, on_disk: false }))
     }
@@ -74,6 +85,7 @@ impl LoadedRun {
                 return Err(JoinError::NoAnswer);
             }
             let (run, reply) = bootstrap::join(net, dht, config.invite.organiser(), &addresses, None).await?;
+            make_way_for(&reply.run_file, world.disk()).await?;
             orders.set_run(&run);
             orders.merge(reply.orders);
             return Ok(Self { run, founding_key: None, signed: reply.run_file, on_disk: false });

@@ -39,6 +39,11 @@ impl SignedRunFile {
         self.founding
     }
 
+    /// Whether it is another run's, and not a damaged copy of `other`, which would agree with that in one of these.
+    pub fn is_unrelated_to(&self, other: &Self) -> bool {
+        self.founding != other.founding && self.signature != other.signature
+    }
+
     pub fn open(&self, organiser: PeerId) -> Result<RunFile, SignedRunFileError> {
         if !verify(organiser, DOMAIN, &signed_bytes(&self.run, self.founding), &self.signature) {
             return Err(SignedRunFileError::Forged);

@@ -87,7 +87,7 @@ impl Abandoned {
             grouped(copies.iter().map(|copy| ((&copy.part, &copy.version), format!("{:.8}", copy.holder))));
         let sentence = |((part, version), holders): (_, Vec<String>)| {
             format!(
-                "{part} went on without its version {version}, which has turned up and is kept by {}",
+                "{part} may have gone on without its version {version}, which has turned up and is kept by {}",
                 holders.join(", ")
             )
         };

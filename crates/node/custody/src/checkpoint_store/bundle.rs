@@ -55,16 +55,14 @@ pub fn is_checkpoint_file(name: &str) -> bool {
     name.starts_with(PREFIX)
 }
 
+/// Whether a file of saves, or of a snapshot, has this part in it.
+pub fn is_file_of(part: PartId, name: &str) -> bool {
+    name.split('-').skip(2).any(|listed| listed.parse() == Ok(part.0))
+}
+
 /// A checkpoint from a node's folder, if it is there and intact. The node may be running.
 pub async fn read_checkpoint(disk: &dyn Disk, part: PartId, version: Version) -> Option<PartState> {
-    let number = part.0.to_string();
-    for name in disk
-        .list(PREFIX)
-        .await
-        .ok()?
-        .iter()
-        .filter(|name| name.split('-').skip(2).any(|listed| listed == number))
-    {
+    for name in disk.list(PREFIX).await.ok()?.iter().filter(|name| is_file_of(part, name)) {
         let Some((bundle, _)) =
             disk.read(name).await.ok().flatten().and_then(|file| FORMAT.decode(&file).ok())
         else {

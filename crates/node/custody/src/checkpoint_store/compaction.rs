@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use super::CheckpointStore;
 use super::bundle::Bundle;
+use super::{CheckpointStore, StoreState};
 use crate::checkpoint::hashing;
 
 pub const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -15,8 +15,9 @@ impl CheckpointStore {
     /// While the store is nearly full, rewrites files without the copies that have been dropped.
     pub(super) async fn compact(&self) {
         let is_nearly_full = || {
-            let limit_bytes = self.state.lock().limit_bytes;
-            !self.has_room() || self.usage().1 > limit_bytes - limit_bytes / FREE_ONE_IN
+            let has_room = self.has_room();
+            let StoreState { index, limit_bytes, snapshot_bytes, .. } = &*self.state.lock();
+            !has_room || index.bytes(None) + snapshot_bytes > limit_bytes - limit_bytes / FREE_ONE_IN
         };
         while self.is_writable() && is_nearly_full() && self.compact_one().await.is_some() {}
     }

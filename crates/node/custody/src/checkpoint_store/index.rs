@@ -32,10 +32,13 @@ pub struct StoreMark(u64);
 pub struct ObsoleteCopy {
     pub part: PartId,
     pub label: Label,
+    /// The last save is known to descend from it. Any other is [kept apart](super::unconfirmed).
+    is_ancestor: bool,
 }
 
 struct IndexedCopy {
     label: Label,
+    bytes: u64,
     serial: u32,
     /// What its council had as saved when it was made.
     last_save: Option<Version>,
@@ -45,22 +48,25 @@ struct IndexedCopy {
 }
 
 impl IndexedCopy {
-    /// Whether it was an attempt to save that a restart of the council cut short. That is what it must be if it follows a save in
-    /// the lineage, the part has lost none, and the restart passed over no mark that this node knows of. Such a mark may
-    /// have been confirmed, with witnesses that have since forgotten it.
-    fn was_cut_short(&self, status: &SaveStatus) -> bool {
-        let version = self.label.version;
-        self.serial > 0
-            && !status.has_lost
+    /// Whether restarts of the council explain why it is outside the lineage: it is an attempt that one of them cut short, or is
+    /// older than those that the lineage remembers. They don't if the part has lost a save, or if one passed over a mark that
+    /// this node knows of.
+    fn is_left_by_restarts(&self, status: &SaveStatus) -> bool {
+        let (version, lineage) = (self.label.version, &status.lineage);
+        let was_cut_short = self.serial > 0
+            && version.generation == lineage.since.generation
+            && self.last_save.is_none_or(|last| lineage.includes(last) || lineage.has_forgotten(last));
+        !status.has_lost
             && status.doubtful_restart.is_none_or(|restart| self.last_save >= Some(restart))
-            && version.generation == status.lineage.since.generation
-            && self.last_save.is_none_or(|last| status.lineage.includes(last))
+            && (was_cut_short || lineage.has_forgotten(version))
     }
 }
 
-struct BundleFile {
+pub struct BundleFile {
     sender: PeerId,
-    bytes: u64,
+    pub bytes: u64,
+    /// A copy in it has been dropped that is no ancestor of the last save.
+    pub has_unconfirmed: bool,
     /// Including those that have been dropped.
     copies: usize,
     verified: Instant,
@@ -74,6 +80,7 @@ impl CopyIndex {
         for PartCopy { checkpoint, serial, last_save, .. } in &bundle.copies {
             let held = IndexedCopy {
                 label: checkpoint.label,
+                bytes: checkpoint.bytes.len() as u64,
                 serial: *serial,
                 last_save: last_save.map(|save| save.version),
                 sender,
@@ -90,6 +97,7 @@ impl CopyIndex {
             BundleFile {
                 sender,
                 bytes,
+                has_unconfirmed: false,
                 copies: bundle.copies.len(),
                 verified: now,
                 vouchers: bundle.vouchers.clone(),
@@ -129,26 +137,27 @@ impl CopyIndex {
         copies.filter(move |held| held.added <= mark).filter_map(|held @ &IndexedCopy { label, .. }| {
             let version = label.version;
             let is_older = status.saved.is_some_and(|saved| version < saved.version);
-            let outdated =
-                status.safe && is_older && (status.lineage.includes(version) || held.was_cut_short(status));
-            outdated.then_some(ObsoleteCopy { part: status.part, label })
+            let is_ancestor = status.lineage.includes(version);
+            let outdated = status.safe && is_older && (is_ancestor || held.is_left_by_restarts(status));
+            outdated.then_some(ObsoleteCopy { part: status.part, label, is_ancestor })
         })
     }
 
-    /// The newest copy that the part has gone on without, or that is of a history which its council has forgotten.
+    /// The newest copy that the part may have gone on without, or that is of a history which its council has forgotten.
     pub fn abandoned(&self, status: &SaveStatus) -> Option<Version> {
         let is_abandoned = |held: &&IndexedCopy| {
             let version = held.label.version;
-            (status.lineage.has_abandoned(version) && !held.was_cut_short(status))
+            !(status.lineage.includes(version) || held.is_left_by_restarts(status))
                 || (version.generation, version.epoch) > status.current
         };
         self.copies.get(&status.part)?.iter().filter(is_abandoned).map(|held| held.label.version).max()
     }
 
-    pub fn remove(&mut self, ObsoleteCopy { part, label }: ObsoleteCopy, mark: StoreMark) {
+    pub fn remove(&mut self, ObsoleteCopy { part, label, is_ancestor }: ObsoleteCopy, mark: StoreMark) {
         let copies = self.copies.entry(part).or_default();
         for held in copies.extract_if(.., |held| held.added <= mark && held.label == label) {
             self.tombstones.add(held.sender, label);
+            self.files.entry(held.file).and_modify(|file| file.has_unconfirmed |= !is_ancestor);
         }
     }
 
@@ -161,11 +170,18 @@ impl CopyIndex {
     pub fn verify(&mut self, name: &str, found: Option<&Bundle>, now: Instant) -> bool {
         let intact =
             |label| found.is_some_and(|bundle| bundle.copies.iter().any(|one| one.checkpoint.label == label));
+        self.note_tried(name, now);
+        self.lose(|held| &*held.file == name && !intact(held.label))
+    }
+
+    /// Returns whether there were any.
+    fn lose(&mut self, is_lost: impl Fn(&IndexedCopy) -> bool) -> bool {
         let before = self.len();
         for copies in self.copies.values_mut() {
-            copies.retain(|held| &*held.file != name || intact(held.label));
+            copies
+                .extract_if(.., |held| is_lost(held))
+                .for_each(|held| self.tombstones.remove(held.label.digest));
         }
-        self.note_tried(name, now);
         self.len() < before
     }
 
@@ -178,7 +194,7 @@ impl CopyIndex {
 
     /// Forgets a file that is to stay on the disk, with its copies. Returns whether it was known.
     pub fn forget_file(&mut self, name: &str) -> bool {
-        self.copies.values_mut().for_each(|copies| copies.retain(|held| &*held.file != name));
+        self.lose(|held| &*held.file == name);
         self.files.remove(name).is_some()
     }
 
@@ -186,9 +202,11 @@ impl CopyIndex {
         self.unreadable.insert(name.into(), bytes);
     }
 
-    /// Forgets the unreadable files that a person has deleted.
+    /// Forgets the unreadable files that a person has deleted. One that still has copies on the index may only be away.
     pub fn retain_unreadable(&mut self, on_disk: &[String]) {
-        self.unreadable.retain(|name, _| on_disk.iter().any(|present| **present == **name));
+        self.unreadable.retain(|name, _| {
+            self.files.contains_key(name) || on_disk.iter().any(|present| **present == **name)
+        });
     }
 
     pub fn unreadable(&self) -> &BTreeMap<Arc<str>, u64> {
@@ -196,11 +214,11 @@ impl CopyIndex {
     }
 
     /// The files that hold nothing any more, which are then forgotten.
-    pub fn take_empty_files(&mut self) -> Vec<Arc<str>> {
+    pub fn take_empty_files(&mut self) -> Vec<(Arc<str>, BundleFile)> {
         self.copies.retain(|_, copies| !copies.is_empty());
         let used: BTreeSet<&str> = self.copies.values().flatten().map(|held| &*held.file).collect();
-        let empty = self.files.extract_if(.., |name, _| !used.contains(&**name)).map(|(name, _)| name);
-        empty.filter(|name| !self.unreadable.contains_key(name)).collect()
+        let empty = self.files.extract_if(.., |name, _| !used.contains(&**name));
+        empty.filter(|(name, _)| !self.unreadable.contains_key(name)).collect()
     }
 
     /// The file of which most is taken up by copies that have been dropped, if any is.
@@ -243,7 +261,17 @@ impl CopyIndex {
     }
 
     pub fn labels(&self) -> impl Iterator<Item = (PartId, Label)> + '_ {
-        self.copies.iter().flat_map(|(&part, copies)| copies.iter().map(move |held| (part, held.label)))
+        self.labels_outside(&[])
+    }
+
+    pub fn labels_outside(&self, files: &[String]) -> impl Iterator<Item = (PartId, Label)> {
+        let all = self.copies.iter().flat_map(|(&part, copies)| copies.iter().map(move |held| (part, held)));
+        all.filter(|(_, held)| files.iter().all(|name| **name != *held.file))
+            .map(|(part, held)| (part, held.label))
+    }
+
+    pub fn bytes_of_one_copy_each(&self) -> u64 {
+        self.copies.values().filter_map(|copies| copies.iter().map(|held| held.bytes).max()).sum()
     }
 
     pub fn len(&self) -> usize {

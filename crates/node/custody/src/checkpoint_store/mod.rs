@@ -5,6 +5,7 @@ mod compaction;
 mod index;
 mod read_failures;
 mod tombstones;
+mod unconfirmed;
 mod unreadable;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ use crate::wire::{PartCopy, SaveStatus};
 use index::CopyIndex;
 pub use index::{ObsoleteCopy, StoreMark};
 pub use read_failures::{READ_RETRY, ReadFailures};
+use unconfirmed::UnconfirmedFiles;
 
 /// A sender's copies of one part, with those of abandoned branches, which only the organiser can have dropped.
 const COPIES_OF_ALL_BRANCHES_MAX: usize = 8 * COPIES_PER_SENDER_AND_PART_MAX;
@@ -51,6 +53,7 @@ pub struct CheckpointStore {
 
 struct StoreState {
     index: CopyIndex,
+    unconfirmed: UnconfirmedFiles,
     limit_bytes: u64,
     /// Reserved for writes that are under way.
     promised_bytes: u64,
@@ -58,8 +61,8 @@ struct StoreState {
     snapshot_bytes: u64,
     /// When a write last failed.
     failed: Option<Instant>,
-    /// How often a copy has been found corrupt.
-    corruptions: u64,
+    /// How often a read has found a copy to be lost, or to be back.
+    surprises: u64,
     rng: Rng,
 }
 
@@ -74,11 +77,12 @@ impl CheckpointStore {
         let (index, rng) = (CopyIndex::default(), world.rng());
         let state = Mutex::new(StoreState {
             index,
+            unconfirmed: UnconfirmedFiles::default(),
             limit_bytes,
             promised_bytes: 0,
             snapshot_bytes: 0,
             failed: None,
-            corruptions: 0,
+            surprises: 0,
             rng,
         });
         let (checkpoint_bytes_max, read_failures) = (checkpoint_bytes_max as u64, ReadFailures::default());
@@ -107,11 +111,12 @@ impl CheckpointStore {
         state.index.bytes(None) + state.snapshot_bytes + self.checkpoint_bytes_max <= state.limit_bytes
     }
 
-    /// Snapshots get half of the limit at most, so that they can never keep the model from being saved.
+    /// Snapshots get half of the limit at most, and leave room for the next save of every part that is here.
     pub fn has_room_for_snapshot(&self, bytes: u64) -> bool {
         let is_writable = self.is_writable();
         let StoreState { index, limit_bytes, promised_bytes, snapshot_bytes, .. } = &*self.state.lock();
-        let saves_bytes = (index.bytes(None) + promised_bytes).max(limit_bytes.div_ceil(2));
+        let busiest_bytes = (index.bytes(None) + promised_bytes).max(2 * index.bytes_of_one_copy_each());
+        let saves_bytes = (busiest_bytes + self.checkpoint_bytes_max).max(limit_bytes.div_ceil(2));
         is_writable && saves_bytes + snapshot_bytes + bytes <= *limit_bytes
     }
 
@@ -119,22 +124,41 @@ impl CheckpointStore {
         self.state.lock().snapshot_bytes = bytes;
     }
 
-    /// How many copies there are, and their size together with the snapshots'.
+    /// How many copies there are, and their size together with that of the snapshots and the unconfirmed files.
     pub fn usage(&self) -> (usize, u64) {
-        let StoreState { index, snapshot_bytes, .. } = &*self.state.lock();
-        (index.len(), index.bytes(None) + snapshot_bytes)
+        let StoreState { index, unconfirmed, snapshot_bytes, .. } = &*self.state.lock();
+        (index.len(), index.bytes(None) + snapshot_bytes + unconfirmed.bytes())
     }
 
     pub fn has_copies_from(&self, sender: PeerId) -> bool {
         self.state.lock().index.bytes(Some(sender)) > 0
     }
 
-    pub fn corruptions(&self) -> u64 {
-        self.state.lock().corruptions
+    pub fn surprises(&self) -> u64 {
+        self.state.lock().surprises
     }
 
     pub fn labels(&self) -> Vec<(PartId, Label)> {
         self.state.lock().index.labels().collect()
+    }
+
+    /// Without those whose files failed when they were last read.
+    pub fn readable_labels(&self) -> Vec<(PartId, Label)> {
+        let failing = self.read_failures.names(bundle::PREFIX);
+        self.state.lock().index.labels_outside(&failing).collect()
+    }
+
+    /// Whether a file that fails to read may have a copy of the part of which this node knows nothing.
+    pub fn may_hide(&self, part: PartId) -> bool {
+        self.read_failures.uncounted().iter().any(|name| bundle::is_file_of(part, name))
+    }
+
+    /// The last saves that are here, though the council doesn't list this node as their holder.
+    pub fn unlisted(&self, statuses: &[SaveStatus]) -> Vec<(PartId, Digest)> {
+        let index = &self.state.lock().index;
+        let saves =
+            statuses.iter().filter(|one| !one.listed).filter_map(|one| Some((one.part, one.saved?.digest)));
+        saves.filter(|&(part, digest)| index.file_of(part, digest).is_some()).collect()
     }
 
     /// The copies from this sender that came with no attempt to save.
@@ -157,6 +181,7 @@ impl CheckpointStore {
         let name = self.admit(&bundle, bytes);
         self.remove_empty_files().await;
         let Some(name) = name else { return false };
+        self.evict_unconfirmed(0).await;
 
         let disk = self.world.disk();
         let written = disk.create(&name, file).await;
@@ -166,6 +191,9 @@ impl CheckpointStore {
             self.note_failure();
             disk.remove_drafts(&name).await;
             disk.remove(&name).await.unwrap_or_default();
+            if error.kind() == io::ErrorKind::StorageFull {
+                self.evict_unconfirmed(bytes).await;
+            }
             return false;
         }
         self.state.lock().index.add(&name, &bundle, bytes, self.world.now());
@@ -266,6 +294,7 @@ impl CheckpointStore {
     pub async fn keep_compacting(self: Arc<Self>) {
         loop {
             self.world.sleep(compaction::LOOK_EVERY).await;
+            self.evict_unconfirmed(0).await;
             self.compact().await;
         }
     }
@@ -282,14 +311,14 @@ impl CheckpointStore {
                 _ => SCRUB_AFTER / 6,
             };
             self.world.sleep(pause).await;
-            if !self.state.lock().index.unreadable().is_empty() {
+            if !(self.unreadable().is_empty() && self.unconfirmed().is_empty()) {
                 self.count_unreadable().await;
             }
         }
     }
 
     pub async fn retry_failed_reads(&self) {
-        for name in self.read_failures.names(bundle::PREFIX) {
+        for name in self.read_failures.to_retry(bundle::PREFIX) {
             self.verify(&name).await;
         }
     }
@@ -299,15 +328,25 @@ impl CheckpointStore {
         let (read, now) = (self.read(name).await, self.world.now());
         let state = &mut *self.state.lock();
         let bundle = match read {
-            Ok((bundle, bytes)) => {
+            // A file that this node has just removed is no longer known.
+            Ok(None) => {
+                let was_counted = state.index.forget_file(name);
+                if self.read_failures.clear(name) || was_counted {
+                    self.read_failures.note_vanished(name);
+                }
+                state.surprises += u64::from(was_counted);
+                return None;
+            }
+            Ok(Some((bundle, bytes))) => {
                 if let (true, Some(bundle)) = (self.read_failures.clear(name), &bundle) {
                     state.index.add(name, bundle, bytes, now);
+                    state.surprises += 1;
                     return Some(bundle.clone());
                 }
                 bundle
             }
             Err(_) if self.read_failures.note(name, now) => {
-                state.corruptions += u64::from(state.index.forget_file(name));
+                state.surprises += u64::from(state.index.forget_file(name));
                 return None;
             }
             Err(error) => {
@@ -318,27 +357,31 @@ impl CheckpointStore {
         };
         if state.index.verify(name, bundle.as_ref(), now) {
             tracing::warn!(name, "a checkpoint on this disk is corrupt, and will be replaced");
-            state.corruptions += 1;
+            state.surprises += 1;
         }
         bundle
     }
 
     /// What is intact in a file, and the file's size. A file with anything else in it is kept for good.
-    async fn read(&self, name: &str) -> io::Result<(Option<Bundle>, u64)> {
-        let Some(file) = self.world.disk().read(name).await? else { return Ok((None, 0)) };
+    async fn read(&self, name: &str) -> io::Result<Option<(Option<Bundle>, u64)>> {
+        let Some(file) = self.world.disk().read(name).await? else { return Ok(None) };
         let bytes = file.len() as u64;
         let (bundle, is_whole) = hashing(&self.world, file.len(), move || Bundle::read(&file)).await;
         if !is_whole {
             self.state.lock().index.note_unreadable(name, bytes);
         }
-        Ok((bundle, bytes))
+        Ok(Some((bundle, bytes)))
     }
 
     /// If a file can't be removed, it is found again at the next start.
     async fn remove_empty_files(&self) {
         let empty = self.state.lock().index.take_empty_files();
-        for name in empty {
-            self.world.disk().remove(&name).await.unwrap_or_default();
+        for (name, file) in empty {
+            if file.has_unconfirmed {
+                self.keep_unconfirmed(&name, file.bytes).await;
+            } else {
+                self.world.disk().remove(&name).await.unwrap_or_default();
+            }
         }
     }
 }

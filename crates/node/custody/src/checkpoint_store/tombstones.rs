@@ -34,6 +34,11 @@ impl Tombstones {
         digests.push_back((short(label.digest), label.version.generation));
     }
 
+    /// For a copy that was stored again, and has now really been lost.
+    pub fn remove(&mut self, digest: Digest) {
+        self.0.values_mut().for_each(|digests| digests.retain(|&(dropped, _)| dropped != short(digest)));
+    }
+
     pub fn has(&self, digest: Digest, generation: u32) -> bool {
         self.0.values().flatten().any(|&(dropped, of)| dropped == short(digest) && of >= generation)
     }

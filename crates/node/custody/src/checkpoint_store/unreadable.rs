@@ -5,14 +5,15 @@
 
 use hivemesh_world::SET_ASIDE_PREFIX;
 
-use super::CheckpointStore;
+use super::{CheckpointStore, UnconfirmedFiles};
 
 impl CheckpointStore {
-    /// Counts the files that have been set aside, and stops counting those that a person has deleted.
+    /// Counts the files that have been set aside or kept as unconfirmed, and stops counting those that a person has deleted.
     pub async fn count_unreadable(&self) {
         let disk = self.world.disk();
         let Ok(names) = disk.list("").await else { return };
         self.state.lock().index.retain_unreadable(&names);
+        self.state.lock().unconfirmed = UnconfirmedFiles::among(&names);
         for name in names.iter().filter(|name| name.starts_with(SET_ASIDE_PREFIX)) {
             if !self.state.lock().index.unreadable().contains_key(name.as_str()) {
                 let bytes = disk.read(name).await.ok().flatten().map_or(0, |file| file.len());

@@ -12,6 +12,7 @@ use parking_lot::MutexGuard;
 
 use super::CopyHolder;
 
+use crate::checkpoint::Digest;
 use crate::checkpoint_store::{ObsoleteCopy, StoreMark};
 use crate::limits::{AUDIT_EVERY, LEADER_MISSED};
 use crate::state_machine::Command;
@@ -21,12 +22,17 @@ use crate::witness::Ballot;
 #[derive(Default)]
 pub struct AuditState {
     is_under_way: bool,
-    /// When the last complete audit began, and how many corrupt copies the store had found by then.
+    /// When the last complete audit began, and how many copies the store had lost or regained by then.
     last: Option<(Instant, u64)>,
     /// The copies here of versions that their parts went on without, as of the last audit.
     abandoned: Vec<(PartId, Version)>,
     /// The saves of earlier generations that this node has reported as lost, until they are discarded.
     passed_over: BTreeSet<(PartId, Version)>,
+    /// As of the last audit, for [`Audit::spares`] and [`Audit::unreadable`].
+    unlisted: Vec<(PartId, Digest)>,
+    unreadable: Vec<(PartId, Digest)>,
+    /// The rank of the leader that was last told of any such copies. They are not in the log, so the next must be told too.
+    told: Option<(u32, u64)>,
 }
 
 impl CopyHolder {
@@ -38,10 +44,11 @@ impl CopyHolder {
         }
         let (store, membership) = (&self.context.store, &self.memberships[usize::from(council)]);
         let state = &mut *self.audit_state(council);
-        let is_due = state.last.is_none_or(|(began, corruptions)| {
-            self.world().since(began) >= AUDIT_EVERY || corruptions != store.corruptions()
+        let is_due = state.last.is_none_or(|(began, surprises)| {
+            self.world().since(began) >= AUDIT_EVERY || surprises != store.surprises()
         });
-        if !is_due || state.is_under_way {
+        let has_new_leader = state.told.is_some() && state.told != self.context.directory.rank(council);
+        if !(is_due || has_new_leader) || state.is_under_way {
             return;
         }
         // A council that this node no longer serves may still have copies here.
@@ -51,8 +58,15 @@ impl CopyHolder {
             state.is_under_way = true;
             self.world().spawn(self.clone().audit(council, is_led));
         } else if membership.is_released() {
-            state.last = Some((self.world().now(), store.corruptions()));
+            state.last = Some((self.world().now(), store.surprises()));
         }
+    }
+
+    /// The present leader knows of a spare that it has asked for.
+    pub(super) fn note_spare(&self, council: u16) {
+        let rank = self.context.directory.rank(council);
+        let told = &mut self.audit_state(council).told;
+        *told = told.or(rank);
     }
 
     pub fn abandoned(&self, council: u16) -> Vec<(PartId, Version)> {
@@ -87,7 +101,7 @@ impl CopyHolder {
     }
 
     async fn audit(self: Arc<Self>, council: u16, is_led: bool) {
-        let began = (self.world().now(), self.context.store.corruptions());
+        let began = (self.world().now(), self.context.store.surprises());
         let is_complete = self.compare_with_leader(council).await.is_some();
         if !is_complete && !is_led {
             self.context.directory.search(council, &[], true).await;
@@ -114,6 +128,12 @@ impl CopyHolder {
                 let report = Command::ReportLostCopies { holder: context.id(), copies: missing.clone() };
                 context.sign(council, generation, report)
             });
+            let (rank, unreadable) =
+                (context.directory.rank(council), self.audit_state(council).unreadable.clone());
+            let mut spares = BTreeSet::from_iter(self.audit_state(council).unlisted.iter().copied());
+            spares.extend(
+                self.spares().into_iter().filter(|&(part, _)| context.layout.council_of(part) == council),
+            );
             let audit = Audit {
                 council,
                 held: held.collect::<BTreeSet<_>>().into_iter().collect(),
@@ -121,9 +141,8 @@ impl CopyHolder {
                 signature: signature.flatten(),
                 abandoned: self.abandoned(council),
                 marks: membership.last_marks(),
-                spares: (self.spares().into_iter())
-                    .filter(|&(part, _)| context.layout.council_of(part) == council)
-                    .collect(),
+                spares: spares.into_iter().collect(),
+                unreadable,
             };
             let statuses = context.ask_leader(council, &audit).await?;
             if context.directory.generation(council) != generation {
@@ -134,6 +153,8 @@ impl CopyHolder {
             }
             missing = context.store.missing(&statuses, generation);
             missing.retain(|&(part, digest)| !self.snapshots.has(part, digest));
+            let unreadable =
+                Vec::from_iter(missing.extract_if(.., |(part, _)| context.store.may_hide(*part)));
             // Just after a start, or if this disk lacks a save, the other holders may have lost theirs too. An old copy
             // here may then be the best.
             if context.uptime() >= AUDIT_EVERY && audit.missing.is_empty() && missing.is_empty() {
@@ -144,8 +165,13 @@ impl CopyHolder {
             }
             let abandoned = context.store.abandoned(&statuses);
             self.report_passed_over(council, &[&remembered[..], &abandoned].concat(), &statuses);
-            let has_reported_all = missing.is_empty() && abandoned == audit.abandoned;
-            self.audit_state(council).abandoned = abandoned;
+            let unlisted = context.store.unlisted(&statuses);
+            let state = &mut *self.audit_state(council);
+            let has_reported_all = missing.is_empty()
+                && (&abandoned, &unlisted, &unreadable)
+                    == (&audit.abandoned, &state.unlisted, &audit.unreadable);
+            state.told = rank.filter(|_| !(audit.spares.is_empty() && audit.unreadable.is_empty()));
+            (state.abandoned, state.unlisted, state.unreadable) = (abandoned, unlisted, unreadable);
             if has_reported_all {
                 return Some(());
             }

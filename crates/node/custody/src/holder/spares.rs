@@ -6,7 +6,8 @@ use super::CopyHolder;
 use crate::checkpoint::Digest;
 use crate::checkpoint_store::Bundle;
 use crate::limits::{HOLDERS_MAX, REPLICAS_MAX};
-use crate::wire::{AskSaveStatus, KeepSpare, PartCopy, SaveStatus};
+use crate::receipt::{ReceiptEntry, Voucher};
+use crate::wire::{AskSaveStatus, AskVoucher, KeepSpare, PartCopy, SaveStatus};
 
 /// The nearest replica may be behind, and the next may be dead.
 const REPLICAS_ASKED_MAX: usize = 3;
@@ -15,6 +16,12 @@ impl CopyHolder {
     /// This node counts as their sender. Its own saves differ from them in having a serial.
     pub fn spares(&self) -> Vec<(PartId, Digest)> {
         self.context.store.unnumbered(self.context.id())
+    }
+
+    pub fn sign_voucher(&self, AskVoucher { part, label }: AskVoucher) -> Option<Voucher> {
+        let entry = ReceiptEntry { digest: label.hash(part), serial: 0, base: None, elapsed_s: None };
+        let is_here = self.context.store.labels().contains(&(part, label));
+        is_here.then(|| Voucher::sign(&self.context.directory.net, vec![entry]))
     }
 
     /// `None` unless the copy is synced. A leader could fill a disk with checkpoints of its own, so another replica must
@@ -46,11 +53,24 @@ impl CopyHolder {
         directory.ask_any(replicas, 1, &question, confirms).await?;
 
         copies.holders.truncate(HOLDERS_MAX);
+        // Another member's voucher lets a census believe a lone copy. It is asked for first, while the holders are still there.
+        let is_anothers = |voucher: &Voucher| {
+            voucher.names(part, label)
+                && voucher.receipt.holder != context.id()
+                && voucher.is_from_a_member(&directory.net)
+        };
+        let voucher = if from == context.id() {
+            let holders = copies.holders.clone();
+            directory.ask_any(holders, 1, &AskVoucher { part, label }, |_, one| one.filter(is_anothers)).await
+        } else {
+            Some(voucher).filter(is_anothers)
+        };
         let checkpoint =
             context.retriever.retrieve(part, &copies, context.config.checkpoint_bytes_of(part)).await.ok()?;
-        // With a branch of its own, it supersedes nothing. The leader's voucher lets a census believe a lone copy.
+        // With a branch of its own, it supersedes nothing.
         let copy = PartCopy { checkpoint, serial: 0, last_save: None, since: label.version };
-        let vouchers = Vec::from_iter(Some(voucher).filter(|voucher| voucher.names(part, label)));
+        let vouchers = Vec::from_iter(voucher);
+        self.note_spare(council);
         context.store.put(Bundle { sender: context.id(), copies: vec![copy], vouchers }).await.then_some(())
     }
 }

@@ -19,7 +19,7 @@ const WITNESSES: usize = 2;
 impl CopyHolder {
     /// The versions of these parts that are on this disk as saves.
     pub fn versions(&self, parts: &BTreeSet<PartId>) -> Vec<(PartId, Version)> {
-        let labels = self.context.store.labels().into_iter();
+        let labels = self.context.store.readable_labels().into_iter();
         labels.filter(|(part, _)| parts.contains(part)).map(|(part, label)| (part, label.version)).collect()
     }
 
@@ -30,7 +30,7 @@ impl CopyHolder {
         mut copies: Vec<ObsoleteCopy>,
         statuses: &[SaveStatus],
     ) -> Vec<ObsoleteCopy> {
-        let (directory, held) = (&self.context.directory, self.context.store.labels());
+        let (directory, held) = (&self.context.directory, self.context.store.readable_labels());
         let status_of = |part| statuses.iter().find(|status| status.part == part);
         let is_here = |part| {
             status_of(part).and_then(|one| one.saved).is_some_and(|saved| held.contains(&(part, saved)))

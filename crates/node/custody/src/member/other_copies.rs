@@ -103,7 +103,7 @@ impl OtherCopies {
 
     /// Whether the recorded save makes this copy needless, and is itself on three other members.
     ///
-    /// A copy that is newer than the record, or that the part went on without, may be a save that nobody else has.
+    /// A copy that is newer than the record, or is not known to be its ancestor, may be a save that nobody else has.
     fn has_replaced(&self, recorded: &Recorded, part: PartId, own: Label) -> bool {
         let Some((copies, lineage)) = recorded.saves.get(&part) else { return false };
         let saved = copies.label;
@@ -112,7 +112,7 @@ impl OtherCopies {
         }
         // Saves go on while the holders are asked, and each drops a copy when it has a later one.
         own.version < saved.version
-            && !lineage.has_abandoned(own.version)
+            && lineage.includes(own.version)
             && self.enough_hold(part, |held| held == saved || held.version > saved.version)
     }
 

@@ -85,6 +85,7 @@ impl Member {
                 is_leaving,
             }
         });
+        self.on(|member, _, asked| async move { member.holder.sign_voucher(asked) });
         self.on(|member, from, asked| async move { member.vouch(from, asked).await });
         self.on(|member, from, search| async move { member.answer_search(from, search) });
         self.on(

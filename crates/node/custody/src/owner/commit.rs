@@ -8,6 +8,7 @@ use super::PartOwner;
 use super::draft::Draft;
 use super::due::{SaveJob, SizeClass};
 use super::ignored_save::IgnoredSave;
+use super::roll_call::{RECEIPTS_BELIEVED, Shortfall};
 use crate::limits::{MEMBER_TICK, SAVE_RETRY};
 use crate::receipt::{CLOCK_SLACK, CREDIT_MAX, RECEIPTS_MIN, StorageReceipt};
 use crate::state_machine::{Command, Owner};
@@ -43,13 +44,28 @@ impl PartOwner {
         }
         let claimed = drafts.iter().map(Draft::claimed).max().unwrap_or_default();
         let (mut rank, mut led_before) = (directory.rank(council), self.led_for(council));
-        let (mut refusals, mut lacks_peers) = (0, false);
+        let (mut refusals, mut lacks_peers, mut proven) = (0, false, self.world().now());
         self.council(council).ignored_saves[size as usize].begin_save();
         while jobs.iter().any(|job| self.owns(job.part, job.epoch_start))
             && directory.generation(council) == generation
         {
-            let (leader, request) =
+            let is_stale = self.world().since(proven) >= RECEIPTS_BELIEVED;
+            let mut shortfall = if is_stale { self.call_roll(drafts).await } else { None };
+            // Copies that are known to be gone are made again at once, since the save may already be in the log.
+            if let Some(Shortfall { doubted, silent }) = &shortfall
+                && doubted != silent
+                && self.replace_holders(council, drafts, doubted, silent).await
+            {
+                shortfall = None;
+            }
+            let (leader, mut request) =
                 (directory.leader(council), self.request(council, generation, drafts, &released));
+            if shortfall.is_some() {
+                // Without receipts it only asks whether an earlier attempt was recorded.
+                request.receipts.clear();
+            } else if is_stale {
+                proven = self.world().now();
+            }
             if directory.rank(council) != rank {
                 (rank, led_before, refusals) = (directory.rank(council), Duration::ZERO, 0);
             }
@@ -57,7 +73,7 @@ impl PartOwner {
             let believed = self.led_for(council).saturating_sub(led_before) * CLOCK_SLACK;
             let may_be_doubted = believed < claimed;
             // The owner's patience outlasts the last minute of a doubt.
-            let is_excused = believed + CREDIT_MAX < claimed || lacks_peers;
+            let is_excused = believed + CREDIT_MAX < claimed || lacks_peers || shortfall.is_some();
             let polling = leader.filter(|_| self.membership(council).is_working() && !is_excused);
             let complaint = self.council(council).ignored_saves[size as usize].note_attempt(
                 self.world().now(),
@@ -87,8 +103,10 @@ impl PartOwner {
             lacks_peers = false;
             if !refused.is_empty() && !strangers.is_empty() {
                 // A leader that offers as partners those whom it calls strangers has no excuse.
-                lacks_peers = !self.replace_holders(council, drafts, &strangers).await
+                lacks_peers = !self.replace_holders(council, drafts, &strangers, &strangers).await
                     && !self.membership(council).partners().iter().any(|peer| strangers.contains(peer));
+            } else if let Some(Shortfall { doubted, .. }) = shortfall.filter(|_| !refused.is_empty()) {
+                self.replace_holders(council, drafts, &doubted, &[]).await;
             } else if !refused.is_empty() && self.may_renew_any(leader, renewals).await {
                 lacks_peers = true;
             } else if !refused.is_empty() && !may_be_doubted {

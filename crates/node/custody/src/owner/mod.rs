@@ -13,6 +13,7 @@ mod interval;
 mod lease;
 mod part;
 mod replicate;
+mod roll_call;
 mod save;
 mod setback;
 mod start;

@@ -165,19 +165,20 @@ impl PartOwner {
         false
     }
 
-    /// Strikes out the holders that the leader doesn't know, and sends to others what that leaves short of copies. A
-    /// draft for which too few are found stays as it was, since the leader may yet hear from its holders. Returns
+    /// Strikes out the `doubted` holders, and sends what that leaves short of copies to any but the `passed_over`. A
+    /// draft for which too few are found stays as it was, since its holders may yet be heard from. Returns
     /// whether none did.
     pub(super) async fn replace_holders(
         &self,
         council: u16,
         drafts: &mut [Draft],
-        strangers: &[PeerId],
+        doubted: &[PeerId],
+        passed_over: &[PeerId],
     ) -> bool {
         let mut replaced = drafts.to_vec();
-        replaced.iter_mut().for_each(|draft| draft.strike_out(strangers));
+        replaced.iter_mut().for_each(|draft| draft.strike_out(doubted));
         let mut short = Vec::from_iter(replaced.extract_if(.., |draft| !draft.can_be_committed()));
-        self.replicate(council, &mut short, false, strangers).await;
+        self.replicate(council, &mut short, false, passed_over).await;
         replaced.extend(short.into_iter().filter(Draft::can_be_committed));
         let is_complete = replaced.len() == drafts.len();
         for new in replaced {

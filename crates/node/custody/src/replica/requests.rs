@@ -134,6 +134,7 @@ impl Replica {
             leader_state.scheduler.hear_abandoned(holder, &audit.abandoned);
             if self.directory.net.member_behind(holder) == holder {
                 leader_state.scheduler.hear_spares(raft.state()?.1, holder, &audit.spares);
+                leader_state.scheduler.hear_unreadable(raft.state()?.1, holder, &audit.unreadable);
             }
         }
         let command = Command::ReportLostCopies { holder, copies: audit.missing.clone() };

@@ -57,7 +57,7 @@ use crate::wire::{Assignment, MemberReport, Notices, PartTask, TaskKind};
 use crate::{AbandonedCopy, Gathering, WaitingPart};
 use cut_off::CutOff;
 use members::MemberTable;
-use owners::OwnerPlanner;
+use owners::{OwnerPlanner, must_be_saved_again};
 use partners::Ring;
 use voter_planner::VoterPlanner;
 
@@ -396,7 +396,7 @@ impl Scheduler {
     pub fn waiting<'a>(&'a self, council_state: &'a CouncilState) -> impl Iterator<Item = WaitingPart> + 'a {
         let waits = |part, record: &PartRecord| {
             let is_out_of_reach = match &record.saved {
-                Some(saved) => self.are_all_away(saved),
+                Some(saved) => self.are_all_away(&self.with_spares(part, saved)),
                 None => {
                     record.in_census && self.time_as_leader() >= self.census_from + CENSUS_WAIT + SEARCH_EVERY
                 }
@@ -445,7 +445,7 @@ impl Scheduler {
     pub fn live_copies(&self, copies: &Copies) -> usize {
         let counts =
             |holder| self.members.live(holder).is_some() && !self.members.distrusted.contains(&holder);
-        copies.holders.iter().filter(|&&holder| counts(holder)).count()
+        self.members.able_holders(copies).filter(|&holder| counts(holder)).count()
     }
 
     pub fn likeliest_first(&self, mut copies: Copies) -> Copies {
@@ -473,24 +473,26 @@ impl Scheduler {
         }
         for (&part, record) in &council_state.records {
             let holders = record.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
-            let copies = holders.iter().filter(|&&holder| self.members.stays(holder)).count();
-            let is_there = |&&holder: &&PeerId| self.members.live(holder).is_some_and(|one| !one.leaving);
-            if holders.iter().filter(is_there).count() < COPIES_MIN.min(takers) {
+            let able = || record.saved.iter().flat_map(|saved| self.members.able_holders(saved));
+            let copies = able().filter(|&holder| self.members.stays(holder)).count();
+            let is_there = |&holder: &PeerId| self.members.live(holder).is_some_and(|one| !one.leaving);
+            if able().filter(is_there).count() < COPIES_MIN.min(takers) {
                 relied_on.extend(holders);
             }
             let Some(owner) = record.owner.filter(|_| !record.in_census) else { continue };
             let short = (record.saved.is_some() || record.salvaged || council_state.catalog.awaits(part))
                 && ring.len() >= COPIES_MIN
-                && (record.salvaged || copies < self.layout.copies_wanted(part).min(ring.len()));
+                && (must_be_saved_again(record) || copies < self.layout.copies_wanted(part).min(ring.len()));
             let kind = match self.owners.heir(part) {
                 _ if !self.owners.is_running(part) => TaskKind::Start(
                     record.saved.as_ref().map(|saved| self.on_offer(self.with_spares(part, saved))),
                 ),
                 Some(heir) => TaskKind::HandTo(heir),
                 None if self.owners.is_moving(part) => TaskKind::Release,
-                None if short => {
-                    TaskKind::Repair { serial: record.serial, urgent: record.salvaged || copies < COPIES_MIN }
-                }
+                None if short => TaskKind::Repair {
+                    serial: record.serial,
+                    urgent: must_be_saved_again(record) || copies < COPIES_MIN,
+                },
                 None => TaskKind::Run,
             };
             tasks.entry(owner).or_default().push(PartTask {

@@ -486,14 +486,19 @@ impl OwnerPlanner {
 
 /// How many holders of the part's save are not known to be dead, if it has a save.
 fn copies(record: &PartRecord, members: &MemberTable) -> Option<usize> {
-    Some(record.saved.as_ref()?.holders.iter().filter(|&&holder| !members.is_dead(holder)).count())
+    Some(members.able_holders(record.saved.as_ref()?).filter(|&holder| !members.is_dead(holder)).count())
 }
 
-/// Whether the part must be saved again, which only an owner can do: it is short of recorded copies, or it has gone back and
-/// its readers wait for the next save.
+/// The readers of a part that has gone back wait for its next save. And only a save ends an order to give up a part whose
+/// holders have returned, which would otherwise cover their next absence too.
+pub fn must_be_saved_again(record: &PartRecord) -> bool {
+    record.salvaged || record.given_up
+}
+
+/// Whether the part needs a save, which only an owner can make.
 fn needs_repair(part: PartId, record: &PartRecord, members: &MemberTable) -> bool {
     !is_out_of_reach(part, record, members)
-        && (record.salvaged || copies(record, members).is_some_and(|copies| copies < COPIES_MIN))
+        && (must_be_saved_again(record) || copies(record, members).is_some_and(|copies| copies < COPIES_MIN))
 }
 
 fn is_out_of_reach(part: PartId, record: &PartRecord, members: &MemberTable) -> bool {

@@ -3,6 +3,8 @@
 //!
 //! Only an owner changes the holders in a part's record, so spares are not in the log. Their members report them in each
 //! audit. A spare is a further place to fetch from, and never a reason to drop a copy.
+//!
+//! A copy that its holder fails to read is the reverse. It stays in the record, since it may yet be read, but is not counted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,6 +32,8 @@ const TOLD_AFTER: Duration = Duration::from_secs(60);
 pub struct Spares {
     /// Who says that it has a spare of each part's last save.
     held: BTreeMap<PartId, (Digest, Vec<PeerId>)>,
+    /// By their holder.
+    unreadable: BTreeMap<PeerId, BTreeSet<Digest>>,
     /// Each member that is fetching one, with the part and the holder that it asks first.
     fetching: BTreeMap<PeerId, (PartId, PeerId)>,
     failed: BTreeMap<PeerId, Duration>,
@@ -46,12 +50,21 @@ pub struct DueSpare {
 }
 
 impl MemberTable {
+    /// Those who have not said that they fail to read their copies.
+    pub fn able_holders(&self, saved: &Copies) -> impl Iterator<Item = PeerId> {
+        let is_unable =
+            |holder| self.spares.unreadable.get(holder).is_some_and(|all| all.contains(&saved.label.digest));
+        saved.holders.iter().filter(move |&holder| !is_unable(holder)).copied()
+    }
+
     /// The save with its running members that have spares among the holders.
     pub fn with_spares(&self, part: PartId, saved: &Copies) -> Copies {
         let held = self.spares.held.get(&part).filter(|(digest, _)| *digest == saved.label.digest);
         let spares = held.into_iter().flat_map(|(_, peers)| peers);
-        let spares = spares.filter(|&&peer| self.live(peer).is_some() && !saved.holders.contains(&peer));
-        let mut holders: Vec<_> = saved.holders.iter().chain(spares).copied().collect();
+        let spares = spares.filter(|&&peer| {
+            self.live(peer).is_some() && !self.distrusted.contains(&peer) && !saved.holders.contains(&peer)
+        });
+        let mut holders: Vec<_> = self.able_holders(saved).chain(spares.copied()).collect();
         // A reader takes no longer a list than a record can have.
         if holders.len() > HOLDERS_MAX {
             holders.sort_by_key(|&holder| self.is_dead(holder));
@@ -85,6 +98,22 @@ impl Scheduler {
                 self.members.add_spare(peer, part, digest);
             }
         }
+    }
+
+    /// `copies` are all that the member fails to read.
+    pub fn hear_unreadable(
+        &mut self,
+        council_state: &CouncilState,
+        peer: PeerId,
+        copies: &[(PartId, Digest)],
+    ) {
+        let is_listed = |&&(part, digest): &&(PartId, Digest)| {
+            let saved = council_state.records.get(&part).and_then(|record| record.saved.as_ref());
+            saved.is_some_and(|saved| saved.label.digest == digest && saved.holders.contains(&peer))
+        };
+        let MemberTable { spares, all, .. } = &mut self.members;
+        spares.unreadable.insert(peer, copies.iter().filter(is_listed).map(|&(_, digest)| digest).collect());
+        spares.unreadable.retain(|peer, digests| !digests.is_empty() && all.contains_key(peer));
     }
 
     pub fn note_spare(&mut self, DueSpare { keeper, part, copies }: DueSpare, is_kept: bool) {

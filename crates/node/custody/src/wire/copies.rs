@@ -26,8 +26,10 @@ pub struct Audit {
     pub abandoned: Vec<(PartId, Version)>,
     /// The last marks that it has signed as a witness, or has heard to be confirmed.
     pub marks: Vec<EraPlace>,
-    /// The copies that it has from a [`KeepSpare`].
+    /// The copies that it has from a [`KeepSpare`], and any other last saves for which the record doesn't list it.
     pub spares: Vec<(PartId, Digest)>,
+    /// The saves for which it is listed, and whose files it fails to read. They are to be copied again, but are not lost.
+    pub unreadable: Vec<(PartId, Digest)>,
 }
 
 /// Holder to a replica, before it takes a copy on an owner's word or drops one on a leader's.
@@ -105,6 +107,13 @@ pub struct KeepSpare {
     pub copies: Copies,
     pub voucher: Voucher,
     pub contacts: Vec<Contact>,
+}
+
+/// A leader that keeps a spare itself, to a holder: sign that you have this copy too.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskVoucher {
+    pub part: PartId,
+    pub label: Label,
 }
 
 /// To a holder, from one who won't take a leader's word for what it holds: which of these do you have?

@@ -142,6 +142,7 @@ fn no_false_loss_is_reported(by_pure_client: bool) {
         let made_up = Version { generation: 0, epoch: 1000, step: 1 };
         let audit = Audit {
             spares: Vec::new(),
+            unreadable: Vec::new(),
             marks: Vec::new(),
             council: 0,
             held: Vec::new(),

@@ -1,5 +1,8 @@
 //! Files that a node can't read, whether another release wrote them or a disk corrupted them.
 
+#[path = "proofs.rs"]
+mod proofs;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;

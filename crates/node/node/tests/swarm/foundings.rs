@@ -187,3 +187,29 @@ fn a_client_stays_with_the_first_council_although_its_founders_clock_was_a_day_a
 fn a_client_follows_the_true_council_although_the_founders_newcomers_outnumber_it() {
     assert_clients_see_one_history(10, [3, 10], None, 1);
 }
+
+#[test]
+fn a_folder_with_one_runs_saves_does_not_join_another_organisers_run() {
+    run(8, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 4).await;
+        train(&bed, &swarm.members[1]).await;
+        let Member { machine, config, .. } = swarm.members.remove(3);
+        machine.power_loss();
+        let disk = machine.disk();
+        let run = hivemesh_node::stored_run_file(disk).await.unwrap().open_unverified().unwrap();
+        let founding = hivemesh_ids::FoundingId(77.try_into().unwrap());
+        let other = hivemesh_run::Organiser::from_seed([77; 32]).sign_run_file(&run, founding);
+        let file = hivemesh_world::format::Format::new("charter", 1).encode(&other);
+        hivemesh_world::Disk::replace(disk, "charter", file.into()).await.unwrap();
+        let copies = disk.names("copies-");
+        assert!(!copies.is_empty());
+
+        let (world, socket) = machine.boot();
+        let refusal = machine.run(Node::start(world, socket, config)).await.unwrap().err();
+        assert!(refusal.is_some_and(|error| error.to_string().contains("saves of another run")));
+        assert_eq!(
+            (disk.names("copies-"), hivemesh_node::stored_run_file(disk).await),
+            (copies, Some(other))
+        );
+    });
+}

@@ -39,7 +39,13 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 #[async_trait]
 impl Disk for Folder {
     async fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
-        self.on_file(name, |path| unless_missing(fs::read(path).map(Bytes::from))).await
+        let directory = self.0.clone();
+        self.on_file(name, move |path| match unless_missing(fs::read(path))? {
+            Some(file) => Ok(Some(file.into())),
+            // If the whole folder is gone, its disk may only be away.
+            None => fs::metadata(directory).map(|_| None),
+        })
+        .await
     }
 
     async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
@@ -96,6 +102,14 @@ impl Disk for Folder {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_folder_that_is_away_is_an_error_and_not_an_empty_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Folder::open(directory.path().join("store")).unwrap();
+        fs::rename(directory.path().join("store"), directory.path().join("away")).unwrap();
+        assert_eq!(disk.read("log").await.unwrap_err().kind(), io::ErrorKind::NotFound);
+    }
 
     #[tokio::test]
     async fn files_are_replaced_appended_listed_and_removed() {
