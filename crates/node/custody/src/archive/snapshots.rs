@@ -35,6 +35,8 @@ pub struct SnapshotInfo {
     pub manifests: Manifests,
     /// The factor on the learning rate when it was taken.
     pub rate_scale: f32,
+    /// The orders under which it was taken. `None` if an earlier release took it.
+    pub stamps: Option<crate::Stamps>,
     /// The parts that no running peer holds, or that have yet to be taken.
     pub missing: u32,
     /// The fewest running holders that any other part has.
@@ -70,6 +72,10 @@ impl SnapshotList {
     }
 }
 
+fn last_rollback(share: &Summary) -> Option<u64> {
+    share.stamps.map(|stamps| stamps.rollback)
+}
+
 /// Puts together the councils' shares of one date.
 ///
 /// A council has two if it took the date again before it found the earlier manifest, and it lists that one last. So the
@@ -79,6 +85,9 @@ fn join_shares(id: SnapshotId, all: &[Listed], parts: u32) -> Vec<SnapshotInfo> 
         all.iter().map(|listed| listed.summaries.iter().filter(|share| share.id == id).collect()).collect();
     let join = |place: usize| {
         let shares = councils.iter().map(|shares| shares.get(place).or(shares.last()).copied());
+        // A council that began its share only after a rollback has parts of another model.
+        let first = shares.clone().flatten().filter_map(last_rollback).min();
+        let shares = shares.map(move |share| share.filter(|share| last_rollback(share) <= first));
         let mut manifests = Manifests::default();
         for (hash, share) in manifests.0.iter_mut().zip(shares.clone()) {
             *hash = share.and_then(|share| share.hash).unwrap_or(0);
@@ -89,6 +98,7 @@ fn join_shares(id: SnapshotId, all: &[Listed], parts: u32) -> Vec<SnapshotInfo> 
             name: shares.clone().all(|share| share.hash.is_some()).then(|| manifests.name(id)),
             manifests,
             rate_scale: shares.clone().next()?.rate_scale,
+            stamps: shares.clone().filter_map(|share| share.stamps).min(),
             missing: shares.clone().fold(parts, |missing, share| missing.saturating_sub(share.parts)),
             copies: shares.map(|share| share.copies).min()?,
         })
@@ -174,10 +184,16 @@ impl Archive {
 
     /// What all councils but this one have of each snapshot.
     pub(crate) async fn snapshots_beyond(&self, own: u16) -> Result<Elsewhere, ArchiveError> {
-        let share = async |council| {
+        let all = &try_join_all((0..self.councils).map(|council| self.list(council, None))).await?;
+        // One whose shares are from both sides of a rollback can take no older one's place.
+        let is_of_one_model = |id: &SnapshotId| {
+            let shares = all.iter().flat_map(|listed| &listed.summaries).filter(|share| share.id == *id);
+            BTreeSet::from_iter(shares.filter_map(last_rollback)).len() <= 1
+        };
+        let share = async |council: u16| {
             let parts =
                 (0..self.parts).filter(|&part| council_of(PartId(part), self.councils) == council).count();
-            let summaries = self.list(council, None).await?.summaries;
+            let summaries = &all[usize::from(council)].summaries;
             // One that understated what it has would have the others drop their shares of the last complete snapshot.
             let answers = self.directory.ask_contents(council).await;
             let answers = answers.ok_or(ArchiveError::DisputedSnapshots(council))?;
@@ -188,8 +204,12 @@ impl Archive {
             let agreed = named().filter(|id| answers.iter().all(|one| is_full(one, id)));
             Ok(Elsewhere {
                 maybe_full: named().filter(|id| answers.iter().any(|one| is_full(one, id))).collect(),
-                full: agreed.chain(whole().map(|one| one.id)).collect(),
-                complete: whole().filter(|one| one.copies >= 2).map(|one| one.id).collect(),
+                full: agreed.chain(whole().map(|one| one.id)).filter(is_of_one_model).collect(),
+                complete: whole()
+                    .filter(|one| one.copies >= 2)
+                    .map(|one| one.id)
+                    .filter(is_of_one_model)
+                    .collect(),
             })
         };
         let shares = try_join_all((0..self.councils).filter(|&council| council != own).map(share)).await?;

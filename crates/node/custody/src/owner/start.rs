@@ -40,6 +40,7 @@ impl PartOwner {
         for PartTask { part, epoch, rollback, kind: task, unsaved_s } in tasks {
             let (epoch, is_start) =
                 (Version { generation, epoch, step: 0 }, matches!(task, TaskKind::Start(_)));
+            self.context.host.note_rollback(part, epoch, rollback);
             let goes_on = |_: &PartId, owned: &mut OwnedPart| {
                 // An heir that one leader has sent to the wrong save starts again for the next leader.
                 let loads_wrong_save = is_start && !owned.has_loaded() && owned.proof.origin != task.origin();
