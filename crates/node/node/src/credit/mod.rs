@@ -5,9 +5,12 @@
 //! the swarm's count of tokens in those proportions. Now and then it takes the median of its table and a few
 //! others', in which nobody's figure for itself counts. A member's credit is thus kept by all the others.
 
+mod statement;
 mod table;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -18,6 +21,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
+use statement::{Statement, Withheld};
 use table::{ACCOUNTS_MAX, Vote, WORKS};
 pub use table::{Account, Credit};
 
@@ -26,6 +30,7 @@ use crate::state_file::StateFile;
 use crate::{Guest, Node};
 
 const FILE: StateFile<Vote> = StateFile::new("credit", 1);
+const WITHHELD_FILE: StateFile<Withheld> = StateFile::new("withheld-credit", 1);
 
 /// For each kind of work. With the node's own table that makes seven votes.
 const PEERS_ASKED: usize = 6;
@@ -44,12 +49,12 @@ const CATCH_UP_PATIENCE: Duration = Duration::from_secs(30);
 struct PullCredit;
 
 impl Rpc for PullCredit {
-    type Reply = Credit;
+    type Reply = Statement;
     const METHOD: u8 = 120;
     const CLASS: Class = Class::Bulk;
     const PURPOSE: Purpose = Purpose::Dht;
     const BYTES_MAX: usize = 8;
-    const REPLY_BYTES_MAX: usize = ACCOUNTS_MAX * (56 + 4 * NAME_CHARS_MAX);
+    const REPLY_BYTES_MAX: usize = ACCOUNTS_MAX * (120 + 4 * NAME_CHARS_MAX);
 }
 
 /// One node's copy of the swarm's credit.
@@ -57,48 +62,80 @@ pub struct CreditCounter {
     node: Node,
     /// The table at the last comparison, and the swarm's count of tokens then.
     settled: Mutex<(Credit, Option<u64>)>,
+    /// The rows that all hosts together have answered, by the swarm's count of tokens.
+    rows_due: Mutex<u64>,
+    withheld: Mutex<Withheld>,
+    has_caught_up: AtomicBool,
 }
 
 impl CreditCounter {
     pub fn new(node: Node) -> Arc<Self> {
-        Arc::new(Self { node, settled: Mutex::default() })
+        let (settled, rows_due, withheld, has_caught_up) = Default::default();
+        Arc::new(Self { node, settled, rows_due, withheld, has_caught_up })
     }
 
+    /// Without the banned.
     pub fn credit(&self) -> Credit {
-        self.with(&self.node.net().world().work_seen())
+        let Statement { mut credit, withheld, .. } = self.statement();
+        credit.0.retain(|member, _| !withheld.contains_key(member));
+        credit
+    }
+
+    fn statement(&self) -> Statement {
+        let (net, withheld) = (self.node.net(), &mut *self.withheld.lock());
+        let credit = self.with(&net.world().work_seen());
+        let is_banned = |&id: &PeerId| self.node.orders(|orders| orders.bans(id));
+        withheld.retain(|member, ban| is_banned(ban) && credit.0.contains_key(member));
+        for &member in credit.0.keys() {
+            let ban = net.issuer_of(member).into_iter().chain([member]).find(is_banned);
+            withheld.extend(ban.map(|ban| (member, ban)));
+        }
+        Statement {
+            credit,
+            withheld: withheld.clone(),
+            is_current: self.has_caught_up.load(Ordering::Relaxed),
+        }
+    }
+
+    /// The swarm's tokens and rows since the last comparison.
+    fn growth(&self) -> (u64, u64) {
+        let before = self.settled.lock().1;
+        let tokens = self.node.counted_tokens().zip(before).map_or(0, |(now, then)| now.saturating_sub(then));
+        (tokens, tokens.saturating_mul(self.node.run().model.visits_per_token() as u64))
     }
 
     fn with(&self, seen: &WorkSeen) -> Credit {
-        let (net, model) = (self.node.net(), &self.node.run().model);
-        let (mut table, before) = self.settled.lock().clone();
-        let tokens = self.node.counted_tokens().zip(before).map_or(0, |(now, then)| now.saturating_sub(then));
-        let rows = tokens.saturating_mul(model.visits_per_token() as u64);
+        let ((tokens, rows), mut table) = (self.growth(), self.settled.lock().0.clone());
         table.share_out(Work::Training, tokens, &seen[Work::Training as usize]);
         table.share_out(Work::Hosting, rows, &seen[Work::Hosting as usize]);
-        table.0.retain(|&member, _| !net.is_banned(member));
-        table.0.entry(net.id()).or_default().name = self.node.profile().name;
+        table.0.entry(self.node.net().id()).or_default().name = self.node.profile().name;
         table
     }
 
-    /// A node that `founds` its run has nothing to catch up on. Any other answers nobody until it has.
+    /// A node that `founds` its run has nothing to catch up on. No member counts any other's vote until it has.
     pub async fn run(self: Arc<Self>, founds: bool) {
         let (net, world) = (self.node.net(), self.node.net().world());
         self.settled.lock().0 = FILE.read(world).await.map(|(_, table)| table).unwrap_or_default();
+        let mut stored_withheld = WITHHELD_FILE.read(world).await.unwrap_or_default();
+        *self.withheld.lock() = stored_withheld.clone();
+        let counter = Arc::downgrade(&self);
+        net.serve::<PullCredit, _, _>(move |_, PullCredit| {
+            std::future::ready(counter.upgrade().map(|counter| counter.statement()).unwrap_or_default())
+        });
         if !founds {
             self.catch_up().await;
         }
         world.take_work_seen();
-        let counter = Arc::downgrade(&self);
-        net.serve::<PullCredit, _, _>(move |_, PullCredit| {
-            std::future::ready(counter.upgrade().map(|counter| counter.credit()).unwrap_or_default())
-        });
+        self.has_caught_up.store(true, Ordering::Relaxed);
 
         let mut stored = Credit::default();
         loop {
             self.wait_to_compare().await;
-            let table = self.compare().await;
-            if table != stored {
-                FILE.write_or_warn(world, &(net.id(), table.clone())).await;
+            let (table, withheld) = (self.compare().await, self.statement().withheld);
+            if withheld != stored_withheld && WITHHELD_FILE.write(world, &withheld).await.is_ok() {
+                stored_withheld = withheld;
+            }
+            if table != stored && FILE.write(world, &(net.id(), table.clone())).await.is_ok() {
                 stored = table;
             }
         }
@@ -106,13 +143,26 @@ impl CreditCounter {
 
     async fn catch_up(&self) {
         let (net, began) = (self.node.net(), self.node.net().world().now());
+        let mut from_disks = BTreeMap::new();
         while net.world().since(began) < CATCH_UP_PATIENCE {
-            let votes = pull(net, &self.node.dht().peers()).await;
-            if !votes.is_empty() {
-                return self.settled.lock().0.raise_to(Credit::agreed_by(&votes));
+            let mut unasked = self.node.dht().peers();
+            unasked.retain(|peer| !from_disks.contains_key(peer));
+            let (current, old): (Vec<_>, Vec<_>) =
+                pull(net, &unasked).await.into_iter().partition(|(_, said)| said.is_current);
+            if !current.is_empty() {
+                let agreed = Credit::agreed_by(&self.votes(current));
+                return self.settled.lock().0.raise_to(agreed);
             }
+            from_disks.extend(old.into_iter().take(PEERS_ASKED.saturating_sub(from_disks.len())));
             net.world().sleep(RETRY_AFTER).await;
         }
+    }
+
+    /// It also learns whose issuers are banned, since this node may never have met those members.
+    fn votes(&self, mut statements: Vec<(PeerId, Statement)>) -> Vec<Vote> {
+        statements.retain(|(_, said)| said.is_current);
+        self.withheld.lock().extend(statement::withheld_by_most(&statements));
+        statements.into_iter().map(|(voter, said)| (voter, said.credit)).collect()
     }
 
     /// A node that has just joined learns the swarm's count only after some seconds, and counts from then.
@@ -131,18 +181,28 @@ impl CreditCounter {
         let net = self.node.net();
         let seen = net.world().take_work_seen();
         let own = (net.id(), self.with(&seen));
+        let rows_before = self.settled.lock().0.rows();
+        let rows_due = rows_before.max(*self.rows_due.lock()).saturating_add(self.growth().1);
+        *self.rows_due.lock() = rows_due;
         *self.settled.lock() = (own.1.clone(), self.node.counted_tokens());
 
         // Only hosts see who trains, and only trainers see who hosts.
-        let [trainers, hosts] = seen.map(|seen| {
-            let others = Vec::from_iter(seen.into_keys().filter(|&member| member != net.id()));
-            if others.len() < WORKERS_SEEN_MIN { self.node.dht().peers() } else { others }
-        });
-        let votes: [Vec<Vote>; 2] = join(pull(net, &hosts), pull(net, &trainers)).await.into();
+        let [trainers, hosts] =
+            seen.map(|seen| Vec::from_iter(seen.into_keys().filter(|&member| member != net.id())));
+        let votes_of = async |members: &[PeerId]| self.votes(pull(net, members).await);
+        let [any_trainers, any_hosts] = [&trainers, &hosts]
+            .map(|seen| if seen.len() < WORKERS_SEEN_MIN { self.node.dht().peers() } else { seen.clone() });
+        let votes: [Vec<Vote>; 2] = join(votes_of(&any_hosts), votes_of(&any_trainers)).await.into();
         let mut table = own.1.clone();
         for (work, votes) in WORKS.into_iter().zip(&votes) {
             table.take_medians(work, &Vec::from_iter(votes.iter().chain([&own])));
             table.take_names(votes);
+        }
+        // Most of those peers then saw no hosting. The few who did can take no credit away, but may place what is left.
+        if trainers.len() < WORKERS_SEEN_MIN {
+            let mut witnesses = votes_of(&trainers).await;
+            witnesses.extend((!hosts.is_empty()).then_some(own));
+            table.place_rows(rows_due, &Credit::agreed_by(&witnesses));
         }
         let table = table.trimmed();
         self.settled.lock().0 = table.clone();
@@ -151,7 +211,7 @@ impl CreditCounter {
 }
 
 /// The tables of those who answer, of a few chosen at random.
-async fn pull(net: &Net, members: &[PeerId]) -> Vec<Vote> {
+async fn pull(net: &Net, members: &[PeerId]) -> Vec<(PeerId, Statement)> {
     let deadline = net.world().now() + PULL_TIMEOUT;
     let ask = |&member| async move { Some((member, net.call(member, &PullCredit, deadline).await.ok()?)) };
     let asked = Vec::from_iter(members.choose_multiple(&mut net.world().rng(), PEERS_ASKED));
@@ -161,20 +221,27 @@ async fn pull(net: &Net, members: &[PeerId]) -> Vec<Vote> {
 impl Guest {
     /// What a few members agree on. It is empty if none answers.
     pub async fn credit(&self) -> Credit {
-        Credit::agreed_by(&pull(&self.net, &self.dht.peers()).await)
+        statement::summed_up(pull(&self.net, &self.dht.peers()).await)
     }
 }
 
 impl Credit {
     /// What the disks of stopped nodes say.
     pub async fn stored(disks: &[Arc<dyn Disk>]) -> Self {
-        let files = join_all(disks.iter().map(|disk| disk.load(FILE.name, &FILE.format))).await;
-        Self::agreed_by(&Vec::from_iter(files.into_iter().flatten().flatten()))
+        let mut statements = Vec::new();
+        for disk in disks {
+            let Ok(Some((voter, credit))) = disk.load(FILE.name, &FILE.format).await else { continue };
+            let withheld = disk.load(WITHHELD_FILE.name, &WITHHELD_FILE.format).await;
+            let withheld = withheld.ok().flatten().unwrap_or_default();
+            statements.push((voter, Statement { credit, withheld, is_current: false }));
+        }
+        statement::summed_up(statements)
     }
 }
 
 #[test]
 fn golden() {
     hivemesh_testbed::golden::file(&FILE.format);
+    hivemesh_testbed::golden::file(&WITHHELD_FILE.format);
     hivemesh_testbed::golden::call::<PullCredit>();
 }

@@ -49,7 +49,7 @@ impl Credit {
 
     /// Divides `amount` among members in proportion to the rows that each was seen to do.
     pub(super) fn share_out(&mut self, work: Work, amount: u64, seen: &BTreeMap<PeerId, u64>) {
-        let per_row = amount as f64 / seen.values().sum::<u64>() as f64;
+        let per_row = amount as f64 / seen.values().map(|&rows| rows as f64).sum::<f64>();
         for (&member, &rows) in seen {
             let credit = self.0.entry(member).or_default().amount_mut(work);
             *credit = credit.saturating_add((per_row * rows as f64).round() as u64);
@@ -58,6 +58,11 @@ impl Credit {
 
     /// Sets each member's credit for `work` to the lower median of what the other members' votes say.
     pub(super) fn take_medians(&mut self, work: Work, votes: &[&Vote]) {
+        self.take_ranked(work, votes, |count| count.saturating_sub(1) / 2);
+    }
+
+    /// `rank` says which of so many figures to take, from the lowest.
+    fn take_ranked(&mut self, work: Work, votes: &[&Vote], rank: fn(usize) -> usize) {
         for &member in votes.iter().flat_map(|(_, table)| table.0.keys()) {
             self.0.entry(member).or_default();
         }
@@ -66,8 +71,8 @@ impl Credit {
             let said = |(_, table): &&Vote| table.0.get(member).map_or(0, |account| account.amount(work));
             let mut amounts = Vec::from_iter(others.map(said));
             amounts.sort_unstable();
-            if let Some(&median) = amounts.get(amounts.len().saturating_sub(1) / 2) {
-                *account.amount_mut(work) = median;
+            if let Some(&amount) = amounts.get(rank(amounts.len())) {
+                *account.amount_mut(work) = amount;
             }
         }
     }
@@ -90,6 +95,34 @@ impl Credit {
         WORKS.into_iter().for_each(|work| table.take_medians(work, &Vec::from_iter(votes)));
         table.take_names(votes);
         table.trimmed()
+    }
+
+    /// Of tables of any age, it takes each member's highest figure that a second table bears out.
+    pub(super) fn latest_of(votes: &[Vote]) -> Self {
+        let (mut table, all) = (Self::default(), Vec::from_iter(votes));
+        WORKS.into_iter().for_each(|work| table.take_ranked(work, &all, |count| count.saturating_sub(2)));
+        table.take_names(votes);
+        table.trimmed()
+    }
+
+    pub(super) fn rows(&self) -> u64 {
+        self.0.values().map(|account| account.rows_answered).fold(0, u64::saturating_add)
+    }
+
+    /// Raises hosts' credit toward what `witnessed` has, as far as the table has fewer rows than `due` in all.
+    pub(super) fn place_rows(&mut self, due: u64, witnessed: &Self) {
+        let own = |member| self.0.get(member).map_or(0, |account| account.rows_answered);
+        let left = due.saturating_sub(self.rows());
+        let lacking = witnessed
+            .0
+            .iter()
+            .map(|(member, seen)| (*member, seen.rows_answered.saturating_sub(own(member))));
+        let lacking = BTreeMap::from_iter(lacking.filter(|&(_, rows)| rows > 0));
+        self.share_out(
+            Work::Hosting,
+            left.min(lacking.values().copied().fold(0, u64::saturating_add)),
+            &lacking,
+        );
     }
 
     /// Credit only grows, so of two tables from different times the larger figures are the later.
@@ -131,6 +164,27 @@ mod tests {
         let agreed = Credit::agreed_by(&[vote(1, &lies), vote(3, &honest), vote(4, &honest)]);
         assert_eq!(agreed, vote(0, &[(1, "Eve", 10), (2, "Ada", 20), (7, "", 70)]).1);
         assert_eq!(Credit::agreed_by(&[vote(1, &[(1, "Eve", 99)])]), Credit::default());
+    }
+
+    #[test]
+    fn old_tables_take_nothing_from_later_members_and_one_liars_adds_nothing() {
+        let mut votes = Vec::from_iter((1..=5).map(|voter| vote(voter, &[(1, "", 10)])));
+        votes.extend((6..=8).map(|voter| vote(voter, &[(1, "", 15), (6, "", 60)])));
+        votes.push(vote(9, &[(6, "", 999), (9, "", 999), (10, "", 999)]));
+        assert_eq!(Credit::latest_of(&votes), vote(0, &[(1, "", 15), (6, "", 60)]).1);
+    }
+
+    #[test]
+    fn a_few_witnesses_place_only_the_rows_that_nobody_has_been_given() {
+        let hosts = |rows: [u64; 2]| {
+            let accounts = rows.map(|rows_answered| Account { rows_answered, ..Account::default() });
+            Credit([id(1), id(2)].into_iter().zip(accounts).collect())
+        };
+        for (witnessed, expected) in [([110, 30], [110, 30]), ([0, u64::MAX], [100, 50])] {
+            let mut table = hosts([100, 0]);
+            table.place_rows(150, &hosts(witnessed));
+            assert_eq!(table, hosts(expected));
+        }
     }
 
     /// Sixty nodes each see a sample of the work. Six of them always vote for member 0 and against all others.

@@ -201,6 +201,10 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
             "Warning: the folder's list of contributors is an earlier export's; check that it is this run's."
         );
         kept.push(CONTRIBUTORS_FILE);
+    } else if ranked.is_empty() && args.snapshot.is_none() && !attachments.earlier_contributors.is_empty() {
+        eprintln!(
+            "Warning: no member had a count of credit to give, so it lists only the earlier run's contributors."
+        );
     }
     if attachments.lacks_earlier_contributors {
         eprintln!("Warning: the contributors to the model that this run started from can't be had now.");

@@ -1,0 +1,89 @@
+//! Members keep the credit that they have earned.
+
+use hivemesh_node::{Credit, CreditCounter};
+use hivemesh_run::Order;
+use hivemesh_testbed::run;
+
+use crate::*;
+
+impl Member {
+    fn count_credit(&self, founds: bool) {
+        self.node.net().world().spawn(CreditCounter::new(self.node.clone()).run(founds));
+    }
+}
+
+impl Swarm {
+    /// Of seven members, the first `trainers` have trained for two minutes.
+    async fn after_training(bed: &Testbed, trainers: usize) -> Self {
+        let swarm = Self::of(bed, 7).await;
+        swarm.members.iter().for_each(|member| member.count_credit(true));
+        for (trains, time_s) in [(true, 120), (false, 60)] {
+            swarm.members[..trainers].iter().for_each(|member| member.node.set_training(trains));
+            bed.sleep(seconds(time_s)).await;
+        }
+        swarm
+    }
+
+    async fn credit(&self) -> Credit {
+        let (machine, guest) = self.guest().await;
+        self.bed.sleep(seconds(3)).await;
+        machine.run(guest.credit()).await.unwrap()
+    }
+}
+
+fn percent(part: u64, whole: u64) -> u64 {
+    (100.0 * part as f64 / whole as f64).round() as u64
+}
+
+fn total_of(credit: &Credit, member: &Member) -> u64 {
+    credit.0.get(&member.node.net().id()).map_or(0, |account| account.total())
+}
+
+#[test]
+fn a_ban_hides_a_members_credit_only_until_it_is_undone() {
+    run(1, |bed| async move {
+        let swarm = Swarm::after_training(&bed, 4).await;
+        let outcast = &swarm.members[3];
+        let earned = total_of(&swarm.credit().await, outcast);
+        for (order, percents) in [(Order::Ban as fn(_) -> _, 0..=0), (Order::Admit, 98..=102)] {
+            swarm.order(&swarm.organiser, order(outcast.node.net().id())).await;
+            bed.sleep(seconds(60)).await;
+            let shown = total_of(&swarm.credit().await, outcast);
+            assert!(earned > 0 && percents.contains(&percent(shown, earned)), "{shown} of {earned}");
+        }
+    });
+}
+
+#[test]
+fn hosts_get_the_credit_for_all_rows_however_few_train() {
+    for trainers in 1..=3 {
+        run(2, |bed| async move {
+            let swarm = Swarm::after_training(&bed, trainers).await;
+            let tokens: u64 = swarm.members.iter().map(Member::tokens).sum();
+            let rows = swarm.credit().await.0.values().map(|account| account.rows_answered).sum();
+            // Nobody else sees what a lone trainer's own experts answer.
+            let own = swarm.members[0].node.status().host.parts.iter().filter(|held| held.part.0 < 8).count();
+            let least = if trainers == 1 { 80 - 15 * own.min(4) as u64 } else { 80 };
+            let credited = percent(rows, tokens * Swarm::small_model().visits_per_token() as u64);
+            assert!((least..=105).contains(&credited), "{credited}% with {trainers} trainers");
+        });
+    }
+}
+
+#[test]
+fn a_reader_is_given_the_credit_just_after_a_blackout() {
+    run(3, |bed| async move {
+        let mut swarm = Swarm::after_training(&bed, 4).await;
+        let before = swarm.credit().await;
+        swarm.members.iter().for_each(|member| member.machine.power_loss());
+        for member in &mut swarm.members {
+            member.restart().await;
+            member.count_credit(false);
+        }
+        bed.sleep(seconds(5)).await;
+        let after = swarm.credit().await;
+        for member in &swarm.members[..4] {
+            assert!((98..=102).contains(&percent(total_of(&after, member), total_of(&before, member))));
+        }
+    });
+}
