@@ -23,10 +23,12 @@ impl Guest {
             Some(Ok(list)) => KnownSnapshots {
                 listed: list.snapshots.iter().map(|snapshot| snapshot.id).collect(),
                 whole_since_s: list.since_s,
+                stamps: Some(Vec::new()),
             },
             _ => KnownSnapshots {
                 listed: Vec::new(),
                 whole_since_s: self.archive.date_s().await.unwrap_or_else(|| self.unix_ms() / 1000),
+                stamps: Some(Vec::new()),
             },
         };
         self.note_mix(organiser, &known, first_added);
@@ -35,7 +37,7 @@ impl Guest {
 
     /// Earlier releases added text with no note. This makes one for the sources from `first_added` on.
     pub fn note_addition(&self, organiser: &Organiser, added_s: u64, first_added: usize) {
-        let known = KnownSnapshots { listed: Vec::new(), whole_since_s: added_s };
+        let known = KnownSnapshots { listed: Vec::new(), whole_since_s: added_s, stamps: None };
         self.note_mix(organiser, &known, Some(first_added));
     }
 
@@ -46,12 +48,20 @@ impl Guest {
     }
 
     /// `None` if the mix is the snapshot's already.
-    pub(crate) async fn order_for_mix_of(
+    pub async fn order_for_mix_of(&self, organiser: &Organiser, snapshot: SnapshotId) -> Option<Order> {
+        self.order_for_mix_under(organiser, snapshot, None).await
+    }
+
+    /// `stamp` is that of the snapshot's mix, if it has one. `None` if the mix is the snapshot's already.
+    pub(crate) async fn order_for_mix_under(
         &self,
         organiser: &Organiser,
         snapshot: SnapshotId,
+        stamp: Option<u64>,
     ) -> Option<Order> {
-        let mix = Some(self.orders.read(OrderSet::mixes).of(snapshot)).filter(|&mix| mix != self.mix())?;
+        let history = self.orders.read(OrderSet::mixes);
+        let mix = stamp.and_then(|stamp| history.under(stamp)).unwrap_or_else(|| history.of(snapshot));
+        (mix != self.mix()).then_some(())?;
         Some(self.mix_order(organiser, mix, None).await)
     }
 }

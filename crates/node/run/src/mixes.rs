@@ -1,7 +1,7 @@
 //! The mix of sources that each snapshot was taken under, which a rollback restores.
 //!
-//! Before the mix changes, the orders note it for every snapshot that has no note yet. So a snapshot without one has
-//! seen no change, and no date is compared.
+//! A snapshot has the stamp of its mix, and before a mix changes, the orders note it under that stamp. Earlier releases'
+//! snapshots have no stamp, so it is also noted for every snapshot that has no note yet.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +24,8 @@ enum Taken {
     Snapshot(SnapshotId),
     /// Any with an earlier id that nobody could list.
     Before(u64),
+    /// Any that has this stamp of a mix.
+    Under(u64),
 }
 
 /// The snapshots that exist as the mix changes.
@@ -31,17 +33,20 @@ pub struct KnownSnapshots {
     pub listed: Vec<SnapshotId>,
     /// The list may lack some from before this Unix time: a council's founding, or now if a council didn't answer.
     pub whole_since_s: u64,
+    /// The stamps of their mixes. `None` for a change that an earlier release made.
+    pub stamps: Option<Vec<u64>>,
 }
 
 #[derive(Clone)]
 pub struct MixHistory {
     current: Mix,
+    stamp: u64,
     notes: BTreeMap<u8, MixNote>,
 }
 
 impl MixHistory {
-    pub(crate) fn new(current: Mix, notes: impl Iterator<Item = MixNote>) -> Self {
-        Self { current, notes: notes.map(|note| (note.slot, note)).collect() }
+    pub(crate) fn new(current: Mix, stamp: u64, notes: impl Iterator<Item = MixNote>) -> Self {
+        Self { current, stamp, notes: notes.map(|note| (note.slot, note)).collect() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -54,6 +59,12 @@ impl MixHistory {
         self.note_of(id).or_else(by_date).map_or(self.current, |note| note.mix)
     }
 
+    /// The mix that had this stamp.
+    pub fn under(&self, stamp: u64) -> Option<Mix> {
+        let noted = || Some(self.notes.values().find(|note| note.of == Taken::Under(stamp))?.mix);
+        (stamp == self.stamp).then_some(self.current).or_else(noted)
+    }
+
     /// The notes to order with a change. `first_added` is the place of the first source that comes with it.
     pub fn notes_for_change(&self, known: &KnownSnapshots, first_added: Option<usize>) -> Vec<MixNote> {
         let mut next = self.clone();
@@ -62,6 +73,10 @@ impl MixHistory {
         }
         if known.whole_since_s.checked_sub(1).is_some_and(|last_s| self.first_dated_after(last_s).is_none()) {
             next.add(Taken::Before(known.whole_since_s), self.current, known);
+        }
+        let is_noted = self.notes.values().any(|note| note.of == Taken::Under(self.stamp));
+        if known.stamps.is_some() && !is_noted {
+            next.add(Taken::Under(self.stamp), self.current, known);
         }
         // That place may have been given before, to text that never went out.
         if let Some(first) = first_added {
@@ -74,7 +89,8 @@ impl MixHistory {
     /// on record that has, or else to their first weights.
     pub(crate) fn within(&self, sources: usize, order: Order) -> Order {
         let date = |note: &&MixNote| match note.of {
-            Taken::Snapshot(SnapshotId(unix_s)) | Taken::Before(unix_s) => unix_s,
+            Taken::Snapshot(SnapshotId(unix_s)) | Taken::Before(unix_s) => (false, unix_s),
+            Taken::Under(stamp) => (true, stamp),
         };
         let has_text = |mix: Mix| mix.left_out().filter(|&source| source < sources).count() < sources;
         let last = self.notes.values().filter(|note| has_text(note.mix)).max_by_key(date);
@@ -105,7 +121,9 @@ impl MixHistory {
         let need = |slot: &u8| match self.notes.get(slot).map(|note| note.of) {
             Some(Taken::Snapshot(id)) if known.listed.contains(&id) => (4, id.0),
             Some(Taken::Snapshot(id)) if id.0 >= known.whole_since_s => (0, id.0),
+            Some(Taken::Under(stamp)) if known.stamps.iter().any(|all| all.contains(&stamp)) => (4, stamp),
             None => (1, 0),
+            Some(Taken::Under(stamp)) => (1, stamp.saturating_add(1)),
             Some(Taken::Before(end_s)) => (2, end_s),
             Some(Taken::Snapshot(id)) => (3, id.0),
         };
@@ -132,11 +150,15 @@ mod tests {
     }
 
     fn listed(ids: &[u64]) -> KnownSnapshots {
-        KnownSnapshots { listed: ids.iter().copied().map(SnapshotId).collect(), whole_since_s: 1 }
+        KnownSnapshots {
+            listed: ids.iter().copied().map(SnapshotId).collect(),
+            whole_since_s: 1,
+            stamps: None,
+        }
     }
 
     fn unlisted(now_s: u64) -> KnownSnapshots {
-        KnownSnapshots { listed: Vec::new(), whole_since_s: now_s }
+        KnownSnapshots { listed: Vec::new(), whole_since_s: now_s, stamps: None }
     }
 
     fn change(set: &mut OrderSet, weights: &[f64], known: KnownSnapshots, first_added: Option<usize>) {
@@ -168,6 +190,22 @@ mod tests {
             change(&mut set, &[0.0, 1.0, 1.0], known(3), None);
             assert_eq!(ids.map(|id| percents(&set, id)), expected, "{answering:04b}");
         }
+    }
+
+    #[test]
+    fn a_snapshot_whose_council_had_not_heard_of_a_change_keeps_the_mix_before_it() {
+        let mut set = orders();
+        change(
+            &mut set,
+            &[1.0, 3.0, 36.0],
+            KnownSnapshots { stamps: Some(Vec::new()), ..unlisted(100) },
+            Some(2),
+        );
+        for weight in 1..600 {
+            let known = KnownSnapshots { stamps: Some(vec![0]), ..listed(&[130]) };
+            change(&mut set, &[weight.into(), 1.0, 1.0], known, None);
+        }
+        assert_eq!(set.mixes().under(0).unwrap().shares(&manifest()), [0.25, 0.75, 0.0]);
     }
 
     #[test]

@@ -475,7 +475,7 @@ impl OrderSet {
             Order::NoteMix(note) => Some(note),
             _ => None,
         });
-        MixHistory::new(self.mix(), notes)
+        MixHistory::new(self.mix(), self.mix_stamp(), notes)
     }
 
     /// The manifests to fall back on while the newest can't be had, the latest first.
