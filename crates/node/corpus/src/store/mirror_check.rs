@@ -8,6 +8,7 @@ use hivemesh_world::format::Format;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Corpus, StoreInner};
+use crate::limits::RETRY_EVERY;
 use crate::manifest::INDEX;
 use crate::{Digest, transfer};
 
@@ -18,6 +19,8 @@ const FORMAT: Format<BTreeSet<Digest>> = Format::new("mirrored volumes", 1);
 const CHUNKS_AT_ONCE: usize = 4;
 /// The upload may still be under way.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+/// A node may back off for ever, and the check must still end.
+const GIVING_WAY_MAX: Duration = Duration::from_secs(20);
 /// One chunk this often costs 300 MB a day.
 const RECHECK_EVERY: Duration = Duration::from_secs(300);
 
@@ -78,7 +81,13 @@ impl StoreInner {
             }
         };
         let Ok(chunks) = INDEX.decode(&fetch(index).await) else { return std::future::pending().await };
-        let check = |chunk| async move { drop(fetch(chunk).await) };
+        let check = |chunk| async move {
+            let (world, began) = (self.net.world(), self.net.world().now());
+            while !self.is_mirrors_turn() && world.since(began) < GIVING_WAY_MAX {
+                world.sleep(RETRY_EVERY).await;
+            }
+            fetch(chunk).await;
+        };
         futures::stream::iter(chunks).for_each_concurrent(CHUNKS_AT_ONCE, check).await;
     }
 

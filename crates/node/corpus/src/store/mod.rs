@@ -53,6 +53,9 @@ pub use survey::Replication;
 
 /// A manifest is one reply, so a wait of this long means that nobody has it.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(45);
+/// Bulk downloads use a mirror for this long, and then leave it for as long. While one is under way, the node can't tell
+/// other programs' packets from its own, and so can't notice a game.
+const MIRRORS_TURN: Duration = Duration::from_secs(10);
 
 pub struct CorpusStoreConfig {
     /// The one that the run file names.
@@ -448,10 +451,18 @@ impl StoreInner {
         if let Some(bytes) = self.read(digest).await {
             return Some(bytes);
         }
-        if let Some(bytes) = self.ask_mirror(digest, Digest::file_name).await {
+        if (source.is_none() || self.is_mirrors_turn())
+            && let Some(bytes) = self.ask_mirror(digest, Digest::file_name).await
+        {
             return Some(bytes);
         }
         self.ask_holder(corpus, digest, source?).await
+    }
+
+    /// What comes from the web is not paced, so it must wait while the node gives way to other traffic.
+    fn is_mirrors_turn(&self) -> bool {
+        let turn = self.net.world().since(self.began).as_secs() / MIRRORS_TURN.as_secs();
+        turn.is_multiple_of(2) && !self.net.is_backing_off()
     }
 
     async fn ask_holder(&self, corpus: &Corpus, digest: Digest, holder: PeerId) -> Option<Bytes> {

@@ -98,3 +98,23 @@ fn a_piece_is_lacked_by_all_only_if_members_say_so() {
         assert!(!is_lacked(unknown).await);
     });
 }
+
+#[test]
+fn a_node_that_backs_off_takes_its_copies_from_members_at_their_pace() {
+    hivemesh_testbed::run(14, |bed| async move {
+        let data = corpus(&bed);
+        let first = founder(&bed, &data).await;
+        let site =
+            Website(data.files.iter().map(|(name, piece)| (name.file_name(), piece.clone())).collect());
+        let whole = Arc::new(Server { site, is_up: false.into() });
+        let upload = Arc::new(Upload { whole, cut_short: None.into(), bytes_sent: 0.into() });
+        let config = CorpusStoreConfig { mirror: Some(upload.clone()), ..config(&data, 0) };
+        let other = member(&bed, bed.machine(), Some(&first.machine), config).await;
+        other.net.set_back_off(hivemesh_net::BackOff::Always);
+        bed.sleep(Duration::from_secs(20)).await;
+        upload.whole.is_up.store(true, Ordering::Relaxed);
+        other.store.set_disk_limit(PLENTY);
+        bed.sleep(Duration::from_secs(120)).await;
+        assert_eq!((other.store.status().held, upload.bytes_sent.load(Ordering::Relaxed)), (CHUNKS + 1, 0));
+    });
+}
