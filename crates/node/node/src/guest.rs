@@ -59,7 +59,12 @@ pub async fn connect(
     let (run, reply) = entered.inspect_err(|_| net.close())?;
     let orders = OrderGossip::new(net.clone(), dht.clone(), invite.organiser());
     orders.set_run(&run);
+    let entrances = dht.peers();
     orders.merge(reply.orders);
+    // The first to answer may be a banned member, such as the organiser's own node.
+    if !entrances.is_empty() && entrances.iter().all(|&peer| net.is_banned(peer)) {
+        _ = dht.join(invite.addresses(), deadline).await;
+    }
     let client = Client::start(net.clone(), dht.clone(), Arc::new(run.model.clone()), invite.organiser());
     let archive =
         Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser())

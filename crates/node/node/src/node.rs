@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use hivemesh_client::Client;
 use hivemesh_corpus::{Batches, CorpusStatus, CorpusStore, CorpusStoreConfig, Machine};
 use hivemesh_custody::{
@@ -13,7 +14,7 @@ use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_host::{Host, HostConfig, HostStatus};
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::Footprint;
-use hivemesh_net::{Compatibility, DialError, Duplicate, Flows, Net, NetConfig, Reachability};
+use hivemesh_net::{Compatibility, DialError, Duplicate, Flows, Identity, Net, NetConfig, Reachability};
 use hivemesh_run::{Invite, OrderSet, RunFile, Schedule};
 use hivemesh_train::{TrainStatus, Trainer};
 use hivemesh_trust::FoundingKey;
@@ -413,6 +414,25 @@ impl Node {
         let mut addresses = address_book::load(self.0.net.world()).await;
         addresses.extend(self.0.invite.addresses());
         address_book::refusal(&self.0.net, &addresses).await
+    }
+
+    /// A node that has missed a replacement of the key refuses those whom the new key invited, and so can't hear of it
+    /// from them. A guest knows no key as it comes, so this visits as one, from a `socket` of its own.
+    pub async fn fetch_orders_as_guest(&self, world: World, socket: Arc<dyn Socket>, invite: &Invite) {
+        let mut addresses = self.0.invite.addresses().to_vec();
+        addresses.extend(address_book::load(self.0.net.world()).await);
+        let deadline = self.0.net.world().now() + crate::ASK_TIMEOUT;
+        let dials = join_all(addresses.iter().map(|&address| self.0.net.dial(address, deadline))).await;
+        let refused = addresses.into_iter().zip(dials).filter(|(_, dial)| *dial == Err(DialError::Uninvited));
+        let invite =
+            self.0.invite.or_personal(Some(invite)).with_addresses(refused.map(|(address, _)| address));
+        let identity = Identity::generate(&mut world.rng());
+        if let Ok(guest) = crate::connect(world, socket, identity, &invite).await {
+            self.0.orders.merge(guest.orders(OrderSet::signed));
+            guest.net.close();
+            // The DHT goes on trying them if they don't answer now.
+            _ = self.0.dht.join(invite.addresses(), self.0.net.world().now() + crate::ASK_TIMEOUT).await;
+        }
     }
 
     /// An invite through members that can be reached now, this one first if it can. It is nobody's personal one.

@@ -11,6 +11,7 @@ use hivemesh_net::Identity;
 use hivemesh_node::{Guest, remembered_members};
 use hivemesh_run::Invite;
 use hivemesh_world::real::{self, Folder, NoDisk, Udp};
+use serde_json::Value;
 
 use crate::control::Control;
 use crate::home::Home;
@@ -35,9 +36,14 @@ impl Target {
         if let Some(invite) = &self.invite {
             return Ok(Some(invite.parse()?));
         }
-        if let Ok(invite) = Control::find(&self.home).and_then(|control| control.local_invite()) {
+        if let Ok(control) = Control::find(&self.home)
+            && let Ok(invite) = control.local_invite()
+        {
             // The page never shows the member's key.
-            return Ok(Some(invite.or_personal(self.home.settings()?.invite().as_ref())));
+            let invite = invite.or_personal(self.home.settings()?.invite().as_ref());
+            let is_banned =
+                control.get::<Value>("status").is_ok_and(|status| status["node"]["banned"] == true);
+            return Ok(Some(if is_banned { freshened(&invite, &self.home)? } else { invite }));
         }
         self.home.settings()?.invite().map(|invite| freshened(&invite, &self.home)).transpose()
     }

@@ -114,3 +114,27 @@ fn an_unban_gives_an_issuer_back_what_it_had_and_a_replaced_key_nothing() {
         assert!(swarm.visit_by(FIRST, key(66).identity()).await.is_err());
     });
 }
+
+#[test]
+fn a_member_that_missed_a_replacement_returns_through_members_whom_the_new_key_invited() {
+    run(3, |bed| async move {
+        let mut swarm = Swarm::invited(&bed).await;
+        swarm.members[3].machine.kill();
+        swarm.replace_key().await;
+        for _ in 0..2 {
+            swarm.admit(&invite(&bed, SECOND, key(5).identity())).await;
+        }
+        bed.sleep(seconds(30)).await;
+        swarm.members[..3].iter().for_each(|member| member.machine.kill());
+        let (via, late) = (swarm.members[4].machine.address(), &mut swarm.members[3]);
+        late.config.invite = late.config.invite.with_addresses([via]);
+        late.restart().await;
+        bed.sleep(seconds(30)).await;
+        assert_eq!(late.machine.run(late.node.refusal()).await.unwrap(), Some(DialError::Uninvited));
+
+        let (world, socket) = bed.machine().boot();
+        late.machine.run(late.node.fetch_orders_as_guest(world, socket, &late.config.invite)).await;
+        bed.sleep(seconds(60)).await;
+        assert_eq!((late.node.orders(|set| set.key().1), late.node.status().peers), (key(SECOND).id(), 2));
+    });
+}

@@ -97,3 +97,16 @@ fn text_that_went_out_is_kept_through_two_additions_that_did_not_and_a_new_key()
     restarted.until("it has text", |status| !sources(status).is_empty());
     assert_eq!(sources(&restarted.json("status")).len(), 2);
 }
+
+#[test]
+fn orders_are_given_beside_a_node_that_is_banned() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(4);
+    has_peers(&nodes[0], 4);
+    until("it remembers members", || workspace.path("founder/store/peers").exists());
+    let id = nodes[0].json("status")["id"].as_str().unwrap().to_owned();
+    workspace.output(&format!("order --key run --dir v0 ban {id}"));
+    nodes[0].until("it is banned", |status| status["node"]["banned"] == true);
+    workspace.run(&format!("order --key run --dir founder unban {id}"));
+    nodes[0].until("it is back", |status| status["node"]["banned"] == false);
+}
