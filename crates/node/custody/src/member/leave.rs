@@ -49,6 +49,12 @@ struct Progress {
     last: Option<Instant>,
 }
 
+/// A node that has ever signed for a council may still be on its list, until a leader that can act says otherwise.
+fn may_be_witness(membership: &CouncilMembership) -> bool {
+    let has_been_told = membership.is_released() || membership.is_working();
+    membership.is_witness() || (!has_been_told && !membership.last_marks().is_empty())
+}
+
 impl Member {
     pub async fn leave(&self) -> LeftBehind {
         self.preferences.lock().is_leaving = true;
@@ -66,6 +72,11 @@ impl Member {
             None => self.confirm_at_last(progress).await,
         };
         LeftBehind { needs_folder: !is_confirmed, unsaved_parts: self.owner.end_departure().await }
+    }
+
+    /// Whether this node is leaving, and must find the council's leader to learn whether it is a witness.
+    pub(super) fn awaits_word_as_witness(&self, membership: &CouncilMembership) -> bool {
+        self.preferences.lock().is_leaving && membership.last_poll().is_none() && may_be_witness(membership)
     }
 
     /// Asks the holders once at the start, so that they read their disks while this node's parts and duties are handed over.
@@ -110,8 +121,9 @@ impl Member {
         let mut released = None;
         // The very last has no leader to release it.
         let is_last = |one: &CouncilMembership| one.is_among_last_voters() && one.silence() >= LEADER_MISSED;
+        let is_awaited = |one: &CouncilMembership| self.is_needed(one) || self.awaits_word_as_witness(one);
         loop {
-            if self.memberships.iter().any(|membership| self.is_needed(membership) && !is_last(membership)) {
+            if self.memberships.iter().any(|membership| is_awaited(membership) && !is_last(membership)) {
                 (released, *progress) = (None, Progress::default());
                 self.world().sleep(MEMBER_TICK).await;
                 continue;
@@ -140,7 +152,7 @@ impl Member {
     async fn is_all_elsewhere(&self, progress: &mut Progress) -> bool {
         let has_duties = |membership: &CouncilMembership| {
             membership.has_replica()
-                || membership.is_witness()
+                || may_be_witness(membership)
                 || !self.owner.parts(membership.council).is_empty()
         };
         let has_unknown_files = !self.context.store.read_failures.uncounted().is_empty();

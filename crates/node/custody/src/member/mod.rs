@@ -196,6 +196,7 @@ impl Member {
     pub fn leaderless_for(&self, membership: &CouncilMembership) -> Option<Duration> {
         let expects_polls = self.wants_to_serve(membership.council) == Some(true)
             || membership.is_active()
+            || self.awaits_word_as_witness(membership)
             || membership.has_replica()
             || self.holder.holds_anything(membership.council);
         expects_polls.then(|| membership.silence())

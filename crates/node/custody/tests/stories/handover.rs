@@ -74,6 +74,24 @@ fn a_node_that_restarts_alone_does_not_say_that_it_has_handed_over() {
 }
 
 #[test]
+fn a_witness_that_has_just_restarted_has_handed_over_only_if_a_leader_lets_it_go() {
+    for is_council_down in [true, false] {
+        run(44, async |bed| {
+            let mut swarm = Swarm::training(bed, 30, 3).await;
+            let has_nothing = |&node: &usize| {
+                let status = swarm.life(node).custody.status();
+                status.replicas.is_empty() && status.copies_held == 0 && status.owned.is_empty()
+            };
+            let witness = swarm.up().into_iter().find(has_nothing).unwrap();
+            swarm.kill(&if is_council_down { swarm.up() } else { vec![witness] });
+            swarm.restart(witness).await;
+            let has_handed_over = swarm.machine(witness).run(swarm.life(witness).custody.leave()).await;
+            assert_eq!(has_handed_over, Some(!is_council_down));
+        });
+    }
+}
+
+#[test]
 fn a_handover_dies_halfway() {
     for (heir_dies, delay_ms) in
         [(false, 0), (false, 900), (false, 1800), (true, 0), (true, 900), (true, 1800)]
