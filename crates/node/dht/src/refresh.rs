@@ -16,6 +16,8 @@ use crate::wire::{DhtRole, Want};
 
 /// One silent peer and one address are retried this often, so dead peers cost a fixed amount however many there are.
 const RETRY_EVERY: Duration = Duration::from_secs(4);
+/// By the whole swarm. A dial in vain sends about 10 KB, so this costs a member that rests some 15 MB a month.
+const LEAVER_TRIED_EVERY_MAX: Duration = Duration::from_secs(1800);
 /// The time between two bucket refreshes. They come faster just after joining.
 const BUCKET_REFRESH_EVERY: Duration = Duration::from_secs(60);
 const PINGS_IN_FLIGHT_MAX: usize = 16;
@@ -77,7 +79,10 @@ impl Refresher<'_> {
         let mut peers = std::mem::take(&mut state.met);
         peers.extend(state.table.due_pings(now));
         if is_due(&mut self.retry_at, now, if cut_off { TICK } else { RETRY_EVERY }) {
-            peers.extend(state.table.next_retry());
+            match state.table.next_retry() {
+                Some(peer) if self.spares(state, peer, now) => state.table.mark_pinged(peer, now),
+                next => peers.extend(next),
+            }
             let heard = state.table.heard_lately(now).count();
             self.jobs.extend(
                 state
@@ -91,6 +96,20 @@ impl Refresher<'_> {
             state.table.mark_pinged(peer, now);
             self.jobs.push(inner.ping(peer).map(drop).boxed());
         }
+    }
+
+    /// A member that has said goodbye pays for every dial while it rests, and dials the open members itself when it is back.
+    /// Only one that returns without its folder needs to be found. So lots are drawn, such that all its peers together try
+    /// it once in an eighth of the time for which it has been away.
+    fn spares(&self, state: &DhtState, peer: PeerId, now: Instant) -> bool {
+        let (net, table) = (&self.inner.net, &state.table);
+        let Some((since, turn)) = table.silence_of(peer).filter(|_| net.has_left(peer)) else { return false };
+        let members = Vec::from_iter(table.heard_lately(now).chain([net.id()]));
+        let has_way_back =
+            members.iter().any(|&one| net.contact_of(one).is_some_and(|known| known.is_open()));
+        let gap = ((now - since) / 8).clamp(2 * RETRY_EVERY, LEAVER_TRIED_EVERY_MAX) * members.len() as u32;
+        let chance = turn.map_or(RETRY_EVERY, |turn| now - turn).div_duration_f64(gap);
+        has_way_back && self.inner.world.rng().random::<f64>() >= chance
     }
 
     fn refresh_if_due(&mut self, now: Instant) {

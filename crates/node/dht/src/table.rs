@@ -244,6 +244,12 @@ impl RoutingTable {
         silent.min_by_key(|(_, entry)| entry.pinged).map(|(peer, _)| *peer)
     }
 
+    /// Since when the peer has been silent, and when it last had its turn.
+    pub fn silence_of(&self, peer: PeerId) -> Option<(Instant, Option<Instant>)> {
+        let entry = self.entries.get(&peer)?;
+        Some((entry.silence?.since, entry.pinged))
+    }
+
     pub fn mark_pinged(&mut self, peer: PeerId, now: Instant) {
         if let Some(entry) = self.entries.get_mut(&peer) {
             entry.pinged = Some(now);
