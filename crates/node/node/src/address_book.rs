@@ -59,8 +59,14 @@ pub(crate) async fn refusal(net: &Net, addresses: &[SocketAddr]) -> Option<DialE
     let deadline = net.world().now() + ASK_TIMEOUT;
     // The caller's half of a handshake ends before the peer has seen who it is, so only a call shows a ban.
     let try_address = |&address| async move {
-        match net.call(net.dial(address, deadline).await?, &JoinRequest, deadline).await {
+        let peer = net.dial(address, deadline).await.map_err(|why| match why {
+            // From a dial, it says that the other is banned.
+            DialError::Banned => DialError::NoAnswer,
+            other => other,
+        })?;
+        match net.call(peer, &JoinRequest, deadline).await {
             Ok(_) => Ok(()),
+            Err(_) if net.is_banned(peer) => Err(DialError::NoAnswer),
             Err(error) => Err(error.as_refusal().unwrap_or(DialError::NoAnswer)),
         }
     };
