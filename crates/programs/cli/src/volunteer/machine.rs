@@ -3,13 +3,24 @@
 use std::fs;
 use std::path::Path;
 
+use hivemesh_corpus::Machine;
 use hivemesh_ids::PeerId;
 
 /// It differs from run to run, and gives away no name.
 pub fn machine_id(organiser: PeerId) -> Option<u64> {
-    let name = name_on_linux(Path::new("/proc")).or_else(sysinfo::System::host_name)?;
-    let hash = blake3::keyed_hash(&organiser.0, name.as_bytes());
-    Some(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
+    let proc = Path::new("/proc");
+    let name = name_on_linux(proc).or_else(sysinfo::System::host_name)?;
+    let read = |name| fs::read_to_string(proc.join(name)).unwrap_or_default();
+    let processors = read("cpuinfo");
+    let kind =
+        read("version") + processors.lines().find(|line| line.starts_with("model name")).unwrap_or_default();
+    // LXC and systemd-nspawn mount a random boot id over the kernel's.
+    let is_hidden = read("self/mountinfo").contains(" /proc/sys/kernel/random/boot_id ");
+    let number = |words: &str| {
+        let hash = blake3::keyed_hash(&organiser.0, words.as_bytes());
+        u32::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    };
+    Some(Machine::id_of(number(&kind), (!is_hidden).then(|| number(&name))))
 }
 
 /// Containers have their host's name. A node that was put in another network than its own system's, as `ip netns` does
