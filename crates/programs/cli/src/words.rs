@@ -48,7 +48,7 @@ pub fn list(names: &[String]) -> String {
 /// Each source has its number, since names may repeat.
 pub fn mix(sources: &[SourceShare]) -> String {
     let describe = |(source, number): (&SourceShare, usize)| {
-        format!("#{number} {} {:.1}%", source.name, 100.0 * source.share)
+        format!("#{number} {} {:.1}%", hivemesh_run::plain_text(&source.name), 100.0 * source.share)
     };
     Vec::from_iter(sources.iter().zip(1..).map(describe)).join(", ")
 }
