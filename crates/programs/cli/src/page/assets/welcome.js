@@ -2,7 +2,7 @@
 
 import { ask } from "./ask.js";
 import { removeFiles, stop } from "./leave.js";
-import { inFormsWords, readChanges, showLimits } from "./limits.js";
+import { inFormsWords, numberIn, readChanges, showLimits } from "./limits.js";
 import { duration, find, make } from "./words.js";
 
 const POLL_MS = 500;
@@ -14,7 +14,7 @@ const fields = form.elements;
 const welcome = await ask("welcome");
 
 function showShare() {
-  const share = fields.monthly_gb.value / UNCAPPED_GB_A_MONTH;
+  const share = numberIn(fields.monthly_gb) / UNCAPPED_GB_A_MONTH;
   find("share").textContent = share > 0 && share < 1 ? `At that rate it works for about ${duration(share * 86400)} a day, and rests in between.` : "";
 }
 
@@ -33,8 +33,8 @@ fields.invite.focus();
 form.oninput = showShare;
 form.onsubmit = async (event) => {
   event.preventDefault();
-  const limits = readChanges(form);
   try {
+    const limits = readChanges(form);
     await ask("start", { invite: fields.invite.value, name: fields.name.value, limits, at_login: fields.at_login.checked });
     Object.assign(find("start"), { disabled: true, textContent: "Starting…" });
   } catch (error) {
