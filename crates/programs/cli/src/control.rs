@@ -1,7 +1,5 @@
 //! How commands reach the node that runs in a folder: through its web page's API.
 
-use std::fs::File;
-use std::io::Write;
 use std::net::TcpListener;
 use std::time::Duration;
 
@@ -38,9 +36,7 @@ impl Control {
         let file = files::encode_json(&control)?;
         if let Err(error) = files::replace(&home.control(), &file) {
             // A full disk has room for it where the last one lies. Failing that, the node is still of use to its swarm.
-            let overwrite =
-                |mut old: File| old.write_all(&file).and_then(|()| old.set_len(file.len() as u64));
-            if File::options().write(true).open(home.control()).and_then(overwrite).is_err() {
+            if files::overwrite_json(&home.control(), &file).is_err() {
                 tracing::warn!("{error:#}, and start the node again, or no command can reach it");
             }
         }
@@ -62,6 +58,11 @@ impl Control {
                 home.dir.display()
             )
         })
+    }
+
+    /// False once its process has ended, even if another has begun in the folder.
+    pub fn runs_in(&self, home: &Home) -> bool {
+        Self::find(home).is_ok_and(|found| found.token == self.token)
     }
 
     pub fn url(&self) -> String {

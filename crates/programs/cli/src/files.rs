@@ -1,7 +1,7 @@
 //! Small files that must survive a crash or a full disk.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use anyhow::{Result, anyhow, bail};
@@ -31,6 +31,28 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     };
     write().map_err(|error| unwritable(path, error))
 }
+
+/// Needs no room on the disk, if the old file's blocks can hold the new. A power cut may leave a mixture of both.
+pub fn overwrite_json(path: &Path, json: &[u8]) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    let old_bytes = file.seek(SeekFrom::End(0))? as usize;
+    // Spaces at its end do the old file no harm, should there be no room for them all.
+    file.write_all(&b" ".repeat(json.len().saturating_sub(old_bytes)))?;
+    file.rewind()?;
+    file.write_all(&[json, &b" ".repeat(old_bytes.saturating_sub(json.len()))].concat())?;
+    file.sync_data()
+}
+
+/// Keeps the computer's other users out of a file or a folder, where its file system knows of users.
+#[cfg(unix)]
+pub fn make_private(path: &Path) {
+    let mode = if path.is_dir() { 0o700 } else { 0o600 };
+    let _ = fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(mode));
+}
+
+/// A user's folders are private already.
+#[cfg(windows)]
+pub fn make_private(_path: &Path) {}
 
 /// A new file that anyone may read, and that survives a power cut once this returns.
 pub fn create(path: &Path, bytes: &[u8]) -> Result<()> {

@@ -7,6 +7,7 @@
 //! | `settings.json` | the run, and the volunteer's choices |
 //! | `pending-invite.json` | an invite that was given, until it has let the node in |
 //! | `handed-over` | nothing; it is there from when others have confirmed all that the node held, until it joins again |
+//! | `told-to-leave` | nothing; it is there from when the node is told to leave, until it is next started |
 //! | `ledger.json` | what the node has contributed and used |
 //! | `control.json` | where the running node's page listens, and its token |
 //! | `node.log` | what a node in the background has printed since it started |
@@ -15,11 +16,14 @@
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use hivemesh_net::Identity;
 use hivemesh_run::Invite;
 use hivemesh_world::format::{DISK_VERSION, Format, Unreadable};
+use hivemesh_world::real::Folder;
+use same_file::Handle;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -28,12 +32,14 @@ use crate::volunteer::{BackOffPolicy, Limits};
 const MARK: &str = "folder.json";
 const PENDING: &str = "pending-invite.json";
 /// Without it the folder is needed, whatever the settings say: 1.0.0-rc.1 said otherwise too easily, and on a full disk
-/// the settings can't be rewritten, while this can be removed.
+/// the settings can't be rewritten, while this can be removed. It only shapes what a resting node says of its last handover.
 const HANDED_OVER: &str = "handed-over";
+const LEAVING: &str = "told-to-leave";
 /// All that a node writes beside its store. The mark comes last, so a removal that is cut short can be repeated.
-const FILES: [&str; 10] = [
+const FILES: [&str; 11] = [
     "settings.json",
     HANDED_OVER,
+    LEAVING,
     PENDING,
     "node.key",
     "ledger.json",
@@ -49,6 +55,23 @@ pub struct Home {
     /// The node's folder
     #[arg(long, env = "HIVEMESH_DIR", default_value_os_t = default_dir(), global = true)]
     pub dir: PathBuf,
+}
+
+/// Keeps every other node out of a folder, until its last clone is dropped.
+#[derive(Clone)]
+pub struct FolderLock {
+    path: PathBuf,
+    file: Arc<Handle>,
+}
+
+impl FolderLock {
+    /// False once the folder has been moved or removed, even if another has taken its place.
+    pub fn is_in_place(&self) -> bool {
+        match Handle::from_path(&self.path) {
+            Ok(found) => found == *self.file,
+            Err(error) => error.kind() != ErrorKind::NotFound,
+        }
+    }
 }
 
 pub fn default_dir() -> PathBuf {
@@ -108,10 +131,10 @@ impl files::Json for FolderMarker {
 impl Home {
     /// Refuses, without a change to it, a folder that this build can't use.
     fn check_format(&self) -> Result<()> {
-        // Every node keeps a `store`, and has marked its folder before it makes one.
+        // Every node keeps a `store`, and has marked its folder before it puts anything there.
         let verdict = match std::fs::read(self.dir.join(MARK)) {
             Ok(mark) => files::decode_json::<FolderMarker>(&mark).map(drop),
-            Err(_) if self.store().exists() => Err(Unreadable::Older),
+            Err(_) if self.store().exists() && !self.is_store_empty() => Err(Unreadable::Older),
             Err(_) => Ok(()),
         };
         verdict.map_err(|why| files::unreadable(&self.dir, why))
@@ -141,12 +164,15 @@ impl Home {
     }
 
     /// Makes the folder if need be, and keeps every other node out of it until the lock is dropped.
-    pub fn lock(&self) -> Result<File> {
+    pub fn lock(&self) -> Result<FolderLock> {
         self.check_format()?;
         self.check_for_others_files()?;
         std::fs::create_dir_all(&self.dir).map_err(|error| files::unwritable(&self.dir, error))?;
-        let try_lock = || files::try_lock(&self.dir.join("lock"));
+        let path = self.dir.join("lock");
+        let try_lock = || files::try_lock(&path);
         let mut lock = try_lock()?;
+        // Whoever may read a file may lock it.
+        files::make_private(&path);
         if lock.is_none() {
             // It may only be `is_locked` in another process, which holds the lock for an instant.
             std::thread::sleep(crate::limits::TICK);
@@ -162,7 +188,30 @@ impl Home {
         if std::fs::read(self.dir.join(MARK)).ok() != Some(files::encode_json(&FolderMarker {})?) {
             files::write_json(&self.dir.join(MARK), &FolderMarker {})?;
         }
-        Ok(lock)
+        let _if_it_had_left = std::fs::remove_file(self.dir.join(LEAVING));
+        Ok(FolderLock { path, file: Arc::new(Handle::from_file(lock)?) })
+    }
+
+    /// So that a node in the background which crashes during its handover is not started again.
+    pub fn note_leaving(&self) {
+        let _ = File::create(self.dir.join(LEAVING));
+    }
+
+    pub fn was_leaving(&self) -> bool {
+        self.dir.join(LEAVING).exists()
+    }
+
+    /// Whether a run may rely on this folder, for what it holds or for its key. The settings may have been lost.
+    pub fn has_taken_part(&self, settings: &Settings) -> bool {
+        !settings.invite.is_empty() || !self.is_store_empty()
+    }
+
+    /// One that is there and can't be listed may hold anything.
+    fn is_store_empty(&self) -> bool {
+        match std::fs::read_dir(self.store()) {
+            Ok(mut entries) => entries.next().is_none(),
+            Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory),
+        }
     }
 
     /// Whether a node runs here.
@@ -184,7 +233,7 @@ impl Home {
     pub fn settings(&self) -> Result<Settings> {
         self.check_format()?;
         let mut settings: Settings = files::read_json(&self.dir.join("settings.json"))?.unwrap_or_default();
-        settings.folder_needed |= !settings.invite.is_empty() && !self.dir.join(HANDED_OVER).exists();
+        settings.folder_needed |= self.has_taken_part(&settings) && !self.dir.join(HANDED_OVER).exists();
         Ok(settings)
     }
 
@@ -194,7 +243,9 @@ impl Home {
         if has_handed_over != mark.exists() {
             if has_handed_over { files::create(&mark, &[]) } else { files::remove(&mark) }?;
         }
-        files::write_json(&self.dir.join("settings.json"), settings)
+        // An organiser's folder would tie this one to a run that has yet to let it in.
+        let organiser_folder = settings.organiser_folder.clone().filter(|_| settings.invite().is_some());
+        files::write_json(&self.dir.join("settings.json"), &Settings { organiser_folder, ..settings.clone() })
     }
 
     pub fn pending_invite(&self) -> Option<Invite> {
@@ -223,6 +274,13 @@ impl Home {
 
     pub fn store(&self) -> PathBuf {
         self.dir.join("store")
+    }
+
+    /// Makes it if need be.
+    pub fn open_store(&self) -> Result<Folder> {
+        let store = Folder::open(self.store()).map_err(|error| files::unwritable(&self.store(), error))?;
+        files::make_private(&self.store());
+        Ok(store)
     }
 
     /// Removes what nodes write, and the folder if that was all. It may also hold an organiser's key.

@@ -4,14 +4,14 @@
 /// This takes the place of the standard one, which panics if the log's disk is full. A node must go on.
 macro_rules! eprintln {
     ($($words:tt)*) => {
-        drop(std::io::Write::write_all(&mut std::io::stderr(), (format!($($words)*) + "\n").as_bytes()))
+        crate::console::print(std::io::stderr, (format!($($words)*) + "\n").into())
     };
 }
 
 /// `println!` for a running node. What other commands print is their result, so failing to is a failure.
 macro_rules! tell {
     ($($words:tt)*) => {
-        drop(std::io::Write::write_all(&mut std::io::stdout(), (format!($($words)*) + "\n").as_bytes()))
+        crate::console::print(std::io::stdout, (format!($($words)*) + "\n").into())
     };
 }
 
@@ -20,6 +20,7 @@ mod arguments;
 mod autostart;
 mod commands;
 mod compatibility;
+mod console;
 mod control;
 mod doctor;
 mod files;
@@ -51,6 +52,9 @@ use tracing_subscriber::EnvFilter;
 /// glibc's allocator made full-size experts several times slower.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The system's codes for a pipe that nobody reads any more.
+const CLOSED_PIPE: &[i32] = if cfg!(windows) { &[109, 232] } else { &[32] };
 
 /// Train one language model on many home computers.
 #[derive(Parser)]
@@ -132,7 +136,7 @@ fn main() -> ExitCode {
     let filter = EnvFilter::try_from_env("HIVEMESH_LOG").unwrap_or_else(|_| "error,hivemesh=warn".into());
     tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(stderr)
+        .with_writer(|| console::Log)
         .log_internal_errors(false)
         .with_ansi(stderr().is_terminal())
         .init();
@@ -167,10 +171,11 @@ fn main() -> ExitCode {
         Command::Eval(args) => sample::eval(args),
         Command::Generate(args) => sample::generate(args),
     };
+    let outcome = outcome.map_err(|error| eprintln!("hivemesh: {}", in_one_line(&error)));
+    console::finish();
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("hivemesh: {}", in_one_line(&error));
+        Err(()) => {
             // After a double click, the window would close before this could be read.
             if cfg!(windows) && !has_arguments {
                 eprintln!("Press Enter to close.");
@@ -192,9 +197,16 @@ fn in_one_line(error: &anyhow::Error) -> String {
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        // That is how `println!` says that a pipe's reader, such as `head`, has had enough.
-        if panic.payload_as_str().is_some_and(|message| message.starts_with("failed printing to std")) {
-            std::process::exit(141);
+        // That is how `println!` fails.
+        if let Some(why) =
+            panic.payload_as_str().and_then(|message| message.strip_prefix("failed printing to "))
+        {
+            // A pipe's reader, such as `head`, has had enough.
+            if CLOSED_PIPE.iter().any(|code| why.ends_with(&format!("(os error {code})"))) {
+                std::process::exit(141);
+            }
+            eprintln!("hivemesh: can't write to {why}");
+            std::process::exit(1);
         }
         report(panic);
         std::process::abort();

@@ -38,6 +38,10 @@ pub enum Rest {
     Paused,
     Traffic,
     TrafficUnknown,
+    /// The month's count can't be written to the disk.
+    TrafficUnrecorded,
+    /// The node can't have its address or its folder.
+    CannotStart,
     Memory,
     OutsideHours(Hours),
     InUse,
@@ -103,7 +107,7 @@ pub struct Status {
     /// No member has answered for a while, so a fresh invite may help.
     pub is_stranded: bool,
     pub folder: String,
-    /// Others have not taken over all that the folder holds.
+    /// Others had not taken over all that the folder holds, when the node last handed over. Leaving asks them again.
     pub folder_needed: bool,
     /// What the last handover left undone, in words, until the node is back in the swarm.
     pub shortfalls: Vec<String>,
@@ -127,21 +131,30 @@ pub struct Status {
 }
 
 impl Status {
+    /// Fills in `state` and `summary` if the swarm turns this node away, and returns whether it does.
+    pub fn explain_refusal(&mut self, phase: Phase, refusal: Option<DialError>) -> bool {
+        let Some(node) = self.node.as_mut().filter(|_| phase == Phase::Running) else { return false };
+        self.summary = match node.banned.then_some(DialError::Banned).or(refusal) {
+            Some(DialError::Banned) => {
+                "The organiser has banned this node, so nobody will talk to it.".into()
+            }
+            Some(refusal) => format!("The swarm turns this node away: {refusal}."),
+            None => return false,
+        };
+        forget_pace(node);
+        self.state = State::Refused;
+        true
+    }
+
     /// Fills in `state` and `summary` from the rest.
-    pub fn explain(&mut self, phase: Phase, refusal: Option<DialError>) {
+    pub fn explain(&mut self, phase: Phase) {
         let parts = self.node.as_ref().map_or(0, |node| node.host.parts.len());
         self.is_stranded = match phase {
             Phase::Joining { since } => since.elapsed().as_secs() > JOIN_S,
-            Phase::Running => refusal.is_none() && self.node.as_ref().is_some_and(|node| node.peers == 0),
+            Phase::Running => self.node.as_ref().is_some_and(|node| node.peers == 0),
             _ => false,
         };
         (self.state, self.summary) = match (phase, &self.node) {
-            (Phase::Running, Some(node)) if node.banned || refusal == Some(DialError::Banned) => {
-                (State::Refused, "The organiser has banned this node, so nobody will talk to it.".into())
-            }
-            (Phase::Running, _) if let Some(refusal) = refusal => {
-                (State::Refused, format!("The swarm turns this node away: {refusal}."))
-            }
             (Phase::Running, Some(node)) => self.at_work(node),
             (Phase::Joining { since }, _) if since.elapsed().as_secs() > JOIN_S => (
                 State::Joining,
@@ -172,6 +185,13 @@ impl Status {
                 State::Resting,
                 "Resting: the count of the month's traffic is lost. Set its limit again, or wait for its billing day.".into(),
             ),
+            (Phase::Resting(Rest::TrafficUnrecorded), _) => (
+                State::Resting,
+                "Resting until the count of the month's traffic can be written to the disk.".into(),
+            ),
+            (Phase::Resting(Rest::CannotStart), _) => {
+                (State::Resting, "Resting until it can have its address and its folder.".into())
+            }
             (Phase::Resting(Rest::Duplicate(address)), _) => (
                 State::Refused,
                 format!(
@@ -195,6 +215,7 @@ impl Status {
                 "Resting: the run needs more memory than its limit allows. Raise the limit.".into(),
             ),
         };
+        self.node.iter_mut().filter(|node| sees_no_progress(node)).for_each(forget_pace);
         self.troubles.extend(self.node.iter().flat_map(|node| node.custody.troubles.clone()));
         self.troubles.extend(Waiting::in_words(&self.waiting));
         self.troubles.extend(self.lost.in_words());
@@ -291,6 +312,18 @@ impl Status {
     }
 }
 
+fn sees_no_progress(node: &NodeStatus) -> bool {
+    let is_whole_run = node.custody.replicas.iter().any(|replica| replica.voters.len() == 1);
+    node.custody.is_at_standstill || (node.peers == 0 && !is_whole_run)
+}
+
+/// The pace is that of the curve's last points, which says nothing of a run that this node doesn't see going on.
+fn forget_pace(node: &mut NodeStatus) {
+    if !node.progress.has_ended {
+        (node.progress.tokens_per_s, node.progress.remaining_s) = (None, None);
+    }
+}
+
 fn is_seeding(node: &NodeStatus) -> bool {
     node.corpus.as_ref().is_some_and(|corpus| corpus.is_seeding)
 }
@@ -341,6 +374,9 @@ fn corpus_in_words(corpus: &CorpusStatus, has_imports: bool) -> String {
         ),
         Some(Replication { safe_to_leave: true, .. }) => {
             format!("{held}; each is on {COPIES_WANTED} other disks, so it is safe for you to leave")
+        }
+        Some(Replication { copies_missing: 0, is_checking_mirror: true, .. }) => {
+            format!("{held}; don't leave yet, since this node is still checking the mirror's files")
         }
         Some(Replication { copies_missing: 0, .. }) => {
             format!("{held}; don't leave yet, since the mirror doesn't have the rest of the corpus")

@@ -30,7 +30,26 @@ pub async fn ask_at_a_terminal(volunteer: &Volunteer) -> ! {
 /// It reads on a thread of its own, so that the process can end with no answer.
 async fn is_answered_yes() -> bool {
     let (sender, answer) = oneshot::channel();
-    std::thread::spawn(move || sender.send(stdin().lines().next()));
+    std::thread::spawn(move || sender.send(read_line()));
     let line = answer.await.ok().flatten().and_then(Result::ok).unwrap_or_default();
     ["y", "yes"].contains(&line.trim().to_lowercase().as_str())
+}
+
+/// A job in the background that reads its terminal is stopped, with all its threads. With that signal blocked the read
+/// only fails, until the job is brought to the foreground.
+#[cfg(unix)]
+fn read_line() -> Option<std::io::Result<String>> {
+    use nix::sys::signal::{SigSet, Signal};
+    SigSet::from(Signal::SIGTTIN).thread_block().ok()?;
+    loop {
+        match stdin().lines().next()? {
+            Err(error) if error.raw_os_error() == Some(nix::libc::EIO) => std::thread::sleep(TICK),
+            line => return Some(line),
+        }
+    }
+}
+
+#[cfg(windows)]
+fn read_line() -> Option<std::io::Result<String>> {
+    stdin().lines().next()
 }

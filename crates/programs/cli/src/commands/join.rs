@@ -12,12 +12,12 @@ use hivemesh_world::real::Folder;
 
 use super::confirm;
 use crate::control::Control;
-use crate::home::{Home, Settings};
+use crate::home::{FolderLock, Home, Settings};
 use crate::limits::DEFAULT_PORT;
 use crate::organiser_folder::{CORPUS, KEY, OrganiserFolder, WEIGHTS};
 use crate::page::welcome::{self, Choice};
 use crate::volunteer::{self, LimitFlags, NodePlan, Volunteer};
-use crate::{autostart, guest, in_one_line, mirror, page};
+use crate::{autostart, console, guest, in_one_line, mirror, page};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -63,13 +63,13 @@ pub struct Args {
 
 pub fn main(args: Args) -> Result<()> {
     let choices = choose(&args)?;
-    let _lock = args.home.lock()?;
-    run(&args, choices, &page::listen(args.page_port)?)
+    let lock = args.home.lock()?;
+    run(&args, &lock, choices, &page::listen(args.page_port)?)
 }
 
 /// The process that `hivemesh open` starts. It has no terminal, so it asks and complains on its page.
 pub fn in_background(mut args: Args) -> Result<()> {
-    let _lock = args.home.lock()?;
+    let lock = args.home.lock()?;
     let listener = page::listen(args.page_port)?;
     // The program may have been moved since, or replaced by a newer one in another folder.
     if autostart::is_on(&args.home)
@@ -81,12 +81,12 @@ pub fn in_background(mut args: Args) -> Result<()> {
         (args.home.settings()?.invite().or(args.home.pending_invite()).is_some(), None);
     loop {
         if !may_start {
-            match guest::block_on(welcome::ask(&listener, &args.home, failure))? {
+            match guest::block_on(welcome::ask(&listener, &args.home, &lock, failure))? {
                 Choice::Start(invite) => args.invite = invite,
                 Choice::Quit => return Ok(()),
             }
         }
-        let Err(error) = choose(&args).and_then(|choices| run(&args, choices, &listener)) else {
+        let Err(error) = choose(&args).and_then(|choices| run(&args, &lock, choices, &listener)) else {
             return Ok(());
         };
         eprintln!("The node has stopped: {error:#}");
@@ -121,9 +121,11 @@ fn choose(args: &Args) -> Result<Choices> {
     Ok(Choices { settings, folder, invite })
 }
 
-fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &TcpListener) -> Result<()> {
+fn run(args: &Args, lock: &FolderLock, choices: Choices, listener: &TcpListener) -> Result<()> {
+    let Choices { settings, folder, invite } = choices;
     let (identity, invite) = choose_identity(invite, folder.as_ref(), &args.home)?;
-    remember(&settings, &invite, &args.home).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    let remembered =
+        remember(&settings, &invite, &args.home).inspect_err(|error| tracing::warn!("{error:#}"));
     let outcome = guest::block_on(async {
         let is_unfounded =
             folder.as_ref().map_or(Ok(false), |folder| folder.may_found(&invite, identity.id()))?;
@@ -136,6 +138,7 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
             .iter()
             .filter(|_| is_unfounded && args.found)
             .try_for_each(|folder| folder.organiser().map(drop))?;
+        console::never_block();
         // Nobody can find a founder anywhere but where the invite says.
         let promised = invite.port().filter(|_| is_unfounded && args.found);
         let port = args.port.or(promised).filter(|&port| port != 0);
@@ -143,6 +146,8 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
         let mut config = NodeConfig::new(identity.clone(), invite.clone());
         config.train = !settings.host_only;
         config.mirror = Some(mirror::on_the_web);
+        // A backup may have only the keys, and `add-data` may fill this while the node runs.
+        folder.iter().for_each(|folder| _ = std::fs::create_dir(folder.dir.join(CORPUS)));
         config.corpus_originals = subfolder(folder.as_ref(), CORPUS)?;
         config.machine = volunteer::machine_id(invite.organiser());
         config.import = subfolder(folder.as_ref(), WEIGHTS)?;
@@ -159,11 +164,15 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
         let control = Control::publish(listener, &args.home)?;
         let volunteer = Volunteer::new(
             args.home.clone(),
+            lock.clone(),
             settings,
             invite,
             identity.id(),
             page::caller::address(&control.url()),
         );
+        if remembered.is_err() {
+            volunteer.save_settings_later();
+        }
         plan.config.accelerator = Some(Arc::new(volunteer.card.clone()));
         tokio::select! {
             biased;
@@ -171,13 +180,14 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
             outcome = page::serve(listener, control, volunteer.clone()) => outcome,
             never = confirm::ask_at_a_terminal(&volunteer) => never,
             outcome = volunteer::handle_signals(&volunteer) => outcome,
+            never = volunteer::keep_records(&volunteer) => never,
             never = volunteer::watch_input(&volunteer) => never,
             never = volunteer::watch_card(&volunteer) => never,
             never = volunteer::check_date(&volunteer) => never,
             never = volunteer::show_progress(&volunteer) => never,
         }
     });
-    if let Err(Some(JoinError::Refused(..) | JoinError::OtherFounding)) =
+    if let Err(Some(JoinError::Refused(..) | JoinError::OtherRun | JoinError::OtherFounding)) =
         outcome.as_ref().map_err(anyhow::Error::downcast_ref)
     {
         args.home.forget_pending_invite();
@@ -187,9 +197,7 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
 
 /// The node may rest for days before it joins, and be restarted meanwhile.
 fn remember(settings: &Settings, invite: &Invite, home: &Home) -> Result<()> {
-    // An organiser's folder would tie this one to its run.
-    let organiser_folder = settings.organiser_folder.clone().filter(|_| settings.invite().is_some());
-    home.save(&Settings { organiser_folder, ..settings.clone() })?;
+    home.save(settings)?;
     if settings.invite().as_ref() == Some(invite) {
         home.forget_pending_invite();
         return Ok(());

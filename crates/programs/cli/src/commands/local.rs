@@ -12,11 +12,13 @@ use crate::control::Control;
 use crate::home::Home;
 use crate::limits::TICK;
 use crate::status::{self, State, Status};
-use crate::volunteer::{LimitFlags, SwarmView};
+use crate::volunteer::{Departure, LimitFlags, SwarmView};
 use crate::{compatibility, suspects, words};
 
 /// In a large swarm `members` prints what it has by then.
 const MEMBERS_WAIT_MAX: Duration = Duration::from_secs(8);
+/// A process that has handed over exits at once, unless its terminal is blocked.
+const EXIT_WAIT_MAX: Duration = Duration::from_secs(30);
 const HANDING_OVER: &str = "Saving and handing over, which can take a minute or two...";
 
 #[derive(clap::Args)]
@@ -77,12 +79,24 @@ pub fn resume(args: Args) -> Result<()> {
 }
 
 pub fn leave(args: Args) -> Result<()> {
-    let _: serde::de::IgnoredAny = Control::find(&args.home)?.post("leave", &())?;
+    let control = Control::find(&args.home)?;
     args.say(HANDING_OVER);
-    while args.home.is_locked() {
+    // Only the node knows how its handover ended. It answers with nothing while that goes on.
+    let needed = loop {
+        match control.post::<Option<Departure>>("stop", &()) {
+            Ok(Some(departure)) => break departure.folder_needed,
+            Ok(None) => {}
+            Err(error) => {
+                return Err(
+                    error.context("the node has not said that it has handed over, so keep its folder")
+                );
+            }
+        }
+    };
+    let ended = Instant::now();
+    while control.runs_in(&args.home) && ended.elapsed() < EXIT_WAIT_MAX {
         sleep(TICK);
     }
-    let needed = args.home.settings()?.folder_needed;
     let caveat = if needed { format!(" {}", status::KEEP_FOLDER) } else { String::new() };
     let words = format!("The node has left.{caveat} `hivemesh join` brings it back.");
     args.print(&json!({ "state": "left", "handed_over": !needed }), &words)

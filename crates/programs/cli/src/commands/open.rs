@@ -45,10 +45,11 @@ pub fn main(args: Args) -> Result<()> {
 }
 
 fn find_or_start(home: &Home) -> Result<Control> {
-    let status = Control::find(home).and_then(|control| control.get::<serde_json::Value>("status"));
-    if status.is_ok_and(|status| status["is_leaving"] == true) {
+    if let Ok(control) = Control::find(home)
+        && control.get::<serde_json::Value>("status").is_ok_and(|status| status["is_leaving"] == true)
+    {
         println!("Hivemesh is still handing its work over, and starts again once that is done.");
-        while home.is_locked() {
+        while control.runs_in(home) {
             sleep(LOOK_EVERY);
         }
     }
@@ -73,6 +74,7 @@ fn find_or_start(home: &Home) -> Result<Control> {
 fn start(home: &Home) -> Result<Child> {
     drop(home.lock()?);
     let log = File::create(home.log()).map_err(|error| files::unwritable(&home.log(), error))?;
+    files::make_private(&home.log());
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("watch").arg("--dir").arg(&home.dir);
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
@@ -87,7 +89,7 @@ pub fn watch(home: &Home) -> Result<()> {
         let end = Command::new(&program).arg("background").arg("--dir").arg(&home.dir).status();
         let end = end.context("can't start the node's process")?;
         // It has left, or has said why it can't run. Windows' task manager also ends a process with 1.
-        if matches!(end.code(), Some(0..=2)) {
+        if matches!(end.code(), Some(0..=2)) || home.was_leaving() {
             return Ok(());
         }
         crashes = if began.elapsed() < STEADY_AFTER { crashes } else { 0 };

@@ -1,6 +1,7 @@
 //! The web page on localhost, the API that it and the commands share, and `/metrics`.
 
 pub mod caller;
+mod connections;
 mod guard;
 mod metrics;
 pub mod welcome;
@@ -9,9 +10,9 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use axum::extract::{ConnectInfo, Path, State};
-use axum::http::{StatusCode, Uri, header};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
@@ -25,15 +26,15 @@ pub use guard::TOKEN_HEADER;
 
 use crate::autostart;
 use crate::control::Control;
-use crate::home::Home;
 use crate::limits::DEFAULT_PORT;
-use crate::status::{self, Status};
-use crate::volunteer::{self, Departure, LimitChanges, Volunteer};
+use crate::status::Status;
+use crate::volunteer::{self, Departure, LimitChanges, Removal, Unsaved, Volunteer};
 
 /// A council that has a majority answers well within this.
 const COUNCIL_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 const NOT_OWN_USER: &str = "This page is for the user who runs the node. Start Hivemesh again, or run `hivemesh open`, to be let in.";
+const NO_METRICS_KEY: &str = "Start the node with HIVEMESH_METRICS_KEY set, and send that as a bearer token.";
 
 const SCRIPT: &str = "text/javascript";
 /// Name, type and contents.
@@ -68,19 +69,6 @@ struct Typed {
     text: String,
 }
 
-/// A request to remove the node's files.
-#[derive(Deserialize)]
-struct Removal {
-    even_if_needed: bool,
-}
-
-impl Removal {
-    fn carry_out(&self, home: &Home, is_needed: bool) -> Result<()> {
-        ensure!(!is_needed || self.even_if_needed, "the run may still need what this node's folder holds");
-        volunteer::remove_files(home)
-    }
-}
-
 /// A failure, in words for the person who asked.
 struct ApiError(anyhow::Error);
 
@@ -92,7 +80,9 @@ impl From<anyhow::Error> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        (StatusCode::CONFLICT, self.0.to_string()).into_response()
+        let code =
+            if self.0.is::<Unsaved>() { StatusCode::INSUFFICIENT_STORAGE } else { StatusCode::CONFLICT };
+        (code, self.0.to_string()).into_response()
     }
 }
 
@@ -112,6 +102,10 @@ pub fn listen(port: Option<u16>) -> Result<TcpListener> {
 }
 
 pub async fn serve(listener: &TcpListener, control: Control, volunteer: Arc<Volunteer>) -> Result<()> {
+    let port = control.port;
+    let metrics = async move |State(volunteer): Shared, ConnectInfo(from), headers: HeaderMap| {
+        metrics(&volunteer, from, port, &headers)
+    };
     let router = Router::new()
         .route("/metrics", get(metrics))
         .route("/api/status", get(async |State(volunteer): Shared| Json(volunteer.status())))
@@ -119,18 +113,13 @@ pub async fn serve(listener: &TcpListener, control: Control, volunteer: Arc<Volu
         .route("/api/writing", get(async |State(volunteer): Shared| Json(volunteer.writing())))
         .route("/api/invite", get(invite))
         .route("/api/generation/{council}", get(generation))
-        .route("/api/pause", post(async |state| change(state, |volunteer| volunteer.set_paused(true))))
-        .route("/api/resume", post(async |state| change(state, |volunteer| volunteer.set_paused(false))))
-        .route("/api/leave", post(async |state| change(state, Volunteer::leave)))
-        .route("/api/stop", post(async |state| depart(state, Volunteer::leave).await))
-        .route(
-            "/api/begin-removal",
-            post(async |state| depart(state, |volunteer| volunteer.set_removing(true)).await),
-        )
-        .route(
-            "/api/cancel-removal",
-            post(async |state| change(state, |volunteer| volunteer.set_removing(false))),
-        )
+        .route("/api/pause", post(async |state| set_paused(state, true).await))
+        .route("/api/resume", post(async |state| set_paused(state, false).await))
+        .route("/api/leave", post(leave))
+        .route("/api/stop", post(stop))
+        .route("/api/begin-removal", post(begin_removal))
+        .route("/api/await-removal", post(await_removal))
+        .route("/api/cancel-removal", post(cancel_removal))
         .route("/api/name", post(rename))
         .route("/api/fresh-invite", post(try_invite))
         .route("/api/limits", post(change_limits))
@@ -147,48 +136,79 @@ pub async fn serve(listener: &TcpListener, control: Control, volunteer: Arc<Volu
 async fn serve_with(listener: &TcpListener, control: Control, index: &str, api: Router) -> Result<()> {
     let index = index.replace("{token}", &control.token);
     let (port, link) = (control.port, caller::with_key(&control.url()));
-    let index = async move |ConnectInfo(from): ConnectInfo<SocketAddr>, uri: Uri| {
-        // Hashes compare in constant time.
-        let has_key = uri.query().map(|key| blake3::hash(key.as_bytes()))
-            == Some(blake3::hash(caller::key().as_bytes()));
-        match has_key || caller::is_own_user(from, port) {
-            true => Ok(Html(index)),
-            false => Err((StatusCode::FORBIDDEN, NOT_OWN_USER)),
-        }
+    let index = async move |ConnectInfo(from): ConnectInfo<SocketAddr>, uri: Uri| match guard::is_secret(
+        uri.query(),
+        caller::key(),
+    )
+        || caller::is_own_user(from, port)
+    {
+        true => Ok(Html(index)),
+        false => Err((StatusCode::FORBIDDEN, NOT_OWN_USER)),
     };
     let mut router = api.route("/", get(index)).route("/api/link", get(async move || Json(link)));
     for (path, kind, contents) in ASSETS {
         router = router.route(path, get(async move || ([(header::CONTENT_TYPE, kind)], contents)));
     }
-    let router = router.layer(middleware::from_fn_with_state(control, guard::guard));
-    let service = router.into_make_service_with_connect_info::<SocketAddr>();
-    Ok(axum::serve(tokio::net::TcpListener::from_std(listener.try_clone()?)?, service).await?)
+    let router = router.layer(middleware::from_fn_with_state(control.clone(), guard::guard));
+    connections::serve(listener, control, router).await
 }
 
-fn change(State(volunteer): Shared, action: impl FnOnce(&Volunteer)) -> Json<Status> {
-    action(&volunteer);
+async fn set_paused(State(volunteer): Shared, paused: bool) -> Result<Json<Status>, ApiError> {
+    volunteer.set_paused(paused).await?;
+    Ok(Json(volunteer.status()))
+}
+
+async fn leave(State(volunteer): Shared) -> Json<Status> {
+    volunteer.leave_with_verdict().await;
     Json(volunteer.status())
 }
 
-async fn depart(State(volunteer): Shared, action: impl FnOnce(&Volunteer)) -> Json<Option<Departure>> {
-    action(&volunteer);
+async fn stop(State(volunteer): Shared) -> Json<Option<Departure>> {
+    volunteer.leave_with_verdict().await;
     Json(volunteer.departure().await)
 }
 
-async fn metrics(State(volunteer): Shared) -> Result<String, ApiError> {
-    Ok(metrics::render(&volunteer).context("can't encode the metrics")?)
+async fn begin_removal(state: Shared) -> Result<Json<Option<Departure>>, ApiError> {
+    state.begin_removal();
+    await_removal(state).await
+}
+
+async fn await_removal(State(volunteer): Shared) -> Result<Json<Option<Departure>>, ApiError> {
+    Ok(Json(volunteer.end_of_removal().await?))
+}
+
+async fn cancel_removal(State(volunteer): Shared) -> Json<Status> {
+    volunteer.cancel_removal();
+    Json(volunteer.status())
+}
+
+async fn remove(state: Shared, Json(removal): Json<Removal>) -> Result<Json<Option<Departure>>, ApiError> {
+    state.remove_unconfirmed(removal)?;
+    await_removal(state).await
+}
+
+fn metrics(volunteer: &Volunteer, from: SocketAddr, port: u16, headers: &HeaderMap) -> Response {
+    let key = std::env::var("HIVEMESH_METRICS_KEY").unwrap_or_default();
+    if !guard::may_read_metrics(from, port, headers, &key) {
+        return (StatusCode::FORBIDDEN, NO_METRICS_KEY).into_response();
+    }
+    metrics::render(volunteer).context("can't encode the metrics").map_err(ApiError).into_response()
 }
 
 async fn change_limits(
     State(volunteer): Shared,
     Json(changes): Json<LimitChanges>,
 ) -> Result<Json<Status>, ApiError> {
-    volunteer.change_limits(&changes)?;
+    volunteer.change_limits(&changes).await?;
     Ok(Json(volunteer.status()))
 }
 
-async fn rename(state: Shared, Json(Typed { text }): Json<Typed>) -> Json<Status> {
-    change(state, |volunteer| volunteer.set_name(&text))
+async fn rename(
+    State(volunteer): Shared,
+    Json(Typed { text }): Json<Typed>,
+) -> Result<Json<Status>, ApiError> {
+    volunteer.set_name(&text).await?;
+    Ok(Json(volunteer.status()))
 }
 
 async fn try_invite(
@@ -200,16 +220,6 @@ async fn try_invite(
 
 async fn set_at_login(State(volunteer): Shared, Path(on): Path<bool>) -> Result<Json<()>, ApiError> {
     Ok(Json(autostart::set(&volunteer.home, on)?))
-}
-
-async fn remove(State(volunteer): Shared, Json(removal): Json<Removal>) -> Result<Json<()>, ApiError> {
-    let status = volunteer.status();
-    if status.state != status::State::Paused || !status.paused {
-        return Err(anyhow!("pause the node first, so that it hands its work over").into());
-    }
-    removal.carry_out(&volunteer.home, status.folder_needed)?;
-    volunteer.leave();
-    Ok(Json(()))
 }
 
 async fn invite(State(volunteer): Shared) -> Result<Json<Invites>, ApiError> {

@@ -13,11 +13,11 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
-use super::{ApiError, Removal};
+use super::ApiError;
 use crate::autostart;
 use crate::control::Control;
-use crate::home::Home;
-use crate::volunteer::{Departure, LimitChanges};
+use crate::home::{FolderLock, Home};
+use crate::volunteer::{self, Departure, LimitChanges, Removal};
 
 /// A node that is in a run tries again unasked, since at login the network may not be up yet.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
@@ -30,6 +30,7 @@ pub enum Choice {
 
 struct Welcome {
     home: Home,
+    lock: FolderLock,
     failure: Option<String>,
     choices: mpsc::Sender<Choice>,
 }
@@ -45,7 +46,12 @@ struct Form {
 }
 
 /// Serves the page until the volunteer has chosen. `failure` is why the last node stopped.
-pub async fn ask(listener: &TcpListener, home: &Home, failure: Option<String>) -> Result<Choice> {
+pub async fn ask(
+    listener: &TcpListener,
+    home: &Home,
+    lock: &FolderLock,
+    failure: Option<String>,
+) -> Result<Choice> {
     let (choices, mut chosen) = mpsc::channel(1);
     let no_node = match &failure {
         Some(failure) => format!("the node has stopped: {failure}"),
@@ -58,13 +64,14 @@ pub async fn ask(listener: &TcpListener, home: &Home, failure: Option<String>) -
         .route("/api/stop", post(stop))
         .route("/api/remove", post(remove))
         .route("/api/{*rest}", any(async move || ApiError(anyhow!(no_node))))
-        .with_state(Arc::new(Welcome { home: home.clone(), failure, choices }));
+        .with_state(Arc::new(Welcome { home: home.clone(), lock: lock.clone(), failure, choices }));
     let (control, is_in_run) = (Control::publish(listener, home)?, home.settings()?.invite().is_some());
     tokio::select! {
         biased;
         outcome = super::serve_with(listener, control, include_str!("assets/welcome.html"), router) => {
             outcome.map(|()| Choice::Quit)
         }
+        signal = volunteer::stop_signal() => signal.map(|()| Choice::Quit),
         Some(choice) = chosen.recv() => Ok(choice),
         () = tokio::time::sleep(RETRY_AFTER), if is_in_run => Ok(Choice::Start(None)),
     }
@@ -88,7 +95,7 @@ async fn describe(State(welcome): Shared) -> Result<Json<Value>, ApiError> {
         "memory_limit_bytes": settings.limits.memory_bytes(),
         "at_login": autostart::is_on(&welcome.home),
         "folder": welcome.home.dir.to_string_lossy(),
-        "folder_needed": settings.folder_needed,
+        "folder_needed": welcome.home.has_taken_part(&settings),
     })))
 }
 
@@ -103,12 +110,14 @@ async fn start(State(welcome): Shared, Json(form): Json<Form>) -> Result<Json<()
 }
 
 async fn stop(State(welcome): Shared) -> Result<Json<Departure>, ApiError> {
-    let departure = Departure::of(&welcome.home, &welcome.home.settings()?);
+    let departure = Departure::unconfirmed(&welcome.home, &welcome.home.settings()?);
     let Json(()) = welcome.choose(Choice::Quit);
     Ok(Json(departure))
 }
 
-async fn remove(State(welcome): Shared, Json(removal): Json<Removal>) -> Result<Json<()>, ApiError> {
-    removal.carry_out(&welcome.home, welcome.home.settings()?.folder_needed)?;
-    Ok(welcome.choose(Choice::Quit))
+async fn remove(State(welcome): Shared, Json(removal): Json<Removal>) -> Result<Json<Value>, ApiError> {
+    removal.check(&welcome.home, &welcome.home.settings()?)?;
+    volunteer::remove_files(&welcome.home, &welcome.lock)?;
+    let Json(()) = welcome.choose(Choice::Quit);
+    Ok(Json(json!({ "is_removed": true })))
 }

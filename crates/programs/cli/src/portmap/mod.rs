@@ -22,11 +22,13 @@ const PERMANENT: u32 = 0;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time between tries at a router that has refused.
 const RETRY_PERIOD: Duration = Duration::from_secs(300);
+/// Asking the system for its gateway sends nothing.
+const ROUTER_SOUGHT_EVERY: Duration = Duration::from_secs(5);
 const RENEWAL_PERIOD_MIN: Duration = Duration::from_secs(1);
 const UPNP_SEARCH: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(239, 255, 255, 250)), 1900);
 const DESCRIPTION: &str = "Hivemesh";
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Router {
     pub address: Ipv4Addr,
     /// This machine's address on the router's network.
@@ -56,6 +58,33 @@ struct Held {
 }
 
 type Attempt = Result<Mapping, Box<dyn std::error::Error + Send + Sync>>;
+
+/// Keeps a mapping at whichever router `find` gives. The network may come up late, or give this machine another address.
+pub async fn follow_router(
+    find: impl AsyncFn() -> Option<Router>,
+    port: NonZeroU16,
+    report: impl Fn(Option<SocketAddr>),
+) -> ! {
+    let mut router = find().await;
+    loop {
+        let known = router;
+        let keep_mapped = async {
+            let Some(router) = known else { std::future::pending().await };
+            router.keep_mapped(port, &report).await
+        };
+        let change = async {
+            while router == known {
+                tokio::time::sleep(ROUTER_SOUGHT_EVERY).await;
+                router = find().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = change => report(None),
+            () = keep_mapped => {}
+        }
+    }
+}
 
 impl Router {
     /// The default gateway, if this machine is on a private network.

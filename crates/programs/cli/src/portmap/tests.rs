@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, UdpSocket};
 use tokio::sync::mpsc::unbounded_channel;
 
-use super::{Held, Router};
+use super::{Held, Router, follow_router};
 
 const HOME: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const PORT: NonZeroU16 = NonZeroU16::new(4000).unwrap();
@@ -132,6 +132,24 @@ async fn pcp_and_nat_pmp_mappings_are_made_and_renewed() {
             assert_eq!(reported.recv().await.unwrap(), Some((PUBLIC, PUBLIC_PORT).into()));
         }
         keeper.abort();
+    }
+}
+
+#[tokio::test]
+async fn a_router_that_turns_up_late_is_asked_and_one_that_goes_is_forgotten() {
+    let (router, (reports, mut reported)) = (router(pcp).await, unbounded_channel());
+    let found = std::cell::Cell::new(None);
+    let story = async {
+        for (now, public) in [(Some(router), Some((PUBLIC, PUBLIC_PORT).into())), (None, None)] {
+            found.set(now);
+            while reported.recv().await.unwrap() != public {}
+        }
+    };
+    let follow = follow_router(async || found.get(), PORT, |public| reports.send(public).unwrap());
+    tokio::select! {
+        biased;
+        never = follow => never,
+        outcome = tokio::time::timeout(std::time::Duration::from_secs(120), story) => outcome.unwrap(),
     }
 }
 

@@ -1,7 +1,8 @@
 //! Checks this machine's calendar against the swarm's, before a monthly cap relies on it.
 //!
 //! A calendar that has been set a month ahead looks just like that of a computer which was off for a month. So after each
-//! start, and each leap, the ledger stays in its day until other members have been asked for the date.
+//! start, and each leap, the ledger stays in its day until other members have been asked for the date. If too few
+//! answer, the calendar may begin a new day. A new month takes their word, the volunteer's, or enough running time.
 
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,9 @@ use crate::status::Rest;
 const LEAP: Duration = Duration::from_secs(60);
 /// Peers are asked this many times, a second apart, since a connection that is new may not yet have enough of them.
 const ATTEMPTS: u32 = 5;
+/// After a visit in vain the next waits this long, and each later one twice as long. They are paid from a cap that is spent.
+const VISIT_AGAIN_AFTER: Duration = Duration::from_secs(60);
+const DOUBLINGS_MAX: u32 = 8;
 
 #[derive(Default)]
 pub struct DateCheck {
@@ -26,6 +30,7 @@ pub struct DateCheck {
     /// Both clocks when the swarm was last asked, unless the calendar has leapt since.
     asked: Option<(Instant, OffsetDateTime)>,
     is_answered: bool,
+    asked_in_vain: u32,
 }
 
 impl DateCheck {
@@ -36,13 +41,17 @@ impl DateCheck {
 
     pub fn note_asked(&mut self, now: Instant, wall: OffsetDateTime, is_answered: bool) {
         (self.asked, self.is_answered) = (Some((now, wall)), is_answered);
+        self.asked_in_vain = if is_answered { 0 } else { (self.asked_in_vain + 1).min(DOUBLINGS_MAX + 1) };
+    }
+
+    pub fn may_ask_again(&self, now: Instant) -> bool {
+        self.asked.is_none_or(|(then, _)| now - then >= VISIT_AGAIN_AFTER * (1 << self.asked_in_vain) / 2)
     }
 
     pub fn is_unasked(&self) -> bool {
         self.has_cap && self.asked.is_none()
     }
 
-    /// If too few answered, the calendar is believed for the time being, or members that all rest would wait for each other.
     pub fn is_wanted(&self) -> bool {
         self.is_unasked() || (self.has_cap && !self.is_answered)
     }
@@ -56,7 +65,7 @@ pub async fn check_date(volunteer: &Volunteer) -> ! {
             let state = volunteer.state.lock();
             let is_held_up = matches!(state.reason_to_rest(), Some(Rest::Traffic | Rest::TrafficUnknown))
                 && state.reason_to_wait().is_none()
-                && state.usage.awaits_date(OffsetDateTime::now_utc());
+                && state.usage.is_visit_due(Instant::now(), OffsetDateTime::now_utc());
             (state.node.clone().filter(|_| state.usage.wants_date()), is_held_up)
         };
         let date_s = match node {
@@ -76,7 +85,12 @@ async fn visit(volunteer: &Volunteer) -> anyhow::Result<Option<u64>> {
     let guest = guest::connect(&guest::with_remembered_members(&invite, &volunteer.home).await?).await?;
     let date_s = ask(guest.archive.clone()).await;
     guest.net.close();
-    volunteer.account(Duration::ZERO, &guest.net.world().meter().readings());
+    let readings = guest.net.world().meter().readings();
+    volunteer.account(
+        Duration::ZERO,
+        &readings,
+        readings.total("bytes_sent") + readings.total("bytes_received"),
+    );
     Ok(date_s)
 }
 
@@ -129,6 +143,7 @@ mod tests {
         }
 
         fn crash(&mut self) {
+            self.usage.unwritten().inspect(|ledger| ledger.write().unwrap());
             self.usage = UsageTracker::open(self.folder.path().join("ledger"), CALENDAR);
         }
 
@@ -174,6 +189,10 @@ mod tests {
             machine.restart();
             assert!(!machine.may_work_after(7, june));
             machine.hear(june, answer);
+            if answer.is_none() {
+                assert!(!machine.may_work_after(0, june));
+                machine.usage.accept_count(june);
+            }
             assert!(machine.may_work_after(0, june));
             assert_eq!(machine.usage.totals().month_bytes, 7);
             assert_eq!(machine.usage.wants_date(), answer.is_none());
@@ -181,14 +200,30 @@ mod tests {
     }
 
     #[test]
-    fn a_wrong_date_that_nobody_could_check_is_undone_by_the_first_answer() {
+    fn a_wrong_date_that_the_volunteer_has_confirmed_is_undone_by_the_first_answer() {
         let (date, wall) = (noon(Month::May, 20), noon(Month::June, 20));
         let mut machine = Machine::having_moved(CAP, date);
         machine.hear(wall, None);
+        machine.usage.accept_count(wall);
         assert!(machine.may_work_after(5, wall));
         machine.hear(wall, Some(date));
         assert!(!machine.may_work_after(0, wall));
         assert_eq!(machine.usage.totals().month_bytes, CAP + 5);
+    }
+
+    #[test]
+    fn a_month_that_nobody_confirms_begins_only_once_the_program_has_run_until_then() {
+        for ahead_days in [0, 5, 31] {
+            let mut machine = Machine::having_moved(CAP, noon(Month::May, 20));
+            for day in 20..=31 {
+                let wall = noon(Month::May, day) + time::Duration::days(ahead_days);
+                machine.restart();
+                machine.hear(wall, None);
+                assert!(!machine.may_work_after(0, wall), "on {day} May, {ahead_days} days ahead");
+                machine.now += time::Duration::DAY;
+                assert_eq!(machine.may_work_after(0, wall + time::Duration::DAY), day == 31);
+            }
+        }
     }
 
     #[test]
@@ -200,12 +235,13 @@ mod tests {
             for (wall, has_fresh_cap) in [(noon(Month::May, 21), false), (noon(Month::June, 1), true)] {
                 machine.restart();
                 machine.hear(wall, None);
+                assert!(!machine.may_work_after(0, wall));
+                machine.usage.accept_count(wall);
                 assert_eq!(machine.may_work_after(0, wall), has_fresh_cap, "{wall}, once {ahead_days} ahead");
             }
         }
     }
 
-    /// Nothing else saves the ledger of a node that rests.
     #[test]
     fn the_clocks_error_is_on_disk_as_soon_as_it_is_known() {
         let (date, wall) = (noon(Month::May, 20), noon(Month::June, 20));

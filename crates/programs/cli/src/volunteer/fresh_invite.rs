@@ -27,7 +27,9 @@ impl Volunteer {
         );
         let Ok(node) = self.node() else {
             let invite = fresh.with_personal(own.personal());
-            self.home.set_pending_invite(&invite)?;
+            ensure!(!self.state.lock().has_folder_moved, super::records::FOLDER_MOVED);
+            let (home, pending) = (self.home.clone(), invite.clone());
+            tokio::task::spawn_blocking(move || home.set_pending_invite(&pending)).await??;
             self.state.lock().invite = invite;
             return Ok(());
         };

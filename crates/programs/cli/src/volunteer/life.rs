@@ -1,23 +1,20 @@
-//! One life of the node, on a thread of its own. Dropping it ends every task and frees the port.
+//! One life of the node, on a thread of its own. Dropping it ends every task.
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::task::{Context, Poll};
-use std::thread::JoinHandle;
 
-use anyhow::{Result, anyhow};
-use hivemesh_world::real::{self, Folder, TokioRuntime, Udp};
-use hivemesh_world::{Socket, World};
-use parking_lot::RwLock;
+use anyhow::Result;
+use hivemesh_net::Net;
+use hivemesh_world::World;
+use hivemesh_world::real::{self, Folder, TokioRuntime};
 use thread_priority::ThreadPriority;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
 use super::BackOffPolicy;
-use crate::files;
+use super::socket::ClosableSocket;
+use crate::limits::TICK;
 
 /// The threads for arithmetic, and again for the disk. Each thread keeps a heap of its own, so more of them cost memory.
 const WORKER_THREADS: usize = 8;
@@ -25,20 +22,33 @@ const WORKER_THREADS: usize = 8;
 pub struct Life {
     pub world: World,
     pub socket: Arc<ClosableSocket>,
-    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    _running: oneshot::Sender<()>,
+    last_jobs: LastJobs,
+}
+
+/// What a life's threads had begun when it ended. Some may be writing to its store, or waiting for a disk that hangs.
+#[derive(Default)]
+pub struct LastJobs(Option<oneshot::Receiver<()>>);
+
+impl LastJobs {
+    pub async fn finish(&mut self) {
+        if let Some(finished) = &mut self.0 {
+            let _ = finished.await;
+        }
+        self.0 = None;
+    }
 }
 
 impl Life {
     pub fn begin(
-        store: &Path,
+        disk: Folder,
         address: SocketAddr,
         any_port_will_do: bool,
         policy: BackOffPolicy,
     ) -> Result<Self> {
-        let disk = Folder::open(store).map_err(|error| files::unwritable(store, error))?;
         let (sender, receiver) = std::sync::mpsc::channel();
-        let (end, ended) = oneshot::channel();
-        let thread = std::thread::Builder::new().name("node".into()).spawn(move || {
+        let ((running, ended), (finishing, finished)) = (oneshot::channel(), oneshot::channel());
+        std::thread::Builder::new().name("node".into()).spawn(move || {
             let workers = arithmetic_pool(policy).expect("the system has room for a pool of threads");
             let runtime =
                 Builder::new_current_thread().max_blocking_threads(WORKER_THREADS).enable_all().build();
@@ -49,19 +59,29 @@ impl Life {
                 let _ = sender.send((world, ClosableSocket::bind(address, any_port_will_do)));
                 let _ = ended.await;
             });
+            drop(workers);
+            drop(finishing);
         })?;
         let (world, socket) = receiver.recv()?;
-        Ok(Self { world, socket: Arc::new(socket?), running: Some((end, thread)) })
+        Ok(Self { world, socket: Arc::new(socket?), _running: running, last_jobs: LastJobs(Some(finished)) })
     }
-}
 
-impl Drop for Life {
-    fn drop(&mut self) {
-        if let Some((end, thread)) = self.running.take() {
-            drop(end);
-            let _ = thread.join();
-        }
-        self.socket.udp.write().take();
+    /// Even a node at its cap does this, since peers that have heard no goodbye go on sending.
+    pub async fn say_goodbye(&self, net: Net) {
+        let socket = self.socket.clone();
+        let close = async move {
+            socket.allow(None);
+            net.close();
+        };
+        within(&self.world, close).await;
+        // Let the last packets get out.
+        tokio::time::sleep(TICK).await;
+    }
+
+    /// Frees the port at once.
+    pub fn end(self) -> LastJobs {
+        self.socket.close();
+        self.last_jobs
     }
 }
 
@@ -94,76 +114,6 @@ where
     async { receiver.await.ok() }
 }
 
-/// A socket that can be closed while parts of the old node still point at it.
-pub struct ClosableSocket {
-    udp: RwLock<Option<Udp>>,
-    address: SocketAddr,
-    packets_sent_out: AtomicU64,
-}
-
-impl ClosableSocket {
-    fn bind(address: SocketAddr, any_port_will_do: bool) -> Result<Self> {
-        let another =
-            |error| if any_port_will_do { Udp::bind(SocketAddr::new(address.ip(), 0)) } else { Err(error) };
-        let udp = Udp::bind(address).or_else(another).map_err(|error| match error.kind() {
-            io::ErrorKind::AddrInUse => {
-                anyhow!(
-                    "UDP port {} is taken; stop what uses it, or choose another with --port",
-                    address.port()
-                )
-            }
-            _ => anyhow!("can't listen at {address}: {error}; check --bind and --port"),
-        })?;
-        Ok(Self {
-            address: udp.local_addr(),
-            udp: RwLock::new(Some(udp)),
-            packets_sent_out: AtomicU64::new(0),
-        })
-    }
-
-    /// The packets sent, other than over loopback.
-    pub fn packets_sent_out(&self) -> u64 {
-        self.packets_sent_out.load(Ordering::Relaxed)
-    }
-
-    fn count(&self, to: SocketAddr) {
-        self.packets_sent_out.fetch_add((!to.ip().to_canonical().is_loopback()).into(), Ordering::Relaxed);
-    }
-}
-
-impl Socket for ClosableSocket {
-    fn send(&self, to: SocketAddr, packet: &[u8]) {
-        self.udp.read().iter().for_each(|udp| udp.send(to, packet));
-        self.count(to);
-    }
-
-    fn send_batch(&self, to: SocketAddr, packets: &[u8], packet_bytes: usize) {
-        self.udp.read().iter().for_each(|udp| udp.send_batch(to, packets, packet_bytes));
-        packets.chunks(packet_bytes).for_each(|_| self.count(to));
-    }
-
-    fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
-        self.udp.read().iter().for_each(|udp| udp.send_aside(to, packet));
-        self.count(to);
-    }
-
-    fn poll_recv(
-        &self,
-        context: &mut Context<'_>,
-        buffer: &mut [u8],
-    ) -> Poll<io::Result<(usize, SocketAddr)>> {
-        self.udp.read().as_ref().map_or(Poll::Pending, |udp| udp.poll_recv(context, buffer))
-    }
-
-    fn local_addr(&self) -> SocketAddr {
-        self.address
-    }
-
-    fn routed_addrs(&self) -> [Option<SocketAddr>; 2] {
-        self.udp.read().as_ref().map_or([None; 2], Udp::routed_addrs)
-    }
-}
-
 #[cfg(all(test, target_os = "linux"))]
 #[test]
 fn only_arithmetic_runs_at_the_lowest_priority() {
@@ -173,11 +123,33 @@ fn only_arithmetic_runs_at_the_lowest_priority() {
     };
     for (policy, expected) in [(BackOffPolicy::Auto, 19), (BackOffPolicy::Never, niceness())] {
         let folder = tempfile::tempdir().unwrap();
-        let life = Life::begin(folder.path(), ([127, 0, 0, 1], 0).into(), true, policy).unwrap();
+        let life =
+            Life::begin(Folder::open(folder.path()).unwrap(), ([127, 0, 0, 1], 0).into(), true, policy)
+                .unwrap();
         let world = life.world.clone();
         let both = within(&life.world, async move { (world.compute(niceness).await, niceness()) });
         assert_eq!(futures::executor::block_on(both), Some((expected, niceness())));
         life.world.set_cpu_share(2.0);
         assert_eq!(life.world.spread(0.0, niceness).0, expected);
     }
+}
+
+#[test]
+fn a_life_frees_its_port_without_waiting_for_a_job_that_hangs() {
+    use futures::FutureExt;
+    use futures::executor::block_on;
+    use hivemesh_world::Socket;
+
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Folder::open(folder.path()).unwrap();
+    let life = Life::begin(disk, ([127, 0, 0, 1], 0).into(), true, BackOffPolicy::Never).unwrap();
+    let (address, gate) = (life.socket.local_addr(), Arc::new(std::sync::Barrier::new(2)));
+    let other = gate.clone();
+    life.world.spawn(async { drop(tokio::task::spawn_blocking(move || [other.wait(), other.wait()])) });
+    gate.wait();
+    let mut last_jobs = life.end();
+    std::net::UdpSocket::bind(address).unwrap();
+    assert_eq!(last_jobs.finish().now_or_never(), None);
+    gate.wait();
+    block_on(last_jobs.finish());
 }

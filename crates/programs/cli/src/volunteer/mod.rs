@@ -9,15 +9,19 @@ mod contention;
 mod control_group;
 mod date;
 mod departure;
+mod forwarding;
 mod fresh_invite;
+mod handover;
 mod hours;
 mod life;
 mod limits;
 mod machine;
 mod memory;
 mod progress;
+mod records;
 mod roll_call;
 mod signals;
+mod socket;
 mod supervisor;
 mod swarm_view;
 mod traffic;
@@ -40,14 +44,15 @@ use tokio::sync::watch;
 pub use card::watch_card;
 pub use contention::BackOffPolicy;
 pub use date::check_date;
-pub use departure::{Departure, remove_files};
+pub use departure::{Departure, Removal, remove_files};
 pub use hours::{Hours, watch_input};
 pub use life::within;
 pub use limits::{LimitChanges, LimitFlags, Limits};
 pub use machine::machine_id;
 pub use progress::show_progress;
+pub use records::{Unsaved, keep_records};
 pub use roll_call::RollCall;
-pub use signals::handle_signals;
+pub use signals::{handle_signals, stop_signal};
 pub use supervisor::{NodePlan, supervise};
 pub use swarm_view::SwarmView;
 pub use usage::UsageTotals;
@@ -57,12 +62,13 @@ use bottleneck::{RecentUse, Room};
 use card::CardDemand;
 use contention::Contention;
 use memory::MemoryGuard;
+use records::{FOLDER_MOVED, Revisions};
 use swarm_view::SwarmWatcher;
 use traffic::Calendar;
 use usage::UsageTracker;
 
 use crate::compatibility;
-use crate::home::{Home, Settings};
+use crate::home::{FolderLock, Home, Settings};
 use crate::stall::{Stall, idle_warning};
 use crate::status::{Message, Phase, Rest, Status};
 use crate::waiting::{Abandoned, Lost, Waiting};
@@ -70,6 +76,9 @@ use crate::waiting::{Abandoned, Lost, Waiting};
 pub struct Volunteer {
     pub home: Home,
     pub card: Card,
+    lock: FolderLock,
+    /// Held while a record is written, or the files are removed.
+    folder_in_use: Mutex<()>,
     id: PeerId,
     page_url: String,
     state: Mutex<VolunteerState>,
@@ -79,6 +88,12 @@ pub struct Volunteer {
 
 struct VolunteerState {
     settings: Settings,
+    revisions: Revisions,
+    has_folder_moved: bool,
+    /// That of the last life, which may not be the usual one in the settings.
+    port: Option<u16>,
+    /// Why the last life could not have that port, or could not begin at all.
+    port_trouble: Option<String>,
     /// What the next life joins with.
     invite: Invite,
     usage: UsageTracker,
@@ -99,7 +114,9 @@ struct VolunteerState {
     /// Since the keyboard or the mouse was last used. `None` if the system doesn't say.
     idle: Option<Duration>,
     leaving: bool,
-    is_removing: bool,
+    removal: Option<Removal>,
+    /// From when somebody asks whether the folder is needed, until the swarm has been asked.
+    wants_confirmation: bool,
     /// What the last handover left undone, in words.
     shortfalls: Vec<String>,
 }
@@ -116,20 +133,40 @@ impl VolunteerState {
         self.settings.limits.monthly_bytes().is_some_and(is_at)
     }
 
+    /// Under the monthly cap, if there is one.
+    fn bytes_left(&self) -> Option<u64> {
+        Some(self.usage.traffic().bytes_left(self.settings.limits.monthly_bytes()?))
+    }
+
+    fn traffic_in_doubt(&self) -> Option<Rest> {
+        self.settings.limits.monthly_gb?;
+        let unrecorded = self.usage.is_unrecorded().then_some(Rest::TrafficUnrecorded);
+        self.usage.is_count_lost().then_some(Rest::TrafficUnknown).or(unrecorded)
+    }
+
+    fn troubles(&self) -> Vec<String> {
+        if self.has_folder_moved {
+            return vec![FOLDER_MOVED.into()];
+        }
+        let unsaved = self.revisions.failure.clone().map(|why| Unsaved(why).to_string());
+        self.usage.troubles().into_iter().chain(unsaved).chain(self.port_trouble.clone()).collect()
+    }
+
     fn reason_to_rest(&self) -> Option<Rest> {
         let cap_bytes = self.settings.limits.monthly_bytes();
         let reasons = [
             (self.leaving, Rest::Leaving),
-            (self.settings.paused || self.is_removing, Rest::Paused),
+            (self.settings.paused || self.removal.is_some(), Rest::Paused),
+            (self.has_folder_moved, Rest::CannotStart),
             (self.yielded_to.is_some(), Rest::Duplicate(self.yielded_to.and_then(|other| other.address))),
             (cap_bytes.is_some_and(|cap| self.usage.traffic().is_used_up_for_today(cap)), Rest::Traffic),
             (self.is_at_traffic_cap(), Rest::Traffic),
-            (cap_bytes.is_some() && self.usage.is_count_lost(), Rest::TrafficUnknown),
             (self.memory.must_rest(), Rest::Memory),
         ];
         reasons
             .into_iter()
             .find_map(|(holds, reason)| holds.then_some(reason))
+            .or_else(|| self.traffic_in_doubt())
             .or_else(|| self.reason_to_wait())
     }
 
@@ -161,13 +198,24 @@ fn calendar(settings: &Settings, id: PeerId) -> Calendar {
 }
 
 impl Volunteer {
-    pub fn new(home: Home, settings: Settings, invite: Invite, id: PeerId, page_url: String) -> Arc<Self> {
+    pub fn new(
+        home: Home,
+        lock: FolderLock,
+        settings: Settings,
+        invite: Invite,
+        id: PeerId,
+        page_url: String,
+    ) -> Arc<Self> {
         let state = VolunteerState {
             memory: MemoryGuard::new(Instant::now(), settings.limits.memory_bytes()),
             contention: Contention::default(),
             card_demand: CardDemand::default(),
             recent_use: RecentUse::default(),
             usage: UsageTracker::open(home.usage_file(), calendar(&settings, id)),
+            port: settings.port,
+            port_trouble: None,
+            revisions: Revisions::default(),
+            has_folder_moved: false,
             settings,
             invite,
             phase: Phase::Joining { since: Instant::now() },
@@ -179,11 +227,14 @@ impl Volunteer {
             id,
             idle: Some(Duration::ZERO),
             leaving: false,
-            is_removing: false,
+            removal: None,
+            wants_confirmation: false,
             shortfalls: Vec::new(),
         };
         Arc::new(Self {
             home,
+            lock,
+            folder_in_use: Mutex::default(),
             card: card::new(state.settings.back_off),
             id,
             page_url,
@@ -193,37 +244,25 @@ impl Volunteer {
         })
     }
 
-    pub fn set_paused(&self, paused: bool) {
-        self.change_settings(|settings| settings.paused = paused);
-        let mut state = self.state.lock();
-        (state.yielded_to, state.is_removing) = (None, false);
+    pub async fn set_paused(self: &Arc<Self>, paused: bool) -> Result<()> {
+        {
+            let mut state = self.state.lock();
+            (state.yielded_to, state.removal) = (None, None);
+        }
+        self.change_settings(|settings| settings.paused = paused).await
     }
 
-    pub fn set_name(&self, name: &str) {
-        self.change_settings(|settings| settings.name = sanitize_name(name.trim()));
+    pub async fn set_name(self: &Arc<Self>, name: &str) -> Result<()> {
+        self.change_settings(|settings| settings.name = sanitize_name(name.trim())).await
     }
 
-    pub fn change_limits(&self, changes: &LimitChanges) -> Result<()> {
+    pub async fn change_limits(self: &Arc<Self>, changes: &LimitChanges) -> Result<()> {
         let limits = self.state.lock().settings.limits.with(changes)?;
-        self.change_settings(|settings| settings.limits = limits);
         // The page sends no changes when its form is applied as it stands.
         if changes.is_empty() || changes.contains_key("monthly_gb") {
-            self.state.lock().usage.accept_count();
+            self.state.lock().usage.accept_count(OffsetDateTime::now_utc());
         }
-        Ok(())
-    }
-
-    /// The change holds even if the disk is full: that is just when a volunteer needs to make one.
-    fn change_settings(&self, change: impl FnOnce(&mut Settings)) {
-        let mut state = self.state.lock();
-        change(&mut state.settings);
-        if let Err(error) = self.home.save(&state.settings) {
-            tracing::warn!("{error:#}");
-        }
-    }
-
-    pub fn leave(&self) {
-        self.state.lock().leaving = true;
+        self.change_settings(|settings| settings.limits = limits).await
     }
 
     pub fn node(&self) -> Result<Node> {
@@ -238,12 +277,12 @@ impl Volunteer {
             name: state.settings.name.clone(),
             id: self.id.to_string(),
             page: self.page_url.clone(),
-            port: state.settings.port,
-            paused: state.settings.paused || state.is_removing,
+            port: state.port,
+            paused: state.settings.paused || state.removal.is_some(),
             is_leaving: state.leaving,
             shortfalls: state.shortfalls.clone(),
             folder: self.home.dir.display().to_string(),
-            folder_needed: state.settings.folder_needed,
+            folder_needed: state.settings.folder_needed || state.has_folder_moved,
             limits: state.settings.limits,
             totals: state.usage.totals(),
             memory_bytes: memory::used_bytes(),
@@ -251,11 +290,18 @@ impl Volunteer {
             next_share_in_s: state.usage.until_tomorrow_s(OffsetDateTime::now_utc()),
             arithmetic: state.node.as_ref().map(|_| state.arithmetic_in_words(&self.card)),
             limited_by: state.node.as_ref().map(|node| state.recent_use.bottleneck_in_words(Room::of(node))),
-            troubles: state.usage.troubles(),
+            troubles: state.troubles(),
             members: state.node.as_ref().and_then(|_| self.watcher.roll_call()),
             node: state.node.as_ref().map(Node::status),
             ..Status::default()
         };
+        // A node that is turned away hears nothing of the run, and must not take that for the run's troubles.
+        if status.explain_refusal(state.phase, state.refusal) {
+            status
+                .troubles
+                .extend(status.node.iter().flat_map(|node| compatibility::troubles(&node.compatibility)));
+            return status;
+        }
         if let Some((node, NodeStatus { custody, .. })) = state.node.as_ref().zip(status.node.as_ref()) {
             status.waiting = Waiting::list(&node.run().model, &custody.waiting);
             status.lost = Lost::list(&node.run().model, custody);
@@ -268,7 +314,7 @@ impl Volunteer {
                 .notes
                 .extend(state.contention.in_words(state.settings.back_off, node.net().is_backing_off()));
         }
-        status.explain(state.phase, state.refusal);
+        status.explain(state.phase);
         status.troubles.extend(state.idle_warning(status.node.as_ref()));
         status
             .troubles

@@ -20,7 +20,7 @@ pub async fn handle_signals(volunteer: &Volunteer) -> Result<()> {
 }
 
 #[cfg(unix)]
-async fn stop_signal() -> Result<()> {
+pub async fn stop_signal() -> Result<()> {
     use tokio::signal::unix::{SignalKind, signal};
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
@@ -31,7 +31,7 @@ async fn stop_signal() -> Result<()> {
 }
 
 #[cfg(windows)]
-async fn stop_signal() -> Result<()> {
+pub async fn stop_signal() -> Result<()> {
     let mut closed = tokio::signal::windows::ctrl_close()?;
     tokio::select! {
         biased;

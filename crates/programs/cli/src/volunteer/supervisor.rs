@@ -1,36 +1,38 @@
 //! Starts the node, records its usage, enforces its limits, and ends its life when there is a reason to rest.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU16;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use hivemesh_corpus::limits::{COPIES_TO_LEAVE, COPIES_WANTED};
-use hivemesh_custody::LeftBehind;
+use hivemesh_net::DialError;
 use hivemesh_node::{JoinError, Node, NodeConfig, follow_names, stored_run_file};
-use hivemesh_run::Invite;
-use hivemesh_world::real::Folder;
+use hivemesh_run::{Invite, plain_text};
+use hivemesh_world::real::{self, Folder, NoDisk, Udp};
 use hivemesh_world::{Readings, Socket};
 use time::OffsetDateTime;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::contention::{BackOffPolicy, LoadSampler};
-use super::life::{self, Life};
+use super::forwarding::forward_port;
+use super::handover::Handover;
+use super::life::{self, LastJobs, Life};
+use super::socket::IdlePort;
 use super::{Volunteer, calendar, memory};
 use crate::limits::TICK;
 use crate::organiser_folder::OrganiserFolder;
-use crate::portmap::Router;
 use crate::status::{Phase, Rest};
-use crate::{address, mirror, words};
+use crate::{address, mirror};
 
 /// How often a node that has found nobody yet looks up its invite's host names again.
 const RESOLVE_EVERY: Duration = Duration::from_secs(30);
 /// How often a node without peers asks whether it is being turned away.
 const REFUSAL_CHECK_EVERY: Duration = Duration::from_secs(10);
-/// A handover that takes longer is given up; the swarm then goes on from the last saves.
-const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(180);
-/// How long the organiser's node waits, when it leaves, for one more piece of its corpus to be copied.
-const CORPUS_COPY_WAIT_MAX: Duration = Duration::from_secs(60);
+/// How long a node that only wants to hand over may take to start. One that has lost its run file waits for a member.
+const START_AWAITED: Duration = Duration::from_secs(120);
+/// Between two tries at a port or a folder that can't be had.
+const BEGIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// How each life starts.
 pub struct NodePlan {
@@ -45,48 +47,153 @@ pub struct NodePlan {
 }
 
 /// Returns when the volunteer has left.
-pub async fn supervise(volunteer: &Volunteer, mut plan: NodePlan) -> Result<()> {
+pub async fn supervise(volunteer: &Arc<Volunteer>, mut plan: NodePlan) -> Result<()> {
+    let (mut last_jobs, mut idle_port) = (LastJobs::default(), IdlePort::default());
+    // Whether a handover that has just ended left nothing behind.
+    let mut is_confirmed = false;
+    let mut is_first_turn = true;
     loop {
-        volunteer.account(Duration::ZERO, &Readings::default());
-        let reason = volunteer.state.lock().reason_to_rest();
-        match reason {
-            Some(reason) => {
-                volunteer.state.lock().phase = Phase::Resting(reason);
-                if volunteer.depart_if_asked(reason).await? {
-                    return Ok(());
-                }
-                memory::give_back();
-                sleep(TICK).await;
+        volunteer.account(Duration::ZERO, &Readings::default(), idle_port.take_bytes());
+        let (reason, must_ask_again, has_cap) = {
+            let state = volunteer.state.lock();
+            (state.reason_to_rest(), state.must_ask_again(), state.bytes_left().is_some())
+        };
+        let is_first_turn = std::mem::take(&mut is_first_turn);
+        let was_confirmed = std::mem::take(&mut is_confirmed);
+        if let Some(reason) = reason.filter(|_| !must_ask_again) {
+            volunteer.state.lock().phase = Phase::Resting(reason);
+            if volunteer.depart_if_asked(was_confirmed, &mut last_jobs).await? {
+                let _unless_they_hang = timeout(4 * TICK, last_jobs.finish()).await;
+                return Ok(());
             }
-            None => {
-                let policy = volunteer.state.lock().settings.back_off;
-                let life = Life::begin(&volunteer.home.store(), plan.address, plan.any_port_will_do, policy)?;
-                plan.config.invite = volunteer.state.lock().invite.clone();
-                plan.address = life.socket.local_addr();
-                let outcome = tokio::select! {
-                    biased;
-                    () = track_usage(volunteer, &life) => Ok(()),
-                    outcome = live(volunteer, &life, &plan) => outcome,
-                };
-                let mut state = volunteer.state.lock();
-                plan.led_alone =
-                    state.node.take().map_or(plan.led_alone, |node| node.custody().may_lead_alone());
-                state.usage.save();
-                outcome?;
-            }
+            memory::give_back();
+            idle_port.count_for_a_tick(Some(plan.address).filter(|_| has_cap)).await;
+            continue;
         }
+        idle_port.close();
+        volunteer.state.lock().phase =
+            reason.map_or(Phase::Joining { since: Instant::now() }, Phase::HandingOver);
+        last_jobs.finish().await;
+        let life = match begin_life(volunteer, &mut plan).await {
+            Ok(life) => life,
+            // Whoever has just started the program is there to read why.
+            Err(error) if is_first_turn => return Err(error),
+            Err(error) => {
+                {
+                    let state = &mut *volunteer.state.lock();
+                    (state.port_trouble, state.wants_confirmation) = (Some(error.to_string()), false);
+                    state.phase = Phase::Resting(Rest::CannotStart);
+                }
+                sleep(BEGIN_AGAIN_AFTER).await;
+                continue;
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            () = track_usage(volunteer, &life) => Ok(false),
+            outcome = live(volunteer, &life, &plan, reason) => outcome,
+        };
+        let node = volunteer.state.lock().node.clone();
+        if let Some(node) = node {
+            plan.led_alone = node.custody().may_lead_alone();
+            life.say_goodbye(node.net().clone()).await;
+        }
+        volunteer.account(Duration::ZERO, &Readings::default(), life.socket.take_bytes());
+        last_jobs = life.end();
+        {
+            let state = &mut *volunteer.state.lock();
+            (state.node, state.wants_confirmation) = (None, false);
+            state.usage.save();
+        }
+        volunteer.save_records().await;
+        if outcome.is_err() {
+            last_jobs.finish().await;
+        }
+        is_confirmed = outcome?;
     }
 }
 
-async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()> {
+/// Invites and routers lead to the node's usual port. So another one stands in only for a life in which that is taken.
+async fn begin_life(volunteer: &Volunteer, plan: &mut NodePlan) -> Result<Life> {
+    let (home, policy) = (volunteer.home.clone(), volunteer.state.lock().settings.back_off);
+    let (wished, any_port_will_do, lock) = (plan.address, plan.any_port_will_do, volunteer.lock.clone());
+    let begin = move || {
+        anyhow::ensure!(lock.is_in_place(), super::records::FOLDER_MOVED);
+        Life::begin(home.open_store()?, wished, any_port_will_do, policy)
+    };
+    let life = tokio::task::spawn_blocking(begin).await??;
+    let (state, usual, port) = (&mut *volunteer.state.lock(), wished.port(), life.socket.local_addr().port());
+    state.port = Some(port);
+    state.port_trouble = (state.settings.port == Some(usual) && port != usual).then(|| {
+        format!(
+            "UDP port {usual} is taken, so this node uses {port} for now, and invites that name the first don't lead to \
+             it; free that port and start the node again, or choose another for good with --port"
+        )
+    });
+    if state.port_trouble.is_none() {
+        plan.address = life.socket.local_addr();
+    }
+    Ok(life)
+}
+
+/// A node that has a `reason` to rest from the start only hands over. Returns whether others have taken over everything.
+async fn live(
+    volunteer: &Arc<Volunteer>,
+    life: &Life,
+    plan: &NodePlan,
+    reason: Option<Rest>,
+) -> Result<bool> {
+    let node = match join(volunteer, life, plan, reason.is_none()).await {
+        Ok(Some(node)) => node,
+        Err(error) if reason.is_none() => return Err(error),
+        Ok(None) | Err(_) => return Ok(false),
+    };
+    let may_map = plan.map_port && !plan.address.ip().is_loopback();
+    let port = NonZeroU16::new(life.socket.local_addr().port()).filter(|_| may_map);
+    let has_originals = plan.config.corpus_originals.is_some();
+    let handover = |reason| Handover { life, node: &node, has_originals, reason };
+    let work_and_hand_over = async {
+        if let Some(reason) = reason {
+            return Some(handover(reason).after_rest().await);
+        }
+        volunteer.state.lock().phase = Phase::Running;
+        let reason = tokio::select! {
+            biased;
+            reason = reason_to_rest(volunteer) => reason,
+            never = notice_refusals(volunteer, life, &node) => never,
+        };
+        if matches!(reason, Rest::Duplicate(_)) {
+            return None;
+        }
+        volunteer.state.lock().phase = Phase::HandingOver(reason);
+        // Nobody would take anything from a node that is turned away, and asking takes a minute.
+        let is_turned_away = volunteer.state.lock().refusal.is_some() && node.dht().peers().is_empty();
+        if node.status().banned || is_turned_away { None } else { Some(handover(reason).after_work().await) }
+    };
+    let shortfalls = tokio::select! {
+        biased;
+        shortfalls = work_and_hand_over => shortfalls,
+        never = forward_port(volunteer, &node, port) => never,
+    };
+    let Some(shortfalls) = shortfalls else { return Ok(false) };
+    shortfalls.iter().for_each(|words| eprintln!("{words}"));
+    let is_confirmed = shortfalls.is_empty();
+    volunteer.state.lock().shortfalls = shortfalls;
+    let _or_later = volunteer.change_settings(|settings| settings.folder_needed = !is_confirmed).await;
+    Ok(is_confirmed)
+}
+
+/// `None` if this life is to end before it has joined.
+async fn join(volunteer: &Arc<Volunteer>, life: &Life, plan: &NodePlan, works: bool) -> Result<Option<Node>> {
     let mut config = plan.config.clone();
+    config.train &= works;
+    let invite = volunteer.state.lock().invite.clone();
     let founding = volunteer.state.lock().settings.invite().and_then(|known| known.founding());
-    config.invite = address::resolved(&config.invite.or_founding(founding)).await?;
+    config.invite = address::resolved(&invite.or_founding(founding)).await?;
     let addresses = config.invite.addresses().to_vec();
     config.allowance = volunteer.state.lock().allowance();
-    volunteer.state.lock().phase = Phase::Joining { since: Instant::now() };
     // Found only once the port is bound. If it were taken, the key would be tied to this folder for nothing.
-    if let Some(folder) = plan.folder.as_ref().filter(|_| plan.found) {
+    if let Some(folder) = plan.folder.as_ref().filter(|_| plan.found && works) {
         config.founding = folder.founding(&config.invite, volunteer.id).await?;
         if config.founding.is_none() && volunteer.state.lock().settings.invite().is_none() {
             tell!("This key has founded its run already, so this node joins as any other does.");
@@ -99,7 +206,7 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
         started = start => match started.context("the node's thread ended")? {
             Err(JoinError::Duplicate(other)) => {
                 volunteer.state.lock().yielded_to = Some(other);
-                return Ok(());
+                return Ok(None);
             }
             Ok(node) => node,
             Err(error) => {
@@ -112,9 +219,10 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
                 return Err(error.into());
             }
         },
-        _ = reason_to_rest(volunteer) => return Ok(()),
-        () = volunteer.invite_other_than(&plan.config.invite), if !founds => return Ok(()),
-        () = new_address(&plan.config.invite, &addresses), if !founds => return Ok(()),
+        _ = reason_to_rest(volunteer), if works => return Ok(None),
+        () = sleep(START_AWAITED), if !works => return Ok(None),
+        () = volunteer.invite_other_than(&invite), if !founds => return Ok(None),
+        () = new_address(&invite, &addresses), if !founds => return Ok(None),
     };
     if plan.led_alone {
         node.custody().confirm_alone();
@@ -134,21 +242,15 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
         tell!("Founded the run. It no longer needs this machine once {until}.");
     }
     // Save the invite only after joining, so that one that leads nowhere doesn't tie the folder to its run.
-    volunteer.change_settings(|settings| {
-        settings.invite = plan.config.invite.or_founding(node.net().founding()).to_string();
+    let saved = volunteer.change_settings(|settings| {
+        settings.invite = invite.or_founding(node.net().founding()).to_string();
         settings.port = Some(plan.address.port());
         settings.folder_needed = true;
     });
-    // On a full disk the settings may not have been saved.
-    if volunteer.home.settings().is_ok_and(|saved| saved.invite == volunteer.state.lock().settings.invite) {
-        volunteer.home.forget_pending_invite();
+    if saved.await.is_ok() {
+        let home = volunteer.home.clone();
+        tokio::task::spawn_blocking(move || home.forget_pending_invite());
     }
-    // A node with a limit on flows must not invite strangers in.
-    let may_map = plan.map_port && volunteer.state.lock().settings.limits.flows.is_none();
-    if may_map && !plan.address.ip().is_loopback() {
-        life.world.spawn(map_port(node.clone(), plan.address.port()));
-    }
-    let invite = plan.config.invite.clone();
     life.world.spawn(follow_names(node.net().clone(), node.dht().clone(), addresses, move || {
         let invite = invite.clone();
         async move { address::resolved(&invite).await.map(|now| now.addresses().to_vec()).unwrap_or_default() }
@@ -158,30 +260,10 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
         founds,
         volunteer.state.lock().settings.organiser_folder.is_some(),
     ));
-    {
-        let mut state = volunteer.state.lock();
-        (state.node, state.run_name, state.phase) =
-            (Some(node.clone()), node.run().name.clone(), Phase::Running);
-        state.shortfalls.clear();
-    }
-
-    let reason = tokio::select! {
-        biased;
-        reason = reason_to_rest(volunteer) => reason,
-        never = notice_refusals(volunteer, life, &node) => never,
-    };
-    if matches!(reason, Rest::Duplicate(_)) {
-        return Ok(());
-    }
-    volunteer.state.lock().phase = Phase::HandingOver(reason);
-    // Nobody would take anything from a node that is turned away, and asking takes a minute.
-    let is_turned_away = volunteer.state.lock().refusal.is_some() && node.dht().peers().is_empty();
-    if !node.status().banned && !is_turned_away {
-        let shortfalls = hand_over(life, node, plan.config.corpus_originals.is_some(), reason).await;
-        volunteer.change_settings(|settings| settings.folder_needed = !shortfalls.is_empty());
-        volunteer.state.lock().shortfalls = shortfalls;
-    }
-    Ok(())
+    let state = &mut *volunteer.state.lock();
+    (state.node, state.run_name) = (Some(node.clone()), plain_text(&node.run().name));
+    state.shortfalls.clear();
+    Ok(Some(node))
 }
 
 /// Ends when one of the invite's host names has come to lead somewhere new, as a home's does.
@@ -197,13 +279,6 @@ async fn new_address(invite: &Invite, known: &[SocketAddr]) {
     }
 }
 
-async fn map_port(node: Node, port: u16) {
-    let router = node.net().world().compute(Router::find).await;
-    if let (Some(router), Some(port)) = (router, NonZeroU16::new(port)) {
-        router.keep_mapped(port, |public| node.net().set_forwarded(public)).await
-    }
-}
-
 async fn reason_to_rest(volunteer: &Volunteer) -> Rest {
     loop {
         if let Some(reason) = volunteer.state.lock().reason_to_rest() {
@@ -216,97 +291,22 @@ async fn reason_to_rest(volunteer: &Volunteer) -> Rest {
 /// A node that is banned, or too old for its swarm, would otherwise only seem to have no peers.
 async fn notice_refusals(volunteer: &Volunteer, life: &Life, node: &Node) -> ! {
     loop {
-        let node = node.clone();
-        let check = async move { if node.dht().peers().is_empty() { node.refusal().await } else { None } };
+        let own = node.clone();
+        let check = async move { if own.dht().peers().is_empty() { own.refusal().await } else { None } };
         let refusal = life::within(&life.world, check).await.flatten();
         volunteer.state.lock().refusal = refusal;
+        if refusal == Some(DialError::Uninvited) {
+            let (ip, invite) = (life.socket.local_addr().ip(), volunteer.state.lock().invite.clone());
+            life::within(&life.world, fetch_orders(node.clone(), ip, invite)).await;
+        }
         sleep(REFUSAL_CHECK_EVERY).await;
     }
 }
 
-/// Returns what others have not taken over, in words.
-async fn hand_over(life: &Life, node: Node, has_originals: bool, reason: Rest) -> Vec<String> {
-    let mut shortfalls = Vec::new();
-    let mut report = |words: String| {
-        eprintln!("{words}");
-        shortfalls.push(words);
-    };
-    node.set_training(false);
-    if has_originals && !hand_over_originals(life, &node, reason).await {
-        report(format!(
-            "Not all of the corpus is on {COPIES_WANTED} other disks. Keep its folder, and join again."
-        ));
-    } else if !hand_over_text(life, &node, reason).await {
-        report(format!(
-            "Some of the text in this node's folder is on fewer than {COPIES_TO_LEAVE} other members."
-        ));
-    }
-    let leaving = node.clone();
-    let left_behind = tokio::select! {
-        biased;
-        left_behind = life::within(&life.world, async move { leaving.hand_over().await }) => left_behind,
-        () = run_out_of_time(|| node.is_holding_back(), reason) => None,
-    };
-    let LeftBehind { needs_folder, unsaved_parts } = left_behind
-        .unwrap_or(LeftBehind { needs_folder: true, unsaved_parts: usize::from(node.is_holding_back()) });
-    if needs_folder {
-        report(
-            "Others could not take over everything. What was saved is still in this node's folder.".into(),
-        );
-    }
-    if unsaved_parts > 0 {
-        let parts = words::plural(unsaved_parts, "part");
-        report(format!(
-            "The last steps of {parts} could not be saved, so the run goes on from the saves before."
-        ));
-    }
-    // Let the last packets, which close the connections, get out.
-    sleep(TICK).await;
-    shortfalls
-}
-
-/// Steps that are being held back are waited for only by a node that was told to stop. The volunteer's limits come first.
-async fn run_out_of_time(is_holding_back: impl Fn() -> bool, reason: Rest) {
-    let (mut left, mut has_said) = (HAND_OVER_TIMEOUT, false);
-    while !left.is_zero() {
-        sleep(TICK).await;
-        left = left.saturating_sub(TICK);
-        if matches!(reason, Rest::Leaving | Rest::Paused) && is_holding_back() {
-            left = HAND_OVER_TIMEOUT;
-            if !std::mem::replace(&mut has_said, true) {
-                eprintln!(
-                    "Some steps can't be saved until other nodes believe them, which may take many minutes. Waiting."
-                );
-            }
-        }
-    }
-}
-
-/// Returns whether the text in the node's own folder is on enough other members.
-async fn hand_over_text(life: &Life, node: &Node, reason: Rest) -> bool {
-    let node = node.clone();
-    let hand_over = async move {
-        let Some(corpus) = node.corpus() else { return true };
-        corpus.hand_over(reason == Rest::Leaving).await
-    };
-    life::within(&life.world, hand_over).await == Some(true)
-}
-
-/// Waits for the organiser's text to be copied, and returns whether it is safe. One who leaves waits for as
-/// long as copies are being made; one who only rests has other uses for the machine, and will be back.
-async fn hand_over_originals(life: &Life, node: &Node, reason: Rest) -> bool {
-    let (mut fewest, mut since) = (usize::MAX, Instant::now());
-    loop {
-        let node = node.clone();
-        let confirm = async move { node.corpus()?.confirm_replication().await };
-        let Some(count) = life::within(&life.world, confirm).await.flatten() else { return false };
-        if count.copies_awaited < fewest && reason == Rest::Leaving {
-            (fewest, since) = (count.copies_awaited, Instant::now());
-        }
-        if count.copies_awaited == 0 || since.elapsed() > CORPUS_COPY_WAIT_MAX {
-            return count.safe_to_leave;
-        }
-        sleep(4 * TICK).await;
+/// A node that has missed a change of the organiser's key refuses every member whom the new key has invited.
+async fn fetch_orders(node: Node, ip: IpAddr, invite: Invite) {
+    if let Ok(socket) = Udp::bind(SocketAddr::new(ip, 0)) {
+        node.fetch_orders_as_guest(real::world(Arc::new(NoDisk)), Arc::new(socket), &invite).await;
     }
 }
 
@@ -315,7 +315,12 @@ async fn track_usage(volunteer: &Volunteer, life: &Life) {
     let (mut before, mut then) = (Readings::default(), Instant::now());
     let mut sampler =
         (volunteer.state.lock().settings.back_off != BackOffPolicy::Never).then(|| LoadSampler::new(then));
-    while !volunteer.state.lock().is_at_traffic_cap() {
+    loop {
+        let bytes_left = volunteer.state.lock().bytes_left();
+        life.socket.allow(bytes_left);
+        if bytes_left == Some(0) {
+            return;
+        }
         sleep(TICK).await;
         let sample = |sampler: &mut LoadSampler| {
             sampler.sample(Instant::now(), life.socket.packets_sent_out(), mirror::is_fetching())
@@ -324,14 +329,14 @@ async fn track_usage(volunteer: &Volunteer, life: &Life) {
             volunteer.state.lock().contention.note(Instant::now(), others);
         }
         let (readings, now) = (life.world.meter().readings(), Instant::now());
-        volunteer.account(now - then, &readings.since(&before));
+        volunteer.account(now - then, &readings.since(&before), life.socket.take_bytes());
         (before, then) = (readings, now);
     }
 }
 
 impl Volunteer {
     /// Records what the node has used, and holds the node to its limits.
-    pub(super) fn account(&self, online: Duration, change: &Readings) {
+    pub(super) fn account(&self, online: Duration, change: &Readings, bytes: u64) {
         let (state, wall) = (&mut *self.state.lock(), OffsetDateTime::now_utc());
         let limits = state.settings.limits;
         state.usage.watch_clock(Instant::now(), wall, limits.monthly_gb.is_some());
@@ -339,11 +344,12 @@ impl Volunteer {
             (wall, calendar(&state.settings, self.id)),
             online,
             change,
-            mirror::take_fetched_bytes(),
+            bytes + mirror::take_fetched_bytes(),
         );
         if let Some(cap_bytes) = limits.monthly_bytes() {
             state.usage.keep_room_to_hand_over(cap_bytes);
         }
+        state.usage.save_if_due();
         if state.memory.check_usage(Instant::now(), memory::used_bytes(), limits.memory_bytes()) {
             memory::give_back();
         }
@@ -351,27 +357,9 @@ impl Volunteer {
         let Some(node) = &state.node else { return };
         state.yielded_to = node.net().duplicate().filter(|other| other.has_yielded);
         state.recent_use.note(online, node.net().world().process_time(), change);
-        state.usage.save_if_due();
         node.set_profile(state.usage.profile(&state.settings.name, wall));
         if state.phase == Phase::Running {
             node.set_allowance(state.allowance());
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn only_a_node_that_was_told_to_stop_waits_for_steps_that_are_held_back() {
-        const HELD_BACK: Duration = Duration::from_secs(1500);
-        for (reason, extra) in
-            [(Rest::Leaving, HELD_BACK), (Rest::Paused, HELD_BACK), (Rest::InUse, Duration::ZERO)]
-        {
-            let began = tokio::time::Instant::now();
-            run_out_of_time(|| began.elapsed() <= HELD_BACK, reason).await;
-            assert!(began.elapsed().abs_diff(HAND_OVER_TIMEOUT + extra) <= TICK, "{:?}", began.elapsed());
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hivemesh_node::CURVE_POINTS_MAX;
@@ -19,6 +20,8 @@ use crate::files;
 const USAGE_SAVE_EVERY: Duration = Duration::from_secs(10);
 /// A crash forgets at most this much of its traffic, however soon after the start it comes.
 const UNSAVED_BYTES_MAX: u64 = 1_000_000;
+/// A disk that has taken no count for this long is as good as one that refuses it.
+const UNWRITTEN_FOR_MAX: Duration = Duration::from_secs(60);
 /// Rates are means over this long, which covers a few steps on home links.
 const RATE_WINDOW: Duration = Duration::from_secs(30);
 /// The least time between two points of the loss curve.
@@ -39,7 +42,7 @@ pub struct UsageTotals {
     pub bytes_per_s: f64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 struct UsageFile {
     totals: UsageTotals,
@@ -50,14 +53,36 @@ struct UsageFile {
     is_count_lost: bool,
     /// How far this machine's calendar was ahead of the swarm's, when they were last compared.
     clock_ahead_s: i64,
+    /// The true date is no earlier than this: the swarm's last word, and the time for which the program has run since.
+    sure_date_s: Option<i64>,
+    /// What has been added to the present period while the date was in doubt. It may belong to the next.
+    undated_bytes: u64,
     /// Unix time, and bits per token.
     curve: Vec<(f64, f32)>,
 }
 
 impl files::Json for UsageFile {
-    /// Version 2 lacks only the clock's error, and version 1 also the periods that were left.
+    /// Version 3 lacks only the sure date and the undated bytes, version 2 also the clock's error, and version 1
+    /// also the periods that were left.
     const FORMAT: Format<Self> =
-        Format::new("ledger", 3).reading_older(|_, file| serde_json::from_slice(file).ok());
+        Format::new("ledger", 4).reading_older(|_, file| serde_json::from_slice(file).ok());
+}
+
+/// The ledger as it is to be written.
+pub struct Ledger {
+    path: PathBuf,
+    file: UsageFile,
+}
+
+impl Ledger {
+    /// A full disk has room for the count where the last one lies, if the curve is left out. Should a power cut tear
+    /// that write, the count is lost, and a node with a cap rests.
+    pub fn write(&self) -> anyhow::Result<()> {
+        files::write_json(&self.path, &self.file).or_else(|error| {
+            let count = files::encode_json(&UsageFile { curve: Vec::new(), ..self.file })?;
+            files::overwrite_json(&self.path, &count).or(Err(error))
+        })
+    }
 }
 
 pub struct UsageTracker {
@@ -67,10 +92,15 @@ pub struct UsageTracker {
     saved_at: Instant,
     /// The count that a crash would leave.
     saved_bytes: u64,
+    /// Whether anything has been counted since the last save.
+    has_news: bool,
+    /// The last save until it is on the disk, and since when the disk has been behind.
+    unwritten: Option<(Arc<Ledger>, Instant)>,
     trouble: Option<String>,
     date: DateCheck,
-    /// What has been added to the present period while the date was in doubt. It may belong to the next.
-    undated_bytes: u64,
+    /// Until when running time has been added to the sure date.
+    sure_at: Option<Instant>,
+    calendar: Calendar,
 }
 
 fn unix_s(wall: OffsetDateTime) -> f64 {
@@ -94,24 +124,49 @@ impl UsageTracker {
             file,
             recent: VecDeque::new(),
             saved_at: Instant::now(),
+            has_news: false,
+            unwritten: None,
             trouble: None,
             date: DateCheck::default(),
-            undated_bytes: 0,
+            sure_at: None,
+            calendar,
         }
     }
 
     /// Call it before each [`record`](Self::record), so that a leap of the calendar is noticed before it is believed.
     pub fn watch_clock(&mut self, now: Instant, wall: OffsetDateTime, has_cap: bool) {
         self.date.watch(now, wall, has_cap);
+        let then = self.sure_at.get_or_insert(now);
+        let run_s = (now - *then).as_secs();
+        *then += Duration::from_secs(run_s);
+        // A ledger that has just been begun, or guards no cap, has only the calendar to go by.
+        let known_s = self.file.sure_date_s.or(self.file.traffic.day_began_s()).filter(|_| has_cap);
+        let sure_s = known_s.map(|known_s| known_s.saturating_add_unsigned(run_s));
+        self.file.sure_date_s = sure_s.or(Some(self.corrected(wall).unix_timestamp()));
     }
 
     pub fn wants_date(&self) -> bool {
         self.date.is_wanted()
     }
 
-    /// Whether the calendar has leapt out of the ledger's day, and the swarm has yet to be asked about that.
+    /// Whether the calendar has leapt out of the ledger's day, and the swarm has yet to be asked about that, or to confirm
+    /// a new month.
     pub fn awaits_date(&self, wall: OffsetDateTime) -> bool {
-        self.date.is_unasked() && self.file.traffic.is_on_another_day(self.corrected(wall))
+        (self.date.is_unasked() && self.file.traffic.is_on_another_day(self.corrected(wall)))
+            || self.doubts_new_month(wall)
+    }
+
+    /// Whether only this machine's calendar says that the count may begin again.
+    pub fn doubts_new_month(&self, wall: OffsetDateTime) -> bool {
+        let UsageFile { traffic, sure_date_s, .. } = self.file;
+        self.date.is_wanted()
+            && sure_date_s < Some(traffic.period_ends_s())
+            && traffic.would_fall(self.corrected(wall), self.calendar)
+    }
+
+    /// Whether a node that rests for its cap is to visit the swarm.
+    pub fn is_visit_due(&self, now: Instant, wall: OffsetDateTime) -> bool {
+        self.awaits_date(wall) && self.date.may_ask_again(now)
     }
 
     /// `swarm_s` is the swarm's date in Unix seconds, or `None` if too few members answered.
@@ -119,11 +174,13 @@ impl UsageTracker {
         let swarm =
             swarm_s.and_then(|date_s| OffsetDateTime::from_unix_timestamp(date_s.try_into().ok()?).ok());
         match swarm {
-            Some(swarm) => self.file.clock_ahead_s = (wall - swarm).whole_seconds(),
+            Some(swarm) => {
+                self.file.clock_ahead_s = (wall - swarm).whole_seconds();
+                (self.file.sure_date_s, self.sure_at) = (Some(swarm.unix_timestamp()), Some(now));
+            }
             None if self.seems_set_right(wall) => self.file.clock_ahead_s = 0,
             None => {}
         }
-        // Nothing else saves the ledger of a node that rests.
         if swarm.is_some() || self.date.is_unasked() {
             self.save_expecting(USAGE_SAVE_EVERY);
         }
@@ -151,17 +208,17 @@ impl UsageTracker {
         (wall, calendar): (OffsetDateTime, Calendar),
         online: Duration,
         change: &Readings,
-        other_bytes: u64,
+        bytes: u64,
     ) {
         let (date, is_in_doubt) = (self.corrected(wall), self.awaits_date(wall));
-        let UsageFile { totals, traffic, is_count_lost, .. } = &mut self.file;
-        let bytes = change.total("bytes_sent") + change.total("bytes_received") + other_bytes;
+        let UsageFile { totals, traffic, is_count_lost, undated_bytes, .. } = &mut self.file;
+        self.has_news |= bytes > 0 || !online.is_zero();
         if is_in_doubt {
             traffic.bytes += bytes;
-            self.undated_bytes += bytes;
+            *undated_bytes += bytes;
         } else {
-            traffic.bytes -= self.undated_bytes;
-            *is_count_lost &= !traffic.count(date, calendar, bytes + std::mem::take(&mut self.undated_bytes));
+            traffic.bytes = traffic.bytes.saturating_sub(*undated_bytes);
+            *is_count_lost &= !traffic.count(date, calendar, bytes + std::mem::take(undated_bytes));
         }
         totals.tokens += change.total("tokens");
         totals.answers += change.total("visits_hosted");
@@ -204,13 +261,15 @@ impl UsageTracker {
 
     pub fn save_if_due(&mut self) {
         let unsaved_bytes = self.file.traffic.bytes.saturating_sub(self.saved_bytes);
-        if self.saved_at.elapsed() >= USAGE_SAVE_EVERY || unsaved_bytes > UNSAVED_BYTES_MAX {
+        if (self.has_news && self.saved_at.elapsed() >= USAGE_SAVE_EVERY) || unsaved_bytes > UNSAVED_BYTES_MAX
+        {
             self.save_expecting(USAGE_SAVE_EVERY);
         }
     }
 
-    /// For when the node has stopped.
+    /// For when the node has stopped. Its rates begin afresh, so that no later save expects more of them.
     pub fn save(&mut self) {
+        self.recent.clear();
         self.save_expecting(Duration::ZERO);
     }
 
@@ -218,15 +277,38 @@ impl UsageTracker {
         self.file.bytes_expected = (self.file.totals.bytes_per_s * more.as_secs_f64()) as u64;
         self.saved_at = Instant::now();
         self.saved_bytes = self.file.traffic.bytes.saturating_add(self.file.bytes_expected);
-        self.trouble = files::write_json(&self.path, &self.file).err().map(|error| error.to_string());
+        let since = self.unwritten.as_ref().map_or(self.saved_at, |&(_, since)| since);
+        let ledger = Ledger { path: self.path.clone(), file: self.file.clone() };
+        (self.has_news, self.unwritten) = (false, Some((Arc::new(ledger), since)));
+    }
+
+    pub fn unwritten(&self) -> Option<Arc<Ledger>> {
+        Some(self.unwritten.as_ref()?.0.clone())
+    }
+
+    pub fn note_written(&mut self, ledger: &Arc<Ledger>, outcome: Result<(), String>) {
+        if outcome.is_ok() {
+            let later = self.unwritten().filter(|last| !Arc::ptr_eq(last, ledger));
+            self.unwritten = later.map(|later| (later, Instant::now()));
+        }
+        self.trouble = outcome.err();
+    }
+
+    /// Whether a restart would forget what the node moves now.
+    pub fn is_unrecorded(&self) -> bool {
+        let is_overdue = |(_, since): &(_, Instant)| since.elapsed() > UNWRITTEN_FOR_MAX;
+        self.trouble.is_some() || self.unwritten.as_ref().is_some_and(is_overdue)
     }
 
     pub fn is_count_lost(&self) -> bool {
         self.file.is_count_lost
     }
 
-    /// The volunteer has seen the count, and chosen a limit to go with it.
-    pub fn accept_count(&mut self) {
+    /// The volunteer has seen the count, and chosen a limit to go with it. That also confirms a new month.
+    pub fn accept_count(&mut self, wall: OffsetDateTime) {
+        if self.doubts_new_month(wall) && !self.date.is_unasked() {
+            self.file.sure_date_s = Some(self.file.traffic.period_ends_s());
+        }
         self.file.is_count_lost = false;
         self.save_expecting(USAGE_SAVE_EVERY);
     }
@@ -239,7 +321,11 @@ impl UsageTracker {
                 self.path.display()
             )
         });
-        self.trouble.clone().into_iter().chain(lost).collect()
+        let unconfirmed = (self.doubts_new_month(OffsetDateTime::now_utc()) && !self.date.is_unasked()).then(|| {
+            "this computer's date says that a new month of traffic has begun, but too few members answer to confirm it; \
+             if the date is right, give the limit again with `hivemesh limits --monthly-gb N`".into()
+        });
+        self.trouble.clone().into_iter().chain(lost).chain(unconfirmed).collect()
     }
 
     pub fn keep_room_to_hand_over(&mut self, cap_bytes: u64) {
@@ -290,12 +376,14 @@ mod tests {
         let mut usage = UsageTracker::open(folder.path().join("ledger"), calendar);
         let meter = Meter::default();
         meter.count("tokens", "", 2);
-        meter.count("bytes_sent", "calls", 10);
         meter.set("train_bits_per_token", 3.0);
         let hour = Duration::from_secs(3600);
         let mut january_and_a_day = (0..32 * 24).map(|hours| OffsetDateTime::UNIX_EPOCH + hour * hours);
-        january_and_a_day.clone().for_each(|wall| usage.record((wall, calendar), hour, &meter.readings(), 1));
+        january_and_a_day
+            .clone()
+            .for_each(|wall| usage.record((wall, calendar), hour, &meter.readings(), 11));
         usage.save();
+        usage.unwritten().unwrap().write().unwrap();
 
         let usage = UsageTracker::open(folder.path().join("ledger"), calendar);
         assert_eq!((usage.totals().tokens, usage.totals().month_bytes), (2 * 32 * 24, 11 * 24));

@@ -95,6 +95,14 @@ impl Browser {
         self.call("Input.dispatchTouchEvent", json!({ "type": "touchEnd", "touchPoints": [] }));
     }
 
+    /// Replaces a field's text, key by key.
+    pub fn type_into(&mut self, field: &str, text: &str) {
+        self.eval(&format!("$('{field}').value = ''; $('{field}').focus()"));
+        for key in text.chars() {
+            self.call("Input.dispatchKeyEvent", json!({ "type": "char", "text": key }));
+        }
+    }
+
     /// `$` is `document.querySelector`.
     pub fn eval(&mut self, script: &str) -> Value {
         let request = json!({

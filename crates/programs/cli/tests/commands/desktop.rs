@@ -43,6 +43,20 @@ impl<'a> Desktop<'a> {
         text.lines().filter_map(|line| Some(line.strip_prefix("Exec=")?.into())).collect()
     }
 
+    /// The ids of those that run this hidden command for the node's folder.
+    fn processes(&self, command: &str) -> Vec<std::ffi::OsString> {
+        let wanted = format!("\0{command}\0--dir\0{}\0", self.0.path("pc").display());
+        let is_it = |entry: &fs::DirEntry| {
+            fs::read(entry.path().join("cmdline")).is_ok_and(|line| line.ends_with(wanted.as_bytes()))
+        };
+        Vec::from_iter(fs::read_dir("/proc").unwrap().flatten().filter(is_it).map(|entry| entry.file_name()))
+    }
+
+    fn signal(&self, name: &str) {
+        let (line, node) = (format!("kill -{name} $0"), &self.processes("background")[0]);
+        assert!(Command::new("sh").args(["-c", &line]).arg(node).status().unwrap().success());
+    }
+
     fn until_it_has_exited(&self) {
         until("the node exits", || {
             File::open(self.0.path("pc/lock")).is_ok_and(|lock| lock.try_lock_shared().is_ok())
@@ -173,18 +187,12 @@ fn a_node_in_the_background_comes_back_from_a_crash_but_not_from_leaving() {
     let workspace = Workspace::new();
     workspace.init("--data text");
     drop(workspace.join("pc", "--key run --found --host-only"));
-    let (desktop, folder) = (Desktop::new(&workspace), workspace.path("pc"));
-    let processes = |command: &str| {
-        let wanted = format!("\0{command}\0--dir\0{}\0", folder.display());
-        let is_it = |entry: &fs::DirEntry| {
-            fs::read(entry.path().join("cmdline")).is_ok_and(|line| line.ends_with(wanted.as_bytes()))
-        };
-        Vec::from_iter(fs::read_dir("/proc").unwrap().flatten().filter(is_it).map(|entry| entry.file_name()))
-    };
+    let desktop = Desktop::new(&workspace);
+    let processes = |command| desktop.processes(command);
     let runs = || workspace.output("status --dir pc").status.success();
     desktop.double_click();
     let first = processes("background");
-    assert!(Command::new("sh").args(["-c", "kill -KILL $0"]).arg(&first[0]).status().unwrap().success());
+    desktop.signal("KILL");
     until("it runs again", || processes("background") != first && runs());
 
     workspace.output("leave --dir pc");
@@ -207,4 +215,105 @@ fn starting_the_program_during_a_handover_starts_the_node_again_after_it() {
     desktop.double_click();
     let status = workspace.json("status --dir pc");
     assert!(status["is_leaving"] == false && status["limits"]["upload_mbps"] == 20.0, "{status}");
+}
+
+#[test]
+fn the_first_page_warns_before_it_removes_saves_whose_settings_are_gone() {
+    let workspace = Workspace::new();
+    workspace.init("--data text");
+    drop(workspace.join("pc", "--key run --found"));
+    fs::remove_file(workspace.path("pc/settings.json")).unwrap();
+    let _ = fs::remove_file(workspace.path("pc/pending-invite.json"));
+    let (desktop, mut browser) = (Desktop::new(&workspace), Browser::open(&workspace));
+    browser.go(&desktop.double_click());
+    browser.until("$('#welcome')?.hidden === false");
+    browser.eval("$('#remove').click()");
+    browser.until("$('#farewell') != null || $('#anyway') != null");
+    assert!(workspace.path("pc/store").exists());
+    assert_eq!(workspace.json("leave --dir pc")["handed_over"], false);
+}
+
+#[test]
+fn the_first_page_takes_a_decimal_comma_and_refuses_a_unit() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("");
+    let (desktop, mut browser) = (Desktop::new(&workspace), Browser::open(&workspace));
+    browser.go(&desktop.double_click());
+    browser.until("$('#welcome')?.hidden === false");
+    browser.type_into("[name=cpu_cores]", "0,5");
+    browser.type_into("[name=disk_mb]", "20 GB");
+    start_with(&mut browser, &invite);
+    browser.until("$('#refusal')?.hidden !== true");
+    assert!(browser.text().contains("“Disk” must be a number"));
+    browser.type_into("[name=disk_mb]", "20000");
+    start_with(&mut browser, &invite);
+    browser.until("$('#summary') != null");
+    let limits = workspace.json("limits --dir pc");
+    assert!(limits["cpu_cores"] == 0.5 && limits["disk_mb"] == 20_000.0, "{limits}");
+}
+
+#[test]
+fn a_node_in_the_background_that_was_refused_ends_on_sigterm() {
+    let workspace = Workspace::new();
+    workspace.init("--invite-only");
+    let founder = workspace.join("founder", "--key run --found");
+    let (desktop, mut browser) = (Desktop::new(founder.workspace), Browser::open(&workspace));
+    browser.go(&desktop.double_click());
+    start_with(&mut browser, fs::read_to_string(workspace.path("run/invite.txt")).unwrap().trim());
+    browser.until("$('#troubles')?.textContent.includes('personal invites')");
+    desktop.signal("TERM");
+    desktop.until_it_has_exited();
+}
+
+/// Starts `leave` on a node in the background whose peers have all been killed, so that its handover takes a while.
+fn begin_a_long_handover(workspace: &Workspace) -> (Desktop<'_>, Child) {
+    let nodes = workspace.swarm(3);
+    let holds_saves = |status: &Value| status["node"]["custody"]["copies_held"].as_u64() > Some(0);
+    workspace.join("pc", &format!("{} --port 0", nodes[0].invite())).until("it holds saves", holds_saves);
+    drop(nodes);
+    let desktop = Desktop::new(workspace);
+    desktop.double_click();
+    until("it has started", || workspace.json("status --dir pc")["node"].is_object());
+    let leave = workspace.command("leave --dir pc").spawn().unwrap();
+    until("it is leaving", || workspace.json("status --dir pc")["is_leaving"] == true);
+    (desktop, leave)
+}
+
+#[test]
+fn leave_ends_though_the_program_is_started_again_meanwhile() {
+    let workspace = Workspace::new();
+    let (desktop, mut leave) = begin_a_long_handover(&workspace);
+    desktop.double_click();
+    until("`leave` has ended", || leave.try_wait().unwrap().is_some());
+    assert!(leave.wait().unwrap().success());
+}
+
+#[test]
+fn a_node_that_is_killed_while_it_leaves_stays_away_and_leave_fails() {
+    let workspace = Workspace::new();
+    let (desktop, mut leave) = begin_a_long_handover(&workspace);
+    desktop.signal("KILL");
+    assert_eq!(leave.wait().unwrap().code(), Some(1));
+    until("nothing would start it again", || desktop.processes("watch").is_empty());
+    assert!(desktop.processes("background").is_empty());
+}
+
+#[test]
+fn a_removal_takes_the_entry_for_starting_at_login_however_the_folder_is_spelt() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("");
+    let (desktop, mut browser) = (Desktop::new(&workspace), Browser::open(&workspace));
+    browser.go(&desktop.double_click());
+    browser.until("$('#welcome')?.hidden === false");
+    browser.eval("$('[name=at_login]').click()");
+    start_with(&mut browser, &invite);
+    browser.until("$('#at-login')?.checked");
+    workspace.run("leave --dir pc");
+
+    desktop.run(workspace.command("open --no-browser --dir pc/"));
+    browser.go(workspace.json("status --dir pc")["page"].as_str().unwrap());
+    browser.until("$('#mine').textContent != ''");
+    browser.eval("$('#leave').click(); $('#remove').click()");
+    browser.until("$('#farewell') != null");
+    assert_eq!(desktop.commands_at_login(), [""; 0]);
 }

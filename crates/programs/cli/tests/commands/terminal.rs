@@ -5,11 +5,11 @@ use std::process::Stdio;
 
 use super::*;
 
-/// Starts the node `v`, after the words `before`, and closes its terminal once it holds saves.
-fn close_the_terminal(workspace: &Workspace, invite: &str, before: &str) {
+/// Starts the node `v`, between the words `before` and `after`. Its terminal closes when it is dropped.
+fn at_a_terminal<'a>(workspace: &'a Workspace, before: &str, after: &str) -> Node<'a> {
     let join = workspace.command("");
     let line = format!(
-        "exec env --default-signal=HUP {before} '{}' join {invite} --dir v --port 0 --bind 127.0.0.1 --page-port 0 --cpu-cores 0.1",
+        "{before} '{}' join --dir v --port 0 --bind 127.0.0.1 --page-port 0 --cpu-cores 0.1 {after}",
         join.get_program().display()
     );
     let mut terminal = Command::new("script");
@@ -17,7 +17,12 @@ fn close_the_terminal(workspace: &Workspace, invite: &str, before: &str) {
     terminal.envs(join.get_envs().filter_map(|(name, value)| Some((name, value?))));
     let log = File::create(workspace.path("v.log")).unwrap();
     let process = terminal.stdin(Stdio::piped()).stdout(log).spawn().unwrap();
-    let terminal = Node { workspace, name: "v".into(), process };
+    Node { workspace, name: "v".into(), process }
+}
+
+/// Starts the node `v`, after the words `before`, and closes its terminal once it holds saves.
+fn close_the_terminal(workspace: &Workspace, invite: &str, before: &str) {
+    let terminal = at_a_terminal(workspace, &format!("exec env --default-signal=HUP {before}"), invite);
     terminal.until("it holds saves", |status| status["node"]["custody"]["copies_held"].as_u64() > Some(0));
 }
 
@@ -55,4 +60,16 @@ fn a_node_under_nohup_goes_on_when_its_terminal_closes() {
         until("it has trained on", || tokens() > before);
     }
     assert_eq!(workspace.json("status --dir v")["is_leaving"], false);
+}
+
+#[test]
+fn a_lone_founder_in_a_shells_background_is_not_stopped_by_its_own_question() {
+    let workspace = Workspace::new();
+    workspace.init("");
+    workspace.join("v", "--key run --found").until("it hosts", |status| parts(status) > 0);
+    // The job is killed once the shell's terminal has closed.
+    let node = at_a_terminal(&workspace, "set -m; trap '' HUP;", "& read never; kill -KILL $!");
+    until("it asks", || node.log().contains("[y/N]"));
+    workspace.run("order recover --dir v");
+    node.until("it hosts again", |status| parts(status) > 0);
 }

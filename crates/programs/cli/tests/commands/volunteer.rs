@@ -1,3 +1,8 @@
+pub mod caps;
+mod folders;
+mod ports;
+mod stale_page;
+
 use super::*;
 
 #[test]
@@ -217,4 +222,29 @@ fn a_node_that_an_earlier_release_had_paused_does_not_say_that_it_has_handed_ove
     node.until("it is paused", |status| status["state"] == "paused");
     assert_eq!(node.json("status")["folder_needed"], true);
     assert_eq!(node.json("leave")["handed_over"], false);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_command_whose_output_meets_a_full_disk_says_so() {
+    let workspace = Workspace::new();
+    workspace.init("--invite-only");
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    let output = workspace.command("invite --key run").stdout(full).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8(output.stderr).unwrap().contains("No space left"));
+}
+
+#[cfg(unix)]
+#[test]
+fn a_sources_name_is_shown_only_as_text() {
+    let workspace = Workspace::new();
+    let name = "odd\u{1b}[2J\u{202e}name";
+    fs::write(workspace.path(name), fs::read_to_string(workspace.path("text")).unwrap().to_uppercase())
+        .unwrap();
+    workspace.init(&format!("--data text --data {name}"));
+    let founder = workspace.join("founder", "--key run --found");
+    founder.until("it knows the mix", |status| status["node"]["corpus"]["sources"][1].is_object());
+    let said = workspace.run("status --dir founder");
+    assert!(said.contains("odd[2Jname"), "{said:?}");
 }

@@ -1,6 +1,6 @@
 // Invites, given and taken, and the volunteer's name.
 
-import { ask } from "./ask.js";
+import { ask, isUnsaved } from "./ask.js";
 import { find } from "./words.js";
 
 const INVITE_ONLY =
@@ -17,12 +17,13 @@ export async function showInvitation() {
 }
 
 // For a form with one field, `text`, and an output, `note`.
-export function sendOnSubmit(form, what, success) {
+export function sendOnSubmit(form, what, success, show = () => {}) {
   const tell = (textContent, className = "") => Object.assign(form.elements.note, { textContent, className });
   form.oninput = () => tell("");
   form.onsubmit = (event) => {
     event.preventDefault();
     tell("…");
-    ask(what, { text: form.elements.text.value }).then(() => tell(success), (error) => tell(`That failed: ${error.message}.`, "warning"));
+    const complain = (error) => tell(`${isUnsaved(error) ? "Not saved" : "That failed"}: ${error.message}.`, "warning");
+    ask(what, { text: form.elements.text.value }).then(show).then(() => tell(success), complain);
   };
 }

@@ -22,16 +22,16 @@ function showRemoved(folder) {
   farewell(`Its files in ${folder} are gone, and it won't start at login. You may delete the program too.`);
 }
 
-// The node answers null if its handover takes long.
-async function departure(what, isWanted = () => true) {
-  let outcome = null;
-  while (!outcome && isWanted()) outcome = await ask(what, {});
+// The node answers null if its handover takes long. Asking `again` must begin nothing, since it may have been called off.
+async function departure(what, again, body = {}) {
+  let outcome = await ask(what, body);
+  while (!outcome) outcome = await ask(again, {});
   return outcome;
 }
 
 export async function stop() {
   lastPage("stopping", "Stopping…", HANDING_OVER);
-  const outcome = await departure("stop").catch(() => null);
+  const outcome = await departure("stop", "stop").catch(() => null);
   if (!outcome) {
     return farewell(warning("Hivemesh ended without saying that it had handed over, so keep its folder: it may hold the only copy of some of the model or the text."));
   }
@@ -43,7 +43,8 @@ export async function stop() {
 
 // Asks first if the run still needs the folder.
 export async function removeFiles({ folder, folder_needed, shortfalls = [] }) {
-  const remove = () => ask("remove", { even_if_needed: folder_needed }).then(() => showRemoved(folder), showRefusal);
+  const show = ({ is_removed }) => is_removed && showRemoved(folder);
+  const remove = () => departure("remove", "await-removal", { even_if_needed: folder_needed }).then(show, showRefusal);
   if (!folder_needed) return remove();
   const anyway = Object.assign(make("button", "danger", "Remove it anyway"), { id: "anyway", type: "button", onclick: remove });
   find("leaving-note").replaceChildren(warning([NEEDED, ...shortfalls, "Nothing has been removed."].join(" ")), anyway);
@@ -59,7 +60,7 @@ export async function handOverAndRemove(dialog) {
   // A second click takes over from the first.
   const isWanted = () => dialog.onclose === cancel;
   find("leaving-note").textContent = HANDING_OVER;
-  const outcome = await departure("begin-removal", isWanted).catch(showRefusal);
+  const outcome = await departure("begin-removal", "await-removal").catch((error) => void (isWanted() && showRefusal(error)));
   if (outcome?.is_removed) showRemoved(outcome.folder);
   else if (outcome && isWanted() && dialog.isConnected) await removeFiles(outcome);
 }

@@ -1,14 +1,16 @@
 // Asks the node every two seconds, and fills the page in. Names come from strangers: they are only ever text.
 
-import { ask } from "./ask.js";
+import { ask, isUnsaved } from "./ask.js";
 import { drawCurve } from "./curve.js";
 import { drawGrid } from "./grid.js";
 import { sendOnSubmit, showInvitation } from "./joining.js";
 import { NEEDED, handOverAndRemove, stop } from "./leave.js";
-import { inFormsWords, readChanges, showLimits } from "./limits.js";
+import { inFormsWords, readChanges, showLimits, showText } from "./limits.js";
 import { bytes, count, duration, find, make, moment, nameOf } from "./words.js";
 
 const POLL_MS = 2000;
+// A node that takes longer to say how it is has hung, or has been stopped.
+const ANSWER_MS = 8000;
 const BOARD_ROWS = 20;
 const SAFE_COPIES = 3;
 
@@ -75,12 +77,12 @@ function showStatus() {
   find("summary").textContent = status.state === "paused" ? paused : status.summary;
   find("pause").textContent = status.paused ? "Resume" : "Pause";
   showTroubles();
-  showWhatIsKnown(true, node !== null);
+  showWhatIsKnown(true, node !== null && status.state !== "refused");
   find("footer").textContent = `Hivemesh ${status.version} · node ${status.id}`;
 
   showGathering(node?.custody.gathering);
   find("stranded").hidden = !status.is_stranded;
-  find("naming").elements.text.defaultValue = status.name;
+  showText(find("naming").elements.text, status.name);
 
   const facts = {
     "Tokens trained": count(totals.tokens),
@@ -151,17 +153,28 @@ function draw() {
   drawGrid(find("grid"), find("key"), find("pointed"), swarm, view);
 }
 
+// Nothing that the node last said may be true any more.
+function showGone(error) {
+  find("lamp").className = "gone";
+  find("summary").textContent =
+    error.name === "TimeoutError" ? "Hivemesh is not answering. It may have hung, or have been suspended." : "Hivemesh is not running. Start the program again.";
+  showWhatIsKnown(false, false);
+  showGathering(null);
+  find("stranded").hidden = true;
+  for (const id of ["troubles", "mine", "arithmetic"]) find(id).replaceChildren();
+}
+
+// An answer, or the lack of one, counts only if no later question has had its own.
+let [asked, shown] = [0, 0];
+
 async function refresh() {
-  const answers = await Promise.all([ask("status"), ask("swarm"), ask("writing")]).catch(() => null);
-  if (hasLeft()) return;
-  if (!answers) {
-    find("lamp").className = "gone";
-    find("summary").textContent = "Hivemesh is not running. Start the program again.";
-    showWhatIsKnown(false, false);
-    showGathering(null);
-    return;
-  }
-  [status, swarm, writing] = answers;
+  const turn = ++asked;
+  const questions = ["status", "swarm", "writing", "at-login"].map((what) => ask(what, null, ANSWER_MS));
+  const answers = await Promise.all(questions).catch((error) => error);
+  if (hasLeft() || turn < shown) return;
+  shown = turn;
+  if (!Array.isArray(answers)) return showGone(answers);
+  [status, swarm, writing, find("at-login").checked] = answers;
   showAbout();
   showStatus();
   showProgress(status.node?.progress ?? {});
@@ -185,15 +198,11 @@ function showApplied(words, className = "") {
   Object.assign(find("applied"), { textContent: words, className });
 }
 
-async function showAtLogin() {
-  find("at-login").checked = await ask("at-login");
-}
-
 find("at-login").onchange = ({ target }) =>
-  ask(`at-login/${target.checked}`, {}).catch((error) => showApplied(error.message, "warning")).then(showAtLogin);
+  ask(`at-login/${target.checked}`, {}).catch((error) => showApplied(error.message, "warning")).then(refresh);
 
 find("invite").onclick = showInvitation;
-sendOnSubmit(find("naming"), "name", "Saved.");
+sendOnSubmit(find("naming"), "name", "Saved.", ({ name }) => Object.assign(find("naming").elements.text, { defaultValue: name, value: name }));
 sendOnSubmit(find("fresh-invite"), "fresh-invite", "Joining through it…");
 
 find("views").onclick = ({ target }) => {
@@ -219,12 +228,11 @@ find("limits").onsubmit = async (event) => {
     form.reset();
     showApplied("Applied.");
   } catch (error) {
-    showApplied(`Not applied: ${inFormsWords(form, error.message)}.`, "warning");
+    showApplied(`${isUnsaved(error) ? "Not saved" : "Not applied"}: ${inFormsWords(form, error.message)}.`, "warning");
   }
 };
 
 addEventListener("resize", draw);
 // A hidden tab asks nothing, so the node stops asking its peers.
 setInterval(() => document.hidden || hasLeft() || refresh(), POLL_MS);
-showAtLogin();
 refresh();

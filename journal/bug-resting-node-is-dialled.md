@@ -1,0 +1,22 @@
+# A resting node was sent gigabytes a month, and counted none
+
+**Found by** the tester of the volunteer's commands and the network, at the start of the round.
+
+**How it showed.** A node with a cap of 1 MB rested beside twelve others. After 210 s its link had carried 2.7 MB, of which it had
+counted 0.2.
+
+**Cause.** Each peer dialled it every 4 s for ever, though it had said goodbye. A resting node had no socket.
+
+**Fix.** Peers draw lots, so that all together they try a member that has said goodbye once in an eighth of its absence, and about
+every half hour at the least. That holds only while an open member is left for it to dial. A resting node with a cap keeps its
+port, and counts what arrives.
+
+**Test.** `a_member_that_has_said_goodbye_is_sent_little_and_is_found_when_it_returns_with_an_empty_disk` sent 7.2 MB in ten
+minutes before, and allows 1. `what_a_resting_node_is_sent_counts_towards_its_cap_and_outlasts_a_restart`. The first case now
+carries 0.50 MB, and counts 0.50.
+
+**Cost.** A founder that returns with no address book is found later, by about an eighth of its absence. A peer that missed the
+goodbye, or has restarted since, still dials as before. That is counted, and taken from the later days' shares.
+
+**The option that lost.** Never dialling a leaver would leave such a founder alone for good, at the very address that the run's
+invite names.
