@@ -217,7 +217,7 @@ impl Client {
             first_number: 0,
             fair_rows: Vec::new(),
             outcomes: None,
-            swarm_tokens: self.swarm_tokens().map(|tokens| tokens as f32),
+            swarm_tokens: self.shared.owners.lock().token_count(),
             reply_bits: self.bits.replies,
             items: Vec::new(),
             certificates_wanted: Vec::new(),

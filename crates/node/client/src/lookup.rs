@@ -224,9 +224,9 @@ impl Client {
         self.shared.owners.lock().tokens_before = tokens;
     }
 
-    /// For a rollback, after which an expert that is away has fewer rows than its last owner reported.
-    pub fn forget_rows_of_absent(&self) {
-        self.shared.owners.lock().forget_rows_of_absent(self.world().now());
+    /// What experts had learned before this rollback no longer counts. A client that isn't told follows most experts.
+    pub fn set_rollback(&self, number: u64) {
+        self.shared.owners.lock().set_rollback(number);
     }
 
     /// How many experts [`Self::swarm_tokens`] can only guess at, since they have no owner.

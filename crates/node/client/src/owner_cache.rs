@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::{ModelSpec, Routes, bounded_bias};
-use hivemesh_protocol::calls::{CERTIFICATES_MAX, HostNotice, OutcomeTotals};
+use hivemesh_protocol::calls::{CERTIFICATES_MAX, HostNotice, OutcomeTotals, TokenCount};
 
 use crate::CallError;
 use crate::bias_discount::BiasDiscount;
@@ -79,6 +79,8 @@ struct PartEntry {
     bias: f32,
     /// What its owner last reported. It is kept while the part has no owner.
     rows_learned: Option<f32>,
+    /// The last rollback that it had then been through.
+    rollback: u64,
     /// What its council has said, if it has been asked. A part that has always waited for room has not.
     has_learned: Option<bool>,
     discount: BiasDiscount,
@@ -102,12 +104,12 @@ impl PartEntry {
         epoch_of(self.highest_seen).max(self.proven.map(|(_, epoch)| epoch).unwrap_or_default())
     }
 
-    fn rows(&self) -> ExpertRows {
+    fn rows(&self, rollback: u64) -> ExpertRows {
         match (self.rows_learned, self.has_learned) {
-            (Some(rows), _) => ExpertRows::Reported(rows),
-            (None, Some(false)) => ExpertRows::Untrained,
+            (Some(rows), _) if self.rollback == rollback => ExpertRows::Reported(rows),
+            (Some(0.0), _) | (None, Some(false)) => ExpertRows::Untrained,
             (None, None) if self.claims.is_empty() => ExpertRows::Unowned,
-            (None, _) => ExpertRows::Unheard,
+            _ => ExpertRows::Unheard,
         }
     }
 
@@ -140,6 +142,9 @@ pub struct OwnerCache {
     /// What the swarm is known to have counted before.
     pub tokens_before: u64,
     row_count: RowCount,
+    /// The last rollback by the orders, and the one that the count follows.
+    rollback_ordered: u64,
+    rollback_counted: u64,
     /// Walks of the tree so far. The one that finds a host numbers its series of outcomes.
     walks: u64,
 }
@@ -156,6 +161,8 @@ impl OwnerCache {
             swarm_tokens: None,
             tokens_before: 0,
             row_count: RowCount::default(),
+            rollback_ordered: 0,
+            rollback_counted: 0,
             walks: 0,
         }
     }
@@ -410,24 +417,31 @@ impl OwnerCache {
             entry.answers = true;
             entry.appetite = Some(notice.appetite());
         }
-        for (&(part, bias), rows) in notice.biases.iter().zip(&notice.rows_learned) {
+        for (place, &(part, bias)) in notice.biases.iter().enumerate() {
             if let Some(entry) = self.parts.get_mut(part.0 as usize)
                 && entry.proven.is_some_and(|(owner, _)| owner == host)
             {
                 entry.bias = bounded_bias(bias);
-                entry.rows_learned = Some(rows.max(0.0));
+                if let Some(rows) = notice.rows_learned.get(place) {
+                    (entry.rows_learned, entry.rollback) = (Some(rows.max(0.0)), notice.rollback);
+                }
             }
         }
     }
 
     /// A token counts by the share of its visits to experts that they learned from.
     pub fn count_tokens(&mut self, spec: &ModelSpec) {
+        let reported = self.parts.iter().filter(|entry| entry.rows_learned.is_some());
+        let mut rollbacks = Vec::from_iter(reported.map(|entry| entry.rollback));
+        rollbacks.sort_unstable();
+        let usual = rollbacks.get(rollbacks.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        let rollback = usual.max(self.rollback_ordered);
+        self.count_after(rollback);
         let experts = &self.parts[..spec.experts() as usize];
         let rows_per_token = spec.visits_per_token() as f64;
-        let rows = self.row_count.update(
-            &Vec::from_iter(experts.iter().map(PartEntry::rows)),
-            self.tokens_before as f64 * rows_per_token,
-        );
+        let tokens_before = if rollback == self.rollback_ordered { self.tokens_before } else { 0 };
+        let rows = Vec::from_iter(experts.iter().map(|entry| entry.rows(rollback)));
+        let rows = self.row_count.update(&rows, tokens_before as f64 * rows_per_token);
         self.swarm_tokens = rows.map(|rows| (rows / rows_per_token) as u64);
     }
 
@@ -435,16 +449,25 @@ impl OwnerCache {
     pub fn uncounted(&self, spec: &ModelSpec) -> usize {
         let experts = &self.parts[..spec.experts() as usize];
         let has_begun = experts.iter().any(|entry| entry.rows_learned.is_some());
-        experts.iter().filter(|entry| has_begun && entry.rows() == ExpertRows::Unowned).count()
+        experts
+            .iter()
+            .filter(|entry| has_begun && entry.rows(self.rollback_counted) == ExpertRows::Unowned)
+            .count()
     }
 
-    pub fn forget_rows_of_absent(&mut self, now: Instant) {
-        self.row_count = RowCount::default();
-        for entry in
-            self.parts.iter_mut().filter(|entry| entry.claims.iter().all(|claim| claim.expires <= now))
-        {
-            entry.has_learned = entry.rows_learned.take().map(|rows| rows > 0.0).or(entry.has_learned);
+    pub fn set_rollback(&mut self, number: u64) {
+        self.rollback_ordered = number;
+        self.count_after(number.max(self.rollback_counted));
+    }
+
+    fn count_after(&mut self, rollback: u64) {
+        if std::mem::replace(&mut self.rollback_counted, rollback) != rollback {
+            (self.row_count, self.swarm_tokens, self.tokens_before) = Default::default();
         }
+    }
+
+    pub fn token_count(&self) -> Option<TokenCount> {
+        Some(TokenCount { rollback: self.rollback_counted, tokens: self.swarm_tokens? as f32 })
     }
 
     pub fn note_has_learned(&mut self, part: PartId, has_learned: bool) {
@@ -547,12 +570,13 @@ mod tests {
 
     #[test]
     fn experts_that_are_away_in_a_rollback_count_as_the_others_do() {
-        let Bench { spec, mut owners, now } = Bench::new([0, 0], 0.0);
+        let Bench { spec, mut owners, .. } = Bench::new([0, 0], 0.0);
         for (part, entry) in owners.parts.iter_mut().enumerate() {
             entry.rows_learned = Some(if part < 4 { 1000.0 } else { 3000.0 });
+            entry.rollback = u64::from(part < 4);
             entry.claims.retain(|_| part < 4);
         }
-        owners.forget_rows_of_absent(now);
+        owners.set_rollback(1);
         owners.count_tokens(&spec);
         assert_eq!(owners.swarm_tokens, Some(6000 / spec.visits_per_token() as u64));
     }

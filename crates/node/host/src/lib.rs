@@ -113,6 +113,8 @@ pub struct Host {
     notice_turn: Mutex<usize>,
     last_totals: Mutex<LastTotals>,
     reported_tokens: Mutex<ReportedTokens>,
+    /// What custody last said of each part: an epoch, and the last rollback that the part has been through in it.
+    rollbacks: Mutex<BTreeMap<PartId, (Version, u64)>>,
     dropped_rows: Mutex<DroppedRows>,
     rows_sent: AtomicU64,
     rows_learned: AtomicU64,
@@ -151,6 +153,7 @@ impl Host {
             notice_turn: Mutex::default(),
             last_totals: Mutex::default(),
             reported_tokens: Mutex::default(),
+            rollbacks: Mutex::default(),
             dropped_rows: Mutex::default(),
             rows_sent: AtomicU64::new(0),
             rows_learned: AtomicU64::new(0),
@@ -179,6 +182,11 @@ impl Host {
     /// The tokens that the swarm has trained on, as most of the recent callers have it.
     pub fn swarm_tokens(&self) -> Option<u64> {
         self.reported_tokens.lock().median(self.world.now())
+    }
+
+    /// Counts of tokens from before this rollback are void.
+    pub fn set_rollback(&self, number: u64) {
+        self.reported_tokens.lock().rollback = number;
     }
 
     /// Takes no gradients from these members. One part alone can't tell a liar once gradients are mostly noise.

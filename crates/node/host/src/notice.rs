@@ -1,6 +1,7 @@
 //! Load balancing at a host: it counts each expert's rows against its fair share, and every forward reply has a
 //! notice of the experts' routing biases and of how many rows the host wants.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
@@ -78,13 +79,16 @@ impl Host {
             *turn = (*turn + BIASES_MAX) % count.max(1);
             *turn
         };
-        let (mut biases, mut rows_learned) = (Vec::new(), Vec::new());
-        for (&id, held) in experts.cycle().skip(first).take(count.min(BIASES_MAX)) {
+        let describe = |(&id, held): (&PartId, &OwnedPart)| {
             let summary = held.part.summary.lock();
-            biases.push((id, summary.bias));
-            rows_learned.push(summary.rows_learned as f32);
-        }
-        HostNotice { rows_learned, biases, certificates, ..self.load_notice() }
+            (summary.rollback, (id, summary.bias), summary.rows_learned as f32)
+        };
+        let mut told = Vec::from_iter(experts.cycle().skip(first).take(count.min(BIASES_MAX)).map(describe));
+        told.sort_by_key(|&(rollback, ..)| Reverse(rollback));
+        let rollback = told.first().map_or(0, |&(rollback, ..)| rollback);
+        let biases = told.iter().map(|&(_, bias, _)| bias).collect();
+        let rows_learned = told.iter().filter(|one| one.0 == rollback).map(|&(.., rows)| rows).collect();
+        HostNotice { rows_learned, rollback, biases, certificates, ..self.load_notice() }
     }
 
     /// The part of a notice from which the host and its trainers work out the same appetite.

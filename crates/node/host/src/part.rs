@@ -91,6 +91,8 @@ pub struct PartSummary {
     pub version: Version,
     pub bias: f32,
     pub rows_learned: f64,
+    /// The last rollback that it has been through.
+    pub rollback: u64,
     pub certificate: Option<OwnershipCertificate>,
     pub lease: Option<Instant>,
     /// It has been handed over, and answers forward calls without a lease until its heir does.
@@ -142,6 +144,7 @@ impl Part {
             version,
             bias: trainable.bias(),
             rows_learned: trainable.rows_learned(),
+            rollback: 0,
             certificate: None,
             lease: None,
             draining: false,

@@ -54,6 +54,10 @@ impl PartHost for Host {
         self.evict(id);
         let unconfirmed = Some(Event::Own { part: id, parent, version, weights });
         let _stepping = self.world.spawn_owned(host.keep_stepping(part.clone()));
+        // It is held until the part is listed, so that a number which comes meanwhile finds the part.
+        let rollbacks = self.rollbacks.lock();
+        let told = rollbacks.get(&id).filter(|(epoch, _)| epoch.same_epoch(version));
+        part.summary.lock().rollback = told.map_or(0, |&(_, number)| number);
         self.parts.lock().insert(id, OwnedPart { part, unconfirmed, is_refused: false, _stepping });
         Ok(())
     }
@@ -64,6 +68,13 @@ impl PartHost for Host {
             *is_refused = false;
             unconfirmed.take().into_iter().for_each(|own| self.world.record(own));
             part.summary.lock().certificate = Some(certificate);
+        }
+    }
+
+    fn note_rollback(&self, id: PartId, epoch: Version, number: u64) {
+        self.rollbacks.lock().insert(id, (epoch, number));
+        if let Some(part) = self.held(id).filter(|part| part.summary.lock().version.same_epoch(epoch)) {
+            part.summary.lock().rollback = number;
         }
     }
 

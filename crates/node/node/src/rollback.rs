@@ -46,6 +46,10 @@ pub enum SnapshotError {
     Incomplete { id: SnapshotId, missing: u32 },
     #[error("{0} parts have not gone back yet; the order stands and they will, so don't give it again")]
     StillRollingBack(u32),
+    #[error("a later rollback has overtaken this one, and the swarm goes on from that one's snapshot")]
+    Overtaken,
+    #[error("a rollback came before snapshot {0} was complete, and no more parts are added to it")]
+    CutShort(SnapshotId),
 }
 
 /// How far the last rollback has come. Saves belong together if no part was behind before they were fetched, and the
@@ -69,6 +73,11 @@ pub(crate) async fn recall_orders(world: World, custody: Custody, orders: Arc<Or
             orders.merge(postcard::from_bytes::<Option<SignedOrder>>(&kept).into_iter().flatten().collect());
         }
     }
+}
+
+/// How many of the run's `parts` have yet to be saved since this rollback.
+pub(crate) fn parts_behind(list: &SnapshotList, rollback: u64, parts: u32) -> u32 {
+    list.rolled_back.range(rollback..).fold(parts, |left, (_, &back)| left.saturating_sub(back))
 }
 
 impl Guest {
@@ -113,9 +122,18 @@ impl Guest {
             let is_interrupted = |list: &SnapshotList| {
                 id.0 < list.since_s && !list.get(id).is_some_and(|one| one.is_complete())
             };
-            let is_over =
-                |list: &SnapshotList| list.get(id).as_ref().is_some_and(is_safe) || is_interrupted(list);
+            let is_cut_short = |one: SnapshotInfo| {
+                one.name.is_some()
+                    && !one.is_complete()
+                    && one.stamps.is_some_and(|stamps| stamps.rollback < self.last_rollback())
+            };
+            let is_over = |list: &SnapshotList| {
+                list.get(id).is_some_and(|one| is_safe(&one) || is_cut_short(one)) || is_interrupted(list)
+            };
             let list = self.watch(is_over).await?;
+            if list.get(id).is_some_and(is_cut_short) {
+                return Err(SnapshotError::CutShort(id));
+            }
             if is_interrupted(&list) {
                 return Err(SnapshotError::Interrupted(id));
             }
@@ -149,16 +167,24 @@ impl Guest {
         if let Some(order) = self.order_for_mix_of(organiser, id).await {
             self.give_to_councils(organiser, order).await?;
         }
+        // The note goes out with the order, whose stamp is the higher.
+        let after = self.orders.read(|set| set.next_stamp(self.unix_ms()));
+        let side = snapshot.stamps.map(|stamps| stamps.rollback);
+        self.orders.merge(vec![organiser.order(Order::NoteOrigin { after, snapshot: id, side }, after)]);
         self.net.world().record(Event::Order { kind: "rollback", part: None });
         let order = Order::RollbackTo { snapshot: id, manifests, rate_scale, partial };
         self.give_to_councils(organiser, order).await?;
-        let number = self.last_rollback();
-        let left = |list: &SnapshotList| {
-            list.rolled_back
-                .range(number..)
-                .fold(self.run.model.parts(), |left, (_, &parts)| left.saturating_sub(parts))
+        let standing = self.orders.read(OrderSet::snapshot_orders).rollback;
+        let own =
+            standing.filter(|rollback| (rollback.snapshot, rollback.manifests) == (id, Some(manifests)));
+        let number = own.ok_or(SnapshotError::Overtaken)?.number;
+        let left = |list: &SnapshotList| parts_behind(list, number, self.run.model.parts());
+        let is_overtaken = |list: &SnapshotList| {
+            self.last_rollback() > number || list.rolled_back.keys().any(|&other| other > number)
         };
-        match left(&self.watch(|list| left(list) == 0).await?) {
+        let list = self.watch(|list| left(list) == 0 || is_overtaken(list)).await?;
+        match left(&list) {
+            _ if is_overtaken(&list) => Err(SnapshotError::Overtaken),
             0 => Ok(snapshot),
             parts => Err(SnapshotError::StillRollingBack(parts)),
         }

@@ -39,7 +39,7 @@ pub struct Forward {
     /// What became of the rows that this trainer's steps have had for this host.
     pub outcomes: Option<OutcomeTotals>,
     /// The tokens that the swarm has trained on, if the caller follows enough experts to know.
-    pub swarm_tokens: Option<f32>,
+    pub swarm_tokens: Option<TokenCount>,
     /// Experts answer at this precision, or at that of the rows that they were sent if it is lower.
     pub reply_bits: Bits,
     /// With no items, the message only asks for a [`HostNotice`].
@@ -51,6 +51,13 @@ pub struct Forward {
     /// Which councils' certificates it has already, so that those are not sent again with the proofs.
     #[serde(deserialize_with = "at_most::<BOOKMARKS_MAX, _, _>")]
     pub bookmarks: Vec<Bookmark>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TokenCount {
+    /// The last rollback that the experts which were counted had been through.
+    pub rollback: u64,
+    pub tokens: f32,
 }
 
 /// Only a trainer knows whether its step used an answer, and of the calls that never reached their host. It sends
@@ -131,9 +138,12 @@ pub struct HostNotice {
     /// export does.
     #[serde(deserialize_with = "at_most::<BIASES_MAX, _, _>")]
     pub biases: Vec<(PartId, f32)>,
-    /// How many rows those experts have learned from since they were made, in the same order.
+    /// How many rows those experts have learned from since they were made, in the same order. Those that have yet
+    /// to go through `rollback` come last, and have no figure.
     #[serde(deserialize_with = "at_most::<BIASES_MAX, _, _>")]
     pub rows_learned: Vec<f32>,
+    /// The last rollback that any of them has been through.
+    pub rollback: u64,
     /// From 0 (idle) to 255 (refusing work).
     pub pressure: u8,
     /// How many of its rows trainers' steps have lately gone without, from 0 (none) to 255 (all).

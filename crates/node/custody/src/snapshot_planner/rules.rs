@@ -74,10 +74,7 @@ impl<'a> Rules<'a> {
 
     /// Whether the model that was last at its best came from it, and no later such one is full in every council.
     fn may_be_best(&self, id: SnapshotId, elsewhere: Option<&Elsewhere>) -> bool {
-        let is_in_time = |one: &Entry| {
-            let at_s = one.header.id.0;
-            Some(at_s) <= self.orders.best_until_s && self.orders.best_ancestry.includes(one.side(), at_s)
-        };
+        let is_in_time = |one: &Entry| self.orders.led_to_best(one.header.id, one.header.stamps);
         let is_full =
             |one: &Entry| self.is_full(one) && elsewhere.is_none_or(|all| all.full.contains(&one.header.id));
         // Of one that is yet to be inherited, only the date is known.

@@ -90,6 +90,12 @@ impl SnapshotOrders {
         self.rollback.map_or(0, |rollback| rollback.number)
     }
 
+    /// Whether the model that was last at its best came from this snapshot.
+    pub fn led_to_best(&self, id: SnapshotId, stamps: Option<Stamps>) -> bool {
+        Some(id.0) <= self.best_until_s
+            && self.best_ancestry.includes(stamps.map(|stamps| stamps.rollback), id.0)
+    }
+
     /// The last rollback's snapshot outlives its time, since a council may have yet to hear of the order.
     pub(crate) fn needs(&self, id: SnapshotId) -> bool {
         self.rollback.is_some_and(|rollback| rollback.snapshot == id)

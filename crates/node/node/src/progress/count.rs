@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use hivemesh_client::Client;
 use hivemesh_custody::{Archive, PartSurvey};
+use hivemesh_run::OrderSet;
 
 use super::ScoreGossip;
-use super::settling::ROLLBACK_TAKES_S;
 use crate::order_gossip::OrderGossip;
 
 const CURVE_READ_EVERY: Duration = Duration::from_secs(1);
@@ -20,15 +20,10 @@ const SURVEY_AFTER: Duration = Duration::from_secs(5);
 const UNCOUNTED_SHARE_MAX: f32 = 0.005;
 
 pub(crate) async fn follow_curve(client: Client, curve: Arc<ScoreGossip>, orders: Arc<OrderGossip>) {
-    let mut rollback_before = None;
     loop {
-        let rolled_back_s = orders.read(|set| set.rolled_back_unix_s());
-        if std::mem::replace(&mut rollback_before, rolled_back_s) != rolled_back_s {
-            client.forget_rows_of_absent();
-        }
-        let last = curve
-            .last_sure_point()
-            .filter(|point| rolled_back_s.is_none_or(|at_s| point.unix_s > at_s + ROLLBACK_TAKES_S));
+        let rollback = orders.read(OrderSet::snapshot_orders).rollback_number();
+        client.set_rollback(rollback);
+        let last = curve.last_sure_point().filter(|point| point.rollback.unwrap_or(0) == rollback);
         client.set_tokens_before(last.map_or(0, |point| point.tokens));
         client.world().sleep(CURVE_READ_EVERY).await;
     }

@@ -71,7 +71,7 @@ mod tests {
             for (&bits, interval) in losses.iter().zip(1..) {
                 let loss = Some(HeldOutLoss { bits_per_token: bits, bits_per_byte: bits });
                 let details = Some(Details { is_whole: true, ..Details::default() });
-                let mut score = Score { interval, tokens: 100 * interval, loss, details };
+                let mut score = Score { interval, tokens: 100 * interval, loss, details, rollback: Some(0) };
                 edit(&mut score);
                 self.0.merge([score.sign(&Identity::from_seed([member; 32]), None)], 99_999, |_, _| true);
             }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_corpus::{CorpusStore, Token};
-use hivemesh_ids::PartId;
 use hivemesh_model::Batch;
 use hivemesh_net::Identity;
 use hivemesh_run::OrderSet;
@@ -18,6 +17,9 @@ use crate::Node;
 const BATCH_TOKENS: usize = 1024;
 /// A model counts as whole with this share of its experts. In a large swarm some are always between owners.
 const WHOLE_SHARE: f32 = 0.9;
+
+/// A few round trips. Without their answer a score has only the count.
+const COUNCILS_AWAITED: Duration = Duration::from_secs(8);
 
 /// Sequences from all over the held-out text. Every scorer takes the same ones at every turn, so that points
 /// differ by the model alone.
@@ -87,13 +89,13 @@ impl Evaluator {
         let (world, every_s) = (self.node.net().world(), self.curve.validation.every_s);
         let (mut eval_sets, mut tokens_before) = (Vec::new(), None);
         let last_rollback = || self.node.orders(OrderSet::snapshot_orders).rollback_number();
-        let mut settling = Settling::new(last_rollback());
+        let (started, mut settling) = (world.now(), Settling::new(0, last_rollback()));
         loop {
             let interval = self.curve.interval() + 1;
             world.sleep(Duration::from_secs(interval * every_s).saturating_sub(self.curve.unix_time())).await;
-            let (client, rollback) = (self.node.client(), last_rollback());
-            let epochs = (0..client.spec().parts()).map(|part| client.epoch(PartId(part)));
-            let was_settled = settling.observe(interval * every_s, rollback, epochs.collect());
+            let (rollback, now_s) = (last_rollback(), world.since(started).as_secs());
+            settling.observe(now_s, rollback);
+            self.node.follow_rollback(rollback);
             let Some(tokens) = self.node.counted_tokens() else { continue };
             // A swarm at rest has nothing new to score, once its curve shows where it stopped.
             let progress = self.node.progress();
@@ -108,16 +110,28 @@ impl Evaluator {
             world.meter().count("scores", "", 1);
             let (baseline, was_whole) = (self.node.orders(OrderSet::baseline), self.is_whole());
             // While parts go back, the mixture of old and new ones scores worse than either.
-            let loss = self.loss(&mut eval_sets).await;
-            let is_settled = was_settled && last_rollback() == rollback;
-            let (loss, source_bits) = loss.filter(|_| is_settled).unzip();
+            if settling.awaits_parts(now_s) && self.are_all_back(rollback).await {
+                settling.note_all_back();
+            }
+            let loss = if settling.is_over(now_s) { self.loss(&mut eval_sets).await } else { None };
+            if last_rollback() != rollback {
+                continue;
+            }
+            let (loss, source_bits) = loss.unzip();
             let figures = self.figures(source_bits.filter(|all| all.len() > 1).unwrap_or_default());
             let details = Some(Details { baseline, is_whole: was_whole && self.is_whole(), figures });
             let tokens = tokens.midpoint(self.node.counted_tokens().unwrap_or(tokens));
-            let score =
-                Score { interval, tokens, loss, details }.sign(&self.identity, self.node.net().certificate());
+            let score = Score { interval, tokens, loss, details, rollback: Some(rollback) }
+                .sign(&self.identity, self.node.net().certificate());
             self.curve.merge(vec![score]).await;
         }
+    }
+
+    /// Whether the councils say that every part has been saved since the rollback.
+    async fn are_all_back(&self, rollback: u64) -> bool {
+        let (archive, parts) = (self.node.archive(), self.node.run().model.parts());
+        let list = self.node.net().world().within(COUNCILS_AWAITED, archive.snapshots()).await;
+        matches!(list, Some(Ok(list)) if crate::rollback::parts_behind(&list, rollback, parts) == 0)
     }
 
     /// Kademlia knows a node's own neighbourhood best, so a node can tell whether it is among the nearest to a

@@ -3,22 +3,24 @@
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use hivemesh_custody::Ancestry;
 use hivemesh_dht::Dht;
 use hivemesh_net::{Class, Net, Purpose, Rpc};
-use hivemesh_run::{OrderSet, RunFile, Schedule, Validation};
+use hivemesh_run::{Order, OrderSet, RunFile, Schedule, SignedOrder, Validation};
 use hivemesh_world::Disk;
 use hivemesh_world::format::Format;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::scores::{INTERVALS_MAX, SCORERS, Scores, SignedScore, from_version_1};
+use super::scores::{INTERVALS_MAX, SCORERS, Scores, SignedScore, upgrade};
+use super::sides::{ancestry, ancestry_of};
 use super::{Figures, Point, Progress, divergence};
-use crate::order_gossip::OrderGossip;
+use crate::order_gossip::{OrderGossip, stored_orders};
 use crate::state_file::StateFile;
 
 const FILE: StateFile<Vec<SignedScore>> =
-    StateFile { name: "scores", format: Format::new("scores", 3).reading_older(from_version_1) };
+    StateFile { name: "scores", format: Format::new("scores", 4).reading_older(upgrade) };
 
 /// A score reaches 4,000 members in about 16 rounds.
 const PULLS_PER_INTERVAL: u32 = 16;
@@ -52,11 +54,23 @@ impl Rpc for PullScores {
 /// The curve that stopped nodes had kept. The scores' dates and their scorers' membership are not checked again.
 pub async fn stored_curve(disks: &[Arc<dyn Disk>], run: &RunFile) -> Vec<Point> {
     let (Some(validation), mut scores) = (run.validation(), Scores::default()) else { return Vec::new() };
+    let mut orders = Vec::new();
     for disk in disks {
+        orders.extend(stored_orders(&**disk).await);
         let stored = disk.load(FILE.name, &FILE.format).await.ok().flatten().unwrap_or_default();
         scores.merge(stored, u64::MAX - 1, |_, _| true);
     }
-    Progress::new(run.schedule, None, scores.points(validation.every_s, disks.len())).curve
+    let is_rollback =
+        |signed: &&SignedOrder| matches!(signed.order(), Order::Rollback { .. } | Order::RollbackTo { .. });
+    let rollback = orders.iter().filter(is_rollback).map(SignedOrder::stamp).max().unwrap_or(0);
+    let ancestry = ancestry_of(rollback, orders.iter().map(SignedOrder::order));
+    Progress::new(run.schedule, None, standing(scores.points(validation.every_s, disks.len()), ancestry))
+        .curve
+}
+
+fn standing(mut points: Vec<Point>, ancestry: Ancestry) -> Vec<Point> {
+    points.retain(|point| ancestry.includes(point.rollback, point.unix_s));
+    points
 }
 
 /// One node's copy of the swarm's scores.
@@ -103,17 +117,29 @@ impl ScoreGossip {
         let readings =
             self.scores.lock().readings(self.validation.every_s, self.net.id(), Some(baseline), &left_out);
         let divergence = divergence::divergence(&readings, (run.model.vocab as f32).log2());
-        Progress { divergence, ..Progress::new(schedule, counted, self.points()) }
+        Progress {
+            divergence,
+            ..Progress::new(schedule, counted, standing(self.points(), orders.read(ancestry)))
+        }
     }
 
-    /// When the model was last at its best. A swarm's only trainer is believed, since that can only keep a snapshot longer.
     pub fn best_until_s(&self, schedule: Schedule) -> Option<u64> {
+        Some(self.best(schedule)?.0)
+    }
+
+    /// When the model was last at its best, and the last rollback before that. A swarm's only trainer is believed, since
+    /// that can only keep a snapshot longer.
+    pub fn best(&self, schedule: Schedule) -> Option<(u64, Option<u64>)> {
         let scores = self.scores.lock();
         let believed = scores.only_trainer().unwrap_or(self.net.id());
         let readings = scores.readings(self.validation.every_s, believed, None, &[]);
         let (until_s, last) = (divergence::best_until_s(&readings)?, readings.last()?.point);
+        let rollback = readings.iter().find(|reading| reading.point.unix_s == until_s)?.point.rollback;
         // A run that has ended at its best stays there, though it is no longer scored.
-        Some(if until_s == last.unix_s && schedule.has_ended(last.tokens) { u64::MAX } else { until_s })
+        Some((
+            if until_s == last.unix_s && schedule.has_ended(last.tokens) { u64::MAX } else { until_s },
+            rollback,
+        ))
     }
 
     pub fn last_sure_point(&self) -> Option<Point> {

@@ -7,6 +7,7 @@ mod figures;
 mod gossip;
 mod scores;
 mod settling;
+mod sides;
 mod steering;
 
 use hivemesh_run::Schedule;
@@ -17,6 +18,7 @@ pub use figures::Figures;
 pub(crate) use gossip::ScoreGossip;
 pub use gossip::stored_curve;
 pub(crate) use scores::median;
+pub use sides::ancestry;
 
 /// The speed is the median over this many of the latest intervals, so that a pause doesn't count.
 const SPEED_INTERVALS: usize = 15;
@@ -33,6 +35,9 @@ pub struct Point {
     pub bits_per_token: Option<f32>,
     pub bits_per_byte: Option<f32>,
     pub scorers: usize,
+    /// The number of the last rollback before it. `None` if an earlier release scored it.
+    #[serde(default)]
+    pub rollback: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -60,7 +65,7 @@ pub struct Rise {
 }
 
 impl Progress {
-    /// Without a count of the node's own, the curve's last will do.
+    /// The `curve` has only the model's ancestry. Without a count of the node's own, the curve's last will do.
     pub(crate) fn new(schedule: Schedule, counted: Option<u64>, mut curve: Vec<Point>) -> Self {
         let tokens = counted.or(curve.last().map(|point| point.tokens));
         take_undone(&mut curve, |point| point.tokens);
@@ -106,7 +111,7 @@ impl Progress {
     }
 }
 
-/// Removes the points that were undone, and returns them. Those are the ones after which another has fewer tokens.
+/// Removes the points of an ancestry whose steps were lost, and returns them. Those are the ones after which another has fewer tokens.
 pub fn take_undone<T>(curve: &mut Vec<T>, tokens: impl Fn(&T) -> u64) -> Vec<T> {
     let mut least = u64::MAX;
     let (standing, undone): (Vec<_>, Vec<_>) = curve.drain(..).rev().partition(|point| {
@@ -148,6 +153,7 @@ mod tests {
             bits_per_token: Some(bits),
             bits_per_byte: Some(bits),
             scorers: 7,
+            rollback: None,
         };
         let schedule = Schedule { tokens: Some(1000), ..Schedule::default() };
         Progress::new(schedule, None, points.iter().map(point).collect())

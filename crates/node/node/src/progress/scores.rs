@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use hivemesh_dht::Key;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Certificate, Identity, Signature, verify};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::divergence::Reading;
@@ -50,6 +51,8 @@ pub struct Score {
     pub loss: Option<HeldOutLoss>,
     /// `None` in a file of version 1.
     pub details: Option<Details>,
+    /// The last rollback before the model that it is of. `None` in a file of version 3 or less.
+    pub rollback: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,12 +70,16 @@ impl Score {
         SignedScore { score: self, scorer: scorer.id(), certificate, signature }
     }
 
-    /// Without details it is what version 1 signed.
+    /// Without the later fields it is what earlier versions signed.
     fn message(&self) -> Vec<u8> {
         let figures = (self.interval, self.tokens, self.loss);
         let message = match &self.details {
             Some(details) => postcard::to_stdvec(&(figures, details)),
             None => postcard::to_stdvec(&figures),
+        };
+        let message = match self.rollback {
+            Some(number) => message.and_then(|message| postcard::to_extend(&number, message)),
+            None => message,
         };
         message.expect("a score is plain data")
     }
@@ -105,14 +112,28 @@ impl Score {
     }
 }
 
-pub fn from_version_1(_: u16, body: &[u8]) -> Option<Vec<SignedScore>> {
-    let upgrade = |((interval, tokens, loss), scorer, certificate, signature)| SignedScore {
-        score: Score { interval, tokens, loss, details: None },
+/// Reads a file of an earlier version.
+pub fn upgrade(version: u16, body: &[u8]) -> Option<Vec<SignedScore>> {
+    if version == 1 { read_earlier(body, |()| None) } else { read_earlier(body, |details| details) }
+}
+
+fn read_earlier<T: DeserializeOwned>(
+    body: &[u8],
+    details: fn(T) -> Option<Details>,
+) -> Option<Vec<SignedScore>> {
+    let upgrade = |((interval, tokens, loss, rest), scorer, certificate, signature)| SignedScore {
+        score: Score { interval, tokens, loss, details: details(rest), rollback: None },
         scorer,
         certificate,
         signature,
     };
     Some(postcard::from_bytes::<Vec<_>>(body).ok()?.into_iter().map(upgrade).collect())
+}
+
+/// Those of an interval's scores that are of the side which most of them name.
+fn of_one_side<'a>(scores: impl Iterator<Item = &'a SignedScore> + Clone) -> Vec<&'a SignedScore> {
+    let side = median(scores.clone().map(|signed| signed.score.rollback));
+    scores.filter(|signed| Some(signed.score.rollback) == side).collect()
 }
 
 /// The nearest members to an interval are its scorers.
@@ -204,13 +225,10 @@ impl Scores {
         // A large swarm may yet have only a trainer or two.
         let loss_quorum = quorum.min(self.0.values().map(|scores| losses(scores).len()).max().unwrap_or(0));
         let point = |(&interval, scores): (&u64, &BTreeMap<u64, SignedScore>)| {
-            point_of(
-                interval * every_s,
-                &Vec::from_iter(scores.values().map(|signed| &signed.score)),
-                loss_quorum,
-            )
+            let scores = Vec::from_iter(of_one_side(scores.values()).into_iter().map(|signed| &signed.score));
+            point_of(interval * every_s, &scores, loss_quorum).filter(|_| scores.len() >= quorum)
         };
-        self.0.iter().filter(|(_, scores)| scores.len() >= quorum).filter_map(point).collect()
+        self.0.iter().filter_map(point).collect()
     }
 
     /// The losses that no one other member can have made up, oldest first. With `baseline`, only scores that have it count.
@@ -227,7 +245,7 @@ impl Scores {
             loss.is_some() && (baseline.is_none() || details.as_ref().map(|one| one.baseline) == baseline)
         };
         let reading = |(&interval, all): (&u64, &BTreeMap<u64, SignedScore>)| {
-            let signed = Vec::from_iter(all.values().filter(counts));
+            let signed = of_one_side(all.values().filter(counts));
             if signed.len() == 1 && signed[0].scorer != own {
                 return None;
             }
@@ -261,8 +279,8 @@ impl Scores {
     /// The last point whose count no one other member can have raised. In a small swarm one score makes a point.
     pub fn last_sure_point(&self, every_s: u64, members: usize, own: PeerId) -> Option<Point> {
         self.points(every_s, members).into_iter().rfind(|point| {
-            let scores = &self.0[&(point.unix_s / every_s)];
-            scores.len() > 1 || scores.values().any(|signed| signed.scorer == own)
+            let scores = of_one_side(self.0[&(point.unix_s / every_s)].values());
+            scores.len() > 1 || scores.iter().any(|signed| signed.scorer == own)
         })
     }
 }
@@ -282,6 +300,7 @@ fn point_of(unix_s: u64, scores: &[&Score], loss_quorum: usize) -> Option<Point>
         bits_per_token: median(losses.iter().map(|loss| loss.bits_per_token)),
         bits_per_byte: median(losses.iter().map(|loss| loss.bits_per_byte)),
         scorers: losses.len(),
+        rollback: scores.first()?.rollback,
     })
 }
 
@@ -300,7 +319,8 @@ mod tests {
 
     fn score(scorer: u8, interval: u64, tokens: u64, bits: f32) -> SignedScore {
         let loss = Some(HeldOutLoss { bits_per_token: bits, bits_per_byte: bits });
-        Score { interval, tokens, loss, details: None }.sign(&Identity::from_seed([scorer; 32]), None)
+        Score { interval, tokens, loss, details: None, rollback: None }
+            .sign(&Identity::from_seed([scorer; 32]), None)
     }
 
     #[test]
@@ -318,6 +338,7 @@ mod tests {
             bits_per_token: Some(2.0),
             bits_per_byte: Some(2.0),
             scorers: 3,
+            rollback: None,
         };
         assert_eq!(scores.points(10, 100), [honest]);
     }
@@ -342,7 +363,17 @@ mod tests {
         let body =
             postcard::to_stdvec(&vec![(figures, scorer.id(), None::<Certificate>, signature)]).unwrap();
         let mut scores = Scores::default();
-        scores.merge(from_version_1(1, &body).unwrap(), NOW, |_, _| true);
+        scores.merge(upgrade(1, &body).unwrap(), NOW, |_, _| true);
+        assert_eq!(scores.points(10, 1)[0].bits_per_byte, Some(0.5));
+    }
+
+    #[test]
+    fn a_score_that_version_3_signed_still_counts() {
+        let (scorer, figures) = (Identity::from_seed([1; 32]), (5u64, 100u64, Some((2.0f32, 0.5f32))));
+        let signature = scorer.sign(DOMAIN, &postcard::to_stdvec(&(figures, Details::default())).unwrap());
+        let stored = ((figures, Some(Details::default())), scorer.id(), None::<Certificate>, signature);
+        let mut scores = Scores::default();
+        scores.merge(upgrade(3, &postcard::to_stdvec(&vec![stored]).unwrap()).unwrap(), NOW, |_, _| true);
         assert_eq!(scores.points(10, 1)[0].bits_per_byte, Some(0.5));
     }
 

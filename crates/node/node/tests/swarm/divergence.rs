@@ -62,3 +62,85 @@ fn a_diverged_run_stops_through_a_blackout_and_keeps_its_best_snapshot_for_a_rol
         );
     });
 }
+
+#[test]
+fn the_curve_and_the_best_snapshot_follow_a_rollback_and_its_undoing() {
+    run(2, |bed| async move {
+        let untiered = |run| RunFile {
+            snapshots: Retention { tiers: Vec::new(), keep_ordered_s: 400 },
+            ..easily_ruined(run)
+        };
+        let swarm = Swarm::of_run(&bed, 5, untiered, TrainConfig { step_tokens_max: Some(64) }).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(0.1)).await;
+        swarm.members[..2].iter().for_each(|member| member.node.set_training(true));
+        let (machine, guest) = swarm.guest().await;
+        let snapshot_after = async |wait_s| {
+            bed.sleep(seconds(wait_s)).await;
+            machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap().id
+        };
+        let sound = snapshot_after(60).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(10.0)).await;
+        let ruined = snapshot_after(60).await;
+        let between = || {
+            Vec::from_iter(
+                swarm
+                    .progress()
+                    .curve
+                    .into_iter()
+                    .filter(|point| (sound.0 + 1..ruined.0 - 10).contains(&point.unix_s)),
+            )
+        };
+        let of_the_ruin = between();
+        assert!(of_the_ruin.len() >= 4);
+
+        for (snapshot, points) in [(sound, &[][..]), (ruined, &of_the_ruin), (sound, &[])] {
+            machine.run(guest.roll_back(&swarm.organiser, snapshot, false)).await.unwrap().unwrap();
+            assert_eq!(between(), points);
+            bed.sleep(seconds(30)).await;
+            assert_eq!(between(), points);
+        }
+        bed.sleep(seconds(60)).await;
+        let list = machine.run(guest.archive.snapshots()).await.unwrap().unwrap();
+        assert!(
+            list.get(ruined).is_some() && machine.run(guest.best_until_s()).await.unwrap() > Some(ruined.0)
+        );
+        assert_eq!(machine.run(guest.best_snapshot(&list)).await.unwrap(), Some(sound));
+    });
+}
+
+#[test]
+fn a_rollback_that_is_overtaken_says_so() {
+    run(3, |bed| async move {
+        let swarm = Swarm::of_run(&bed, 5, |run| run, TrainConfig { step_tokens_max: Some(64) }).await;
+        swarm.members[0].node.set_training(true);
+        let mut commands = Vec::new();
+        for _ in 0..2 {
+            bed.sleep(seconds(20)).await;
+            let (machine, guest) = swarm.guest().await;
+            let id = machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap().id;
+            commands.push((machine, guest, id));
+        }
+        let roll_back = async |command: usize| {
+            let (machine, guest, id) = &commands[command];
+            machine
+                .run(guest.roll_back(&swarm.organiser, *id, false))
+                .await
+                .unwrap()
+                .map(|snapshot| snapshot.id)
+        };
+        // The first command's computer sleeps through the second.
+        let second = async {
+            while swarm.members.iter().all(|member| member.node.orders(|set| set.signed_rollback().is_none()))
+            {
+                bed.sleep(seconds(1) / 100).await;
+            }
+            commands[0].0.pause(true);
+            bed.sleep(seconds(2)).await;
+            let result = roll_back(1).await;
+            commands[0].0.resume();
+            result
+        };
+        let results = futures::future::join(roll_back(0), second).await;
+        assert_eq!(results, (Err(hivemesh_node::SnapshotError::Overtaken), Ok(commands[1].2)));
+    });
+}

@@ -144,3 +144,25 @@ fn a_newcomer_trains_on_a_shard_that_no_call_can_carry_whole() {
         trains(&swarm.members[4], 1).await;
     });
 }
+
+#[test]
+fn a_rollback_with_no_trainer_left_takes_back_the_count_and_the_end() {
+    run(4, |bed| async move {
+        let mut swarm = Swarm::of_run(&bed, 5, with_length, TrainConfig { step_tokens_max: Some(128) }).await;
+        let (machine, guest) = swarm.guest().await;
+        swarm.members[1..4].iter().for_each(|member| member.node.set_training(true));
+        swarm.until("scored", |node| node.progress().latest().is_some()).await;
+        let early = machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap();
+        swarm.last_snapshot().await;
+        swarm.members.iter_mut().for_each(|member| member.node.set_training(false));
+        machine.run(guest.roll_back(&swarm.organiser, early.id, false)).await.unwrap().unwrap();
+        // A guest has only the curve, like a member that nobody calls.
+        let of_the_curve = machine.run(guest.progress()).await.unwrap().unwrap().tokens;
+        let counts = swarm
+            .members
+            .iter()
+            .flat_map(|Member { node, .. }| [node.progress().tokens, node.host().swarm_tokens()]);
+        let counts = Vec::from_iter(counts.chain([of_the_curve]));
+        assert!(counts.iter().all(|&count| count < Some(LENGTH)), "{counts:?}");
+    });
+}

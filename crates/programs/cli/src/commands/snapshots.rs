@@ -23,15 +23,13 @@ pub struct Args {
 pub fn list(args: Args) -> Result<()> {
     let invite =
         args.target.invite()?.context("no node has run here; give the run's invite with --invite")?;
-    let (list, retention, best_until_s) = guest::block_on(async {
+    let (list, retention, best) = guest::block_on(async {
         let guest = guest::connect(&invite).await?;
         let list = guest.archive.checked_snapshots().await;
-        let best_until_s = guest.best_until_s().await;
+        let best = if let Ok(list) = &list { guest.best_snapshot(list).await } else { None };
         guest.net.close();
-        Ok((list?, guest.run.snapshots, best_until_s))
+        Ok((list?, guest.run.snapshots, best))
     })?;
-    let complete = list.snapshots.iter().filter(|snapshot| snapshot.is_complete());
-    let best = complete.map(|snapshot| snapshot.id).filter(|id| Some(id.0) <= best_until_s).max();
     if args.json {
         let describe = |snapshot: &SnapshotInfo| {
             json!({

@@ -187,6 +187,7 @@ mod tests {
     fn card(out: &Path, tokens: u64) -> Option<String> {
         let run = RunFile { licence: Some("apache-2.0".into()), ..RunFile::new("Owls", ModelSpec::loom()) };
         let point = |step: u64| Point {
+            rollback: None,
             unix_s: step,
             tokens: step * tokens / 100,
             bits_per_token: Some(400.0 / step as f32),

@@ -214,8 +214,14 @@ mod tests {
             Some(look)
         };
         assert_eq!(alerts(wait), told(Event::PartsWait, 12, 62));
-        let point =
-            Point { unix_s: 0, tokens: 0, bits_per_token: Some(9.0), bits_per_byte: Some(9.0), scorers: 3 };
+        let point = Point {
+            unix_s: 0,
+            tokens: 0,
+            bits_per_token: Some(9.0),
+            bits_per_byte: Some(9.0),
+            scorers: 3,
+            rollback: None,
+        };
         let mut diverged = healthy(8);
         diverged.progress.divergence = Some(Rise { best: point, latest: point });
         assert_eq!(alerts(|_, _| Some(diverged.clone())), told(Event::Diverged, 10, 60));

@@ -68,7 +68,7 @@ async fn follow(guest: &mut Guest, invite: &Invite, args: &Args, mut webhook: Op
             {
                 names = source_names(guest).await.unwrap_or_default();
             }
-            log.update(&history, &names)?;
+            log.update(&history, guest.orders(hivemesh_node::ancestry), &names)?;
             say_news(&said, progress);
             said = progress.clone();
         }
