@@ -13,7 +13,6 @@
 //! A push to a shard takes the same path as a backward call to an expert.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hivemesh_custody::PartState;
@@ -119,10 +118,10 @@ impl Host {
         let accept = |check: Result<(), Refusal>| {
             let (accumulated, member, number, staleness, is_reversing) =
                 check.and_then(|()| results.next().ok_or(Refusal::Invalid))?;
-            let Accumulated { input_gradient, visits } =
+            let Accumulated { input_gradient, visits, learned } =
                 accumulated.inspect_err(|_| self.tickets_for(part.id).lock().note_refused(number))?;
             self.world.saw_work(Work::Training, member, visits);
-            self.rows_learned.fetch_add(visits, Ordering::Relaxed);
+            *self.rows_learned.lock() += learned;
             if is_reversing {
                 self.report_reversing(member, part.id);
             }

@@ -117,7 +117,7 @@ pub struct Host {
     rollbacks: Mutex<BTreeMap<PartId, (Version, u64)>>,
     dropped_rows: Mutex<DroppedRows>,
     rows_sent: AtomicU64,
-    rows_learned: AtomicU64,
+    rows_learned: Mutex<f64>,
 }
 
 struct OwnedPart {
@@ -156,7 +156,7 @@ impl Host {
             rollbacks: Mutex::default(),
             dropped_rows: Mutex::default(),
             rows_sent: AtomicU64::new(0),
-            rows_learned: AtomicU64::new(0),
+            rows_learned: Mutex::default(),
             world,
             net,
             dht,
@@ -212,8 +212,8 @@ impl Host {
             PartStatus { part: part.id, version: summary.version, serving, bias: summary.bias }
         };
         let parts = self.parts.lock().values().map(describe).collect();
-        let [rows_sent, rows_learned] =
-            [&self.rows_sent, &self.rows_learned].map(|rows| rows.load(Ordering::Relaxed));
+        let (rows_sent, rows_learned) =
+            (self.rows_sent.load(Ordering::Relaxed), *self.rows_learned.lock() as u64);
         HostStatus { parts, pressure: self.pressure(), rows_sent, rows_learned }
     }
 

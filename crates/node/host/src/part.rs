@@ -85,6 +85,8 @@ pub struct Accumulated {
     pub input_gradient: InputGradient,
     /// The rows that were not zero.
     pub visits: u64,
+    /// As many of those as were within their member's allowance.
+    pub learned: f64,
 }
 
 pub struct PartSummary {
@@ -341,7 +343,8 @@ impl TrainingState {
         now: Instant,
     ) -> Vec<Result<Accumulated, Refusal>> {
         let rows: Vec<Option<RowGradients>> = gradients.iter().map(|gradient| gradient.rows(width)).collect();
-        let mut input_gradients = self.trainable.backward_batch(rows.iter().flatten()).into_iter();
+        let mut input_gradients =
+            self.trainable.backward_batch_with_shares(rows.iter().flatten()).into_iter();
 
         let take = |(gradient, rows): (&CheckedGradient, Option<RowGradients>)| {
             let (accumulated, is_nonzero) = match (&gradient.ticket.input, &gradient.payload, rows) {
@@ -349,13 +352,17 @@ impl TrainingState {
                     let values =
                         shard.decompress(self.trainable.quantized().width()).map_err(|_| Refusal::Invalid)?;
                     self.trainable.add_gradient_from(gradient.member, &values, shard.tokens);
-                    (Accumulated { input_gradient: InputGradient::Push, visits: 0 }, shard.tokens > 0)
+                    (
+                        Accumulated { input_gradient: InputGradient::Push, visits: 0, learned: 0.0 },
+                        shard.tokens > 0,
+                    )
                 }
                 (_, _, Some(RowGradients { dy, answer_bits, .. })) => {
                     let visits = dy.chunks(width).filter(|row| row.iter().any(|&value| value != 0.0)).count();
-                    let dx = input_gradients.next().ok_or(Refusal::Invalid)?;
+                    let (dx, share) = input_gradients.next().ok_or(Refusal::Invalid)?;
                     let input_gradient = InputGradient::Rows(Quantized::new(&dx, width, answer_bits));
-                    (Accumulated { input_gradient, visits: visits as u64 }, visits > 0)
+                    let learned = visits as f64 * f64::from(share);
+                    (Accumulated { input_gradient, visits: visits as u64, learned }, visits > 0)
                 }
                 _ => return Err(Refusal::Invalid),
             };

@@ -136,7 +136,7 @@ impl TrainablePart {
 
     /// [`TrainablePart::backward_batch`] of one call, for an expert that has only one trainer.
     pub fn backward(&mut self, x: &[f32], dy: &[f32]) -> Vec<f32> {
-        let row_weights = self.weigh_rows(SOLE_TRAINER, x, dy);
+        let (row_weights, _) = self.weigh_rows(SOLE_TRAINER, x, dy);
         self.backward_weighted(Bits::Eight, x, dy, &row_weights)
     }
 
@@ -146,18 +146,27 @@ impl TrainablePart {
         &mut self,
         calls: impl Iterator<Item = &'a RowGradients> + Clone,
     ) -> Vec<Vec<f32>> {
+        self.backward_batch_with_shares(calls).into_iter().map(|(dx, _)| dx).collect()
+    }
+
+    /// The same, with the share of each call's rows that was within its member's allowance.
+    pub fn backward_batch_with_shares<'a>(
+        &mut self,
+        calls: impl Iterator<Item = &'a RowGradients> + Clone,
+    ) -> Vec<(Vec<f32>, f32)> {
         by_precision(calls.map(|call| (call.answer_bits, call)), |bits, calls| {
-            let row_weights =
-                Vec::from_iter(calls.iter().flat_map(|call| self.weigh_rows(call.member, &call.x, &call.dy)));
+            let (row_weights, shares): (Vec<_>, Vec<_>) =
+                calls.iter().map(|call| self.weigh_rows(call.member, &call.x, &call.dy)).unzip();
             let (x, dy) = (calls.iter().map(|call| &call.x[..]), calls.iter().map(|call| &call.dy[..]));
             joined(x.clone()).zip(joined(dy)).map_or(Vec::new(), |(all_x, all_dy)| {
-                split(self.backward_weighted(bits, &all_x, &all_dy, &row_weights), x)
+                let dx = self.backward_weighted(bits, &all_x, &all_dy, &row_weights.concat());
+                split(dx, x).into_iter().zip(shares).collect()
             })
         })
     }
 
-    /// How much each of one call's rows counts toward the next step.
-    fn weigh_rows(&mut self, member: PeerId, x: &[f32], dy: &[f32]) -> Vec<f32> {
+    /// How much each of one call's rows counts toward the next step, and the share of them that the member is allowed.
+    fn weigh_rows(&mut self, member: PeerId, x: &[f32], dy: &[f32]) -> (Vec<f32>, f32) {
         let width = self.spec.expert_width;
         let (mut row_weights, mut norm, mut dy_sum) = (Vec::new(), 0.0, vec![0.0; width]);
         for (x, dy) in x.chunks(width).zip(dy.chunks(width)) {
@@ -170,11 +179,12 @@ impl TrainablePart {
             row_weights.push(row_weight);
         }
         // The weights' gradient is never formed for a single call. That of a bias on the output stands in for it.
-        let contribution = Contribution { norm, tokens: row_weights.iter().sum(), direction: &dy_sum };
+        let tokens = row_weights.iter().sum();
+        let contribution = Contribution { norm, tokens, direction: &dy_sum };
         let share = self.influence.weigh(member, contribution);
         scale(&mut row_weights, share.weight);
         self.gradient_rows += share.tokens;
-        row_weights
+        (row_weights, if share.tokens > 0.0 { share.tokens / tokens } else { 0.0 })
     }
 
     fn backward_weighted(&mut self, bits: Bits, x: &[f32], dy: &[f32], row_weights: &[f32]) -> Vec<f32> {
@@ -325,10 +335,10 @@ fn split<'a>(rows: Vec<f32>, calls: impl Iterator<Item = &'a [f32]> + Clone) -> 
 }
 
 /// Has `answer` take the exact calls apart from the rest, which floats would slow. The answers are in the calls' order.
-fn by_precision<T>(
+fn by_precision<T, Answer>(
     calls: impl Iterator<Item = (Bits, T)> + Clone,
-    mut answer: impl FnMut(Bits, Vec<T>) -> Vec<Vec<f32>>,
-) -> Vec<Vec<f32>> {
+    mut answer: impl FnMut(Bits, Vec<T>) -> Vec<Answer>,
+) -> Vec<Answer> {
     let is_exact = |bits| bits == Bits::Full;
     let [mut rounded, mut exact] = [Bits::Eight, Bits::Full].map(|class| {
         let alike = calls.clone().filter(|&(bits, _)| is_exact(bits) == is_exact(class));
