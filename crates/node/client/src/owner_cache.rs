@@ -13,7 +13,7 @@ use hivemesh_protocol::calls::{CERTIFICATES_MAX, HostNotice, OutcomeTotals, Toke
 use crate::CallError;
 use crate::bias_discount::BiasDiscount;
 use crate::directory::OwnershipClaim;
-use crate::token_count::{ExpertRows, RowCount};
+use crate::token_count::{ExpertRows, RowCount, leave_out_unused};
 
 /// A host that has had no call for this long gets a keepalive. That keeps the connection open, and lets an expert
 /// that nobody chooses find out and raise its bias.
@@ -438,9 +438,15 @@ impl OwnerCache {
         let rollback = usual.max(self.rollback_ordered);
         self.count_after(rollback);
         let experts = &self.parts[..spec.experts() as usize];
-        let rows_per_token = spec.visits_per_token() as f64;
+        // A token visits no expert twice.
+        let rows_per_token = (0..spec.expert_layers())
+            .map(|layer| spec.experts_in(layer).len().min(spec.top_k))
+            .sum::<usize>() as f64;
         let tokens_before = if rollback == self.rollback_ordered { self.tokens_before } else { 0 };
-        let rows = Vec::from_iter(experts.iter().map(|entry| entry.rows(rollback)));
+        let mut rows = Vec::from_iter(experts.iter().map(|entry| entry.rows(rollback)));
+        if spec.dense_params.is_some() {
+            leave_out_unused(&mut rows, experts.iter().map(|entry| Some(entry.proven?.0)));
+        }
         let rows = self.row_count.update(&rows, tokens_before as f64 * rows_per_token);
         self.swarm_tokens = rows.map(|rows| (rows / rows_per_token) as u64);
     }
@@ -579,6 +585,27 @@ mod tests {
         owners.set_rollback(1);
         owners.count_tokens(&spec);
         assert_eq!(owners.swarm_tokens, Some(6000 / spec.visits_per_token() as u64));
+    }
+
+    #[test]
+    fn a_token_that_visits_every_expert_counts_once() {
+        let Bench { spec, mut owners, .. } = Bench::new([0, 0], 0.0);
+        owners.parts.iter_mut().for_each(|entry| entry.rows_learned = Some(1000.0));
+        owners.count_tokens(&ModelSpec { top_k: 8, ..spec });
+        assert_eq!(owners.swarm_tokens, Some(1000));
+    }
+
+    #[test]
+    fn a_python_model_may_leave_most_experts_unused_but_one_host_cannot_pose_as_the_rest() {
+        let count = |rows: [f32; 6]| {
+            let Bench { spec, mut owners, .. } = Bench::new([0, 0], 0.0);
+            owners.parts.iter_mut().zip(rows).for_each(|(entry, rows)| entry.rows_learned = Some(rows));
+            owners.count_tokens(&ModelSpec { dense_params: Some(1), top_k: 2, ..spec });
+            owners.swarm_tokens
+        };
+        assert_eq!(count([400.0, 400.0, 0.0, 0.0, 0.0, 0.0]), Some(200));
+        assert_eq!(count([1e9, 0.0, 1e9, 0.0, 1e9, 0.0]), Some(0));
+        assert_eq!(count([1e9, 4.0, 1e9, 0.0, 1e9, 0.0]), Some(13));
     }
 
     #[test]

@@ -1,5 +1,9 @@
 //! The swarm's count of tokens, from what the experts' owners say that their experts have learned from.
 
+use std::collections::BTreeMap;
+
+use hivemesh_ids::PeerId;
+
 /// No expert counts for more than this many times the median one, so an owner that lies moves the total by at
 /// most three times its share of the experts. Balancing keeps honest hosts' means far closer together.
 const MEDIANS_MAX: f32 = 4.0;
@@ -39,6 +43,22 @@ pub fn total_rows(experts: &[ExpertRows], before: f64) -> Option<f64> {
     let sum = |most: f32| known.iter().map(|&rows| f64::from(rows.min(most))).sum::<f64>();
     let least = if is_whole { before.min(sum(f32::MAX)) } else { before };
     Some(least.max(sum(most) * (known.len() + unheard) as f64 / known.len() as f64))
+}
+
+/// A model in Python may use only some of the experts, and the others' zeros would then be the median. As many of those stay
+/// as one host has experts in use, so that only the owner of most experts can set the median by itself.
+pub fn leave_out_unused(experts: &mut [ExpertRows], owners: impl Iterator<Item = Option<PeerId>>) {
+    let (mut hosts, mut reported) = (BTreeMap::<_, (usize, usize)>::new(), 0);
+    for (expert, owner) in experts.iter().zip(owners) {
+        if let &ExpertRows::Reported(rows) = expert {
+            let (owned, used) = hosts.entry(owner).or_default();
+            (*owned, *used, reported) = (*owned + 1, *used + usize::from(rows > 0.0), reported + 1);
+        }
+    }
+    let minorities = hosts.into_values().filter(|&(owned, _)| 2 * owned <= reported);
+    let staying = minorities.map(|(_, used)| used).fold(1, usize::max);
+    let unused = experts.iter_mut().filter(|expert| **expert == ExpertRows::Reported(0.0));
+    unused.skip(staying).for_each(|expert| *expert = ExpertRows::Untrained);
 }
 
 /// A count that goes on while most experts are much newer than the others, whose rows [`total_rows`] then cuts. It

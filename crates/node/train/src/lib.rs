@@ -113,6 +113,8 @@ struct Shared {
     cores: Mutex<f32>,
     enabled: watch::Sender<bool>,
     running: AtomicBool,
+    /// It has given up waiting for the usual share of the experts.
+    makes_do: AtomicBool,
     idle_since: Mutex<Instant>,
     resumed: Notify,
     output_filter: Mutex<OutputFilter>,
@@ -144,6 +146,7 @@ impl Trainer {
             cores: Mutex::new(1.0),
             enabled: watch::Sender::new(true),
             running: AtomicBool::new(false),
+            makes_do: AtomicBool::new(false),
             idle_since: Mutex::new(client.world().now()),
             resumed: Notify::new(),
             output_filter: Mutex::default(),
@@ -284,8 +287,9 @@ impl Shared {
     }
 
     fn has_enough_experts(&self) -> bool {
-        self.client.available_experts().len() as f32
-            >= EXPERTS_WANTED_SHARE * self.client.spec().experts() as f32
+        let found = self.client.available_experts().len();
+        found as f32 >= EXPERTS_WANTED_SHARE * self.client.spec().experts() as f32
+            || (found > 0 && self.makes_do.load(Ordering::Relaxed))
     }
 
     fn status(&self) -> TrainStatus {

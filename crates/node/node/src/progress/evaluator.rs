@@ -88,6 +88,7 @@ impl Evaluator {
     pub async fn run(self) {
         let (world, every_s) = (self.node.net().world(), self.curve.validation.every_s);
         let (mut eval_sets, mut tokens_before) = (Vec::new(), None);
+        let archive = self.node.archive();
         let last_rollback = || self.node.orders(OrderSet::snapshot_orders).rollback_number();
         let (started, mut settling) = (world.now(), Settling::new(0, last_rollback()));
         loop {
@@ -105,6 +106,11 @@ impl Evaluator {
             let has_moved =
                 tokens != before && progress.curve.last().is_none_or(|last| last.tokens != tokens);
             if !(self.is_chosen(interval) && (has_moved || progress.awaits_scores())) {
+                continue;
+            }
+            // Others would take a score that is dated ahead for one of that later time.
+            if archive.date_s().await.is_some_and(|swarm_s| self.curve.correct_date(swarm_s)) {
+                tokens_before = Some(before);
                 continue;
             }
             world.meter().count("scores", "", 1);

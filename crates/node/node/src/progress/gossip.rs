@@ -1,6 +1,7 @@
 //! Spreads scores by anti-entropy, and keeps them across restarts.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use hivemesh_custody::Ancestry;
@@ -13,7 +14,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::scores::{INTERVALS_MAX, SCORERS, Scores, SignedScore, upgrade};
+use super::scores::{INTERVALS_MAX, SCORERS, Scores, SignedScore, latest_shown, upgrade};
 use super::sides::{ancestry, ancestry_of};
 use super::{Figures, Point, Progress, divergence};
 use crate::order_gossip::{OrderGossip, stored_orders};
@@ -34,6 +35,11 @@ const WHOLE_PULL_EVERY: u64 = 256;
 const PULL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Checking their signatures takes a few milliseconds, and a whole history would hold up the node's calls.
 const SCORES_PER_TURN: usize = 16;
+
+/// A reading of the swarm's date may be off by this much.
+const DATE_ERROR_S: u64 = 4;
+/// No score is from after the year 2500, whoever says so.
+const UNIX_S_MAX: u64 = 1 << 34;
 
 /// The reply is the peer's scores since that interval, unless their digest is the caller's.
 #[derive(Serialize, Deserialize)]
@@ -79,16 +85,49 @@ pub(crate) struct ScoreGossip {
     dht: Dht,
     pub validation: Validation,
     scores: Mutex<Scores>,
+    has_caught_up: AtomicBool,
+    /// How far this machine's calendar was last found to be behind the swarm's.
+    behind_s: AtomicI64,
 }
 
 impl ScoreGossip {
     pub fn new(net: Net, dht: Dht, validation: Validation) -> Arc<Self> {
-        Arc::new(Self { net, dht, validation, scores: Mutex::default() })
+        Arc::new(Self {
+            net,
+            dht,
+            validation,
+            scores: Mutex::default(),
+            has_caught_up: false.into(),
+            behind_s: 0.into(),
+        })
     }
 
-    /// By this machine's calendar. A wrong one costs the swarm this member's scores, and nothing more.
-    pub fn unix_time(&self) -> Duration {
+    /// Whether it has had the swarm's scores since it started.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(Ordering::Relaxed)
+    }
+
+    fn own_time(&self) -> Duration {
         self.net.world().wall().duration_since(UNIX_EPOCH).unwrap_or_default()
+    }
+
+    /// By this machine's calendar, as it was last corrected.
+    pub fn unix_time(&self) -> Duration {
+        let own = self.own_time();
+        Duration::new(
+            own.as_secs().saturating_add_signed(self.behind_s.load(Ordering::Relaxed)),
+            own.subsec_nanos(),
+        )
+    }
+
+    /// Takes a reading of the swarm's date. Returns whether [`Self::unix_time`] was wrong.
+    pub fn correct_date(&self, swarm_s: u64) -> bool {
+        let was_wrong = swarm_s.abs_diff(self.unix_time().as_secs()) > DATE_ERROR_S;
+        if was_wrong {
+            self.behind_s
+                .store(swarm_s.min(UNIX_S_MAX) as i64 - self.own_time().as_secs() as i64, Ordering::Relaxed);
+        }
+        was_wrong
     }
 
     pub fn interval(&self) -> u64 {
@@ -149,8 +188,11 @@ impl ScoreGossip {
 
     pub async fn merge(&self, scores: Vec<SignedScore>) {
         let is_member = |id, shown: Option<&_>| self.net.is_member(id, shown) && !self.net.is_banned(id);
+        // This machine's calendar may be slow.
+        let shown = latest_shown(&scores, self.net.id(), self.interval() + 1, is_member);
+        let interval = shown.map_or(self.interval(), |shown| shown.min(UNIX_S_MAX / self.validation.every_s));
         for some in scores.chunks(SCORES_PER_TURN) {
-            self.scores.lock().merge(some.iter().cloned(), self.interval(), is_member);
+            self.scores.lock().merge(some.iter().cloned(), interval, is_member);
             self.net.world().give_way().await;
         }
     }
@@ -167,6 +209,16 @@ impl ScoreGossip {
 
         let gap = Duration::from_secs(self.validation.every_s) / PULLS_PER_INTERVAL;
         let (mut pulls, mut stored) = (0u64, (self.interval(), self.scores.lock().digest(0)));
+        // A node that has restarted may have nobody to ask, and then has only its own file.
+        while !self.has_caught_up() {
+            if self.pull(true).await {
+                pulls += 1;
+            } else {
+                world.sleep(PULL_GAP_MIN).await;
+            }
+            let is_alone = self.dht.peers().into_iter().all(|peer| self.net.is_silent(peer));
+            self.has_caught_up.store(pulls > 0 || is_alone, Ordering::Relaxed);
+        }
         loop {
             world.sleep(gap.clamp(PULL_GAP_MIN, PULL_GAP_MAX)).await;
             pulls += u64::from(self.pull(pulls.is_multiple_of(WHOLE_PULL_EVERY)).await);
@@ -187,7 +239,9 @@ impl ScoreGossip {
         peers.shuffle(&mut world.rng());
         let likeliest = |&peer: &_| (self.net.is_silent(peer), !self.net.is_connected(peer));
         let Some(peer) = peers.into_iter().min_by_key(likeliest) else { return false };
-        let since = if whole { 0 } else { self.interval().saturating_sub(RECENT_INTERVALS) };
+        // This machine's calendar may be fast.
+        let latest = self.scores.lock().last_interval().min(self.interval());
+        let since = if whole { 0 } else { latest.saturating_sub(RECENT_INTERVALS) };
         let ask = PullScores { since, digest: self.scores.lock().digest(since) };
         let Ok(scores) = self.net.call(peer, &ask, world.now() + PULL_TIMEOUT).await else { return false };
         self.merge(scores).await;

@@ -141,6 +141,25 @@ pub fn distance(interval: u64, peer: PeerId) -> u64 {
     Key::of(&[DOMAIN.as_bytes(), &interval.to_be_bytes()].concat()).distance(peer)
 }
 
+/// The latest interval after `known` that these scores show to have come, by the word of two members or of this one.
+pub fn latest_shown(
+    scores: &[SignedScore],
+    own: PeerId,
+    known: u64,
+    is_member: impl Fn(PeerId, Option<&Certificate>) -> bool,
+) -> Option<u64> {
+    let is_genuine = |SignedScore { score, scorer, certificate, signature }: &&SignedScore| {
+        verify(*scorer, DOMAIN, &score.message(), signature) && is_member(*scorer, certificate.as_ref())
+    };
+    let latest_but = |left_out: Option<PeerId>| {
+        let later =
+            scores.iter().filter(|signed| signed.score.interval > known && Some(signed.scorer) != left_out);
+        later.max_by_key(|signed| signed.score.interval).filter(is_genuine)
+    };
+    let first = latest_but(None)?;
+    Some(if first.scorer == own { first } else { latest_but(Some(first.scorer))? }.score.interval)
+}
+
 /// By interval, and then by the scorer's distance from it.
 #[derive(Default)]
 pub struct Scores(BTreeMap<u64, BTreeMap<u64, SignedScore>>);
@@ -198,6 +217,10 @@ impl Scores {
         if let Some(three) = older.windows(3).min_by_key(worth) {
             self.0.remove(&three[1].0);
         }
+    }
+
+    pub fn last_interval(&self) -> u64 {
+        self.0.keys().next_back().copied().unwrap_or(0)
     }
 
     pub fn since(&self, interval: u64) -> impl Iterator<Item = &SignedScore> {

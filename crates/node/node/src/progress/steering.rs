@@ -12,7 +12,13 @@ impl Node {
     pub(crate) fn steer(&self, curve: Option<&ScoreGossip>, orders: &mut SnapshotOrders) -> bool {
         self.follow_rollback(orders.rollback_number());
         curve.inspect(|curve| self.orders(|set| add_best(orders, curve, self.run(), set)));
-        true
+        // A caller in Python that follows no experts has no count to give its hosts.
+        let is_counted = self.counted_tokens().is_some();
+        if !is_counted && self.run().model.dense_params.is_some() && self.host().status().rows_learned > 0 {
+            self.client().watch_all();
+        }
+        let has_length = self.orders(|set| set.schedule(self.run().schedule)).tokens.is_some();
+        (is_counted || !has_length) && curve.is_none_or(ScoreGossip::has_caught_up)
     }
 
     /// From now on the node has no count of tokens from before this rollback.

@@ -144,3 +144,26 @@ fn a_rollback_that_is_overtaken_says_so() {
         assert_eq!(results, (Err(hivemesh_node::SnapshotError::Overtaken), Ok(commands[1].2)));
     });
 }
+
+#[test]
+fn a_member_with_a_slow_clock_knows_that_the_run_has_diverged() {
+    run(1, |bed| async move {
+        let mut swarm =
+            Swarm::of_run(&bed, 5, easily_ruined, TrainConfig { step_tokens_max: Some(64) }).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(0.1)).await;
+        swarm.members[..3].iter().for_each(|member| member.node.set_training(true));
+        bed.sleep(seconds(40)).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(10.0)).await;
+        swarm.until("stopped", |node| node.progress().divergence.is_some()).await;
+        bed.sleep(seconds(30)).await;
+        swarm.members[2].machine.power_loss();
+        swarm.members[2].machine.set_clock(-3600.0, 0.0);
+        swarm.members[2].restart().await;
+        swarm.members[2].node.set_training(true);
+        bed.sleep(seconds(60)).await;
+        assert_eq!(
+            (swarm.members[2].tokens(), swarm.members[2].node.progress().divergence.is_some()),
+            (0, true)
+        );
+    });
+}

@@ -166,3 +166,50 @@ fn a_rollback_with_no_trainer_left_takes_back_the_count_and_the_end() {
         assert!(counts.iter().all(|&count| count < Some(LENGTH)), "{counts:?}");
     });
 }
+
+#[test]
+fn newcomers_do_not_train_a_run_that_has_ended() {
+    run(4, |bed| async move {
+        bed.set_links(hivemesh_testbed::Links::steady(2.0));
+        let mut swarm = Swarm::of_run(&bed, 4, with_length, TrainConfig { step_tokens_max: Some(128) }).await;
+        swarm.members[1..].iter().for_each(|member| member.node.set_training(true));
+        swarm.last_snapshot().await;
+        for _ in 0..4 {
+            let config = NodeConfig { start_paused: false, ..swarm.config() };
+            swarm.members.push(Member::start(bed.machine(), config).await);
+        }
+        bed.sleep(seconds(30)).await;
+        assert_eq!(Vec::from_iter(swarm.members[4..].iter().map(Member::tokens)), [0; 4]);
+    });
+}
+
+#[test]
+fn a_fast_clock_takes_no_point_off_the_others_curve() {
+    run(4, |bed| async move {
+        let endless = |run| RunFile { schedule: Schedule::default(), ..with_length(run) };
+        let swarm = Swarm::of_run(&bed, 4, endless, TrainConfig { step_tokens_max: Some(128) }).await;
+        swarm.members[3].machine.set_clock(60.0, 0.0);
+        swarm.members.iter().for_each(|member| member.node.set_training(true));
+        bed.sleep(seconds(100)).await;
+        for _ in 0..30 {
+            bed.sleep(seconds(1)).await;
+            assert!(swarm.progress().curve.len() >= 8, "{:?}", swarm.progress());
+        }
+    });
+}
+
+#[test]
+fn hosts_count_the_rows_of_a_caller_that_follows_no_experts() {
+    run(4, |bed| async move {
+        let for_python =
+            |run: RunFile| RunFile { model: ModelSpec { dense_params: Some(1000), ..run.model }, ..run };
+        let swarm = Swarm::of_run(&bed, 4, for_python, TrainConfig::default()).await;
+        let ((machine, guest), rows) = (swarm.guest().await, [0.5; 10 * 16]);
+        for expert in (0..8).map(hivemesh_ids::PartId) {
+            let answer = machine.run(guest.client.forward(expert, &rows)).await.unwrap().unwrap();
+            machine.run(guest.client.backward(&answer.ticket, &rows)).await.unwrap().unwrap();
+        }
+        let tokens = 80 / guest.run.model.visits_per_token() as u64;
+        swarm.until("counted", |node| node.progress().tokens == Some(tokens)).await;
+    });
+}

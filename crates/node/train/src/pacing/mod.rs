@@ -156,10 +156,10 @@ impl Shared {
             let found = self.client.available_experts().len();
             if found as f32 >= EXPERTS_WANTED_SHARE * of as f32 {
                 *had_experts = Some(world.now());
-                return;
+                return self.makes_do.store(false, Ordering::Relaxed);
             }
             if world.since(*had_experts.get_or_insert(world.now())) > EXPERTS_WAIT_MAX && found > 0 {
-                return;
+                return self.makes_do.store(true, Ordering::Relaxed);
             }
             self.idle(Activity::WaitingForExperts { found, of }).await;
         }
