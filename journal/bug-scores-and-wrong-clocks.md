@@ -1,0 +1,15 @@
+# One wrong clock falsified the curve, or hid a divergence
+
+**Found by** the tester of hosts, trainers and progress, at the start of the round.
+
+**How it showed.** With one member of four six intervals fast, the others' curve was one stale point. A member that restarted an hour slow trained a run that had stopped as diverged.
+
+**The cause.** Each member dated its scores, and judged others' dates, by its own clock. The fast one's were taken when their date came, with a count that was by then old. The slow one dropped all scores, even those in its own file.
+
+**The fix.** A member checks its clock against the swarm's date before it scores. And it takes scores from any interval that it, or two other members, have scored.
+
+**Tests.** `a_fast_clock_takes_no_point_off_the_others_curve`, `a_member_with_a_slow_clock_knows_that_the_run_has_diverged`.
+
+**The cost.** A scorer asks up to thirty members for the date, at most once a minute. Two liars together can now date scores ahead.
+
+**What is left.** A swarm of two has no majority to say which clock is wrong.
