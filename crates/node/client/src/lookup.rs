@@ -229,6 +229,11 @@ impl Client {
         self.shared.owners.lock().set_rollback(number);
     }
 
+    /// The last rollback, and whether every host that answers has been through it.
+    pub fn rollback(&self) -> (u64, bool) {
+        self.shared.owners.lock().rollback()
+    }
+
     /// How many experts [`Self::swarm_tokens`] can only guess at, since they have no owner.
     pub fn experts_uncounted(&self) -> usize {
         self.shared.owners.lock().uncounted(self.spec())

@@ -124,6 +124,7 @@ struct HostEntry {
     answers: bool,
     /// From its last notice.
     appetite: Option<f32>,
+    rollback_of_all: Option<u64>,
     called_at: Option<Instant>,
     /// The parts that it claims and has not proven, and when we last asked it to.
     unproven: Vec<PartId>,
@@ -415,6 +416,7 @@ impl OwnerCache {
     pub fn note_notice(&mut self, host: PeerId, notice: &HostNotice) {
         if let Some(entry) = self.hosts.get_mut(&host) {
             entry.answers = true;
+            entry.rollback_of_all = notice.rollback_of_all;
             entry.appetite = Some(notice.appetite());
         }
         for (place, &(part, bias)) in notice.biases.iter().enumerate() {
@@ -470,6 +472,13 @@ impl OwnerCache {
         if std::mem::replace(&mut self.rollback_counted, rollback) != rollback {
             (self.row_count, self.swarm_tokens, self.tokens_before) = Default::default();
         }
+    }
+
+    /// The last rollback, and whether no host that answers still has a part from before it.
+    pub fn rollback(&self) -> (u64, bool) {
+        let mut hosts =
+            self.hosts.values().filter(|entry| entry.answers).flat_map(|entry| entry.rollback_of_all);
+        (self.rollback_counted, hosts.all(|number| number >= self.rollback_counted))
     }
 
     pub fn token_count(&self) -> Option<TokenCount> {

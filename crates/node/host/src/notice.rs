@@ -88,7 +88,8 @@ impl Host {
         let rollback = told.first().map_or(0, |&(rollback, ..)| rollback);
         let biases = told.iter().map(|&(_, bias, _)| bias).collect();
         let rows_learned = told.iter().filter(|one| one.0 == rollback).map(|&(.., rows)| rows).collect();
-        HostNotice { rows_learned, rollback, biases, certificates, ..self.load_notice() }
+        let rollback_of_all = parts.values().map(|held| held.part.summary.lock().rollback).min();
+        HostNotice { rows_learned, rollback, rollback_of_all, biases, certificates, ..self.load_notice() }
     }
 
     /// The part of a notice from which the host and its trainers work out the same appetite.

@@ -144,6 +144,8 @@ pub struct HostNotice {
     pub rows_learned: Vec<f32>,
     /// The last rollback that any of them has been through.
     pub rollback: u64,
+    /// The last that all of its parts have been through, if it has any.
+    pub rollback_of_all: Option<u64>,
     /// From 0 (idle) to 255 (refusing work).
     pub pressure: u8,
     /// How many of its rows trainers' steps have lately gone without, from 0 (none) to 255 (all).

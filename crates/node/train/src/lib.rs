@@ -14,6 +14,7 @@ mod instalments;
 mod memory;
 mod near_hosts;
 mod pacing;
+mod rollbacks;
 mod round;
 mod saved_experts;
 mod step;

@@ -57,7 +57,11 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Ba
 
 async fn learn(mut step: Step<'_>, exchange: &Arc<TrunkExchange>, pass: Pass, tokens: usize) {
     let (trainer, world) = (step.trainer, step.trainer.client.world());
+    let side = exchange.side();
     let (mut pass, tickets) = step.forward(exchange, pass).await;
+    if side != Some(trainer.client.rollback().0) {
+        return world.meter().count("steps_dropped_in_rollbacks", "", 1);
+    }
     let StepTickets { began, first_tickets, expert_tickets, shard_tickets } = tickets;
     let turn = exchange.memory.turn_for_loss().await;
     let (nats, mut pass) = step.compute(move || (pass.loss(), pass)).await;

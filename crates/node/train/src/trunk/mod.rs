@@ -28,6 +28,7 @@ use self::copies::ShardCopy;
 use crate::accelerator::Hardware;
 use crate::fault_hook::FaultHook;
 use crate::memory::TrainerMemory;
+use crate::rollbacks::RollbackWatch;
 use crate::round;
 use crate::{Instalments, SavedParts};
 
@@ -44,6 +45,7 @@ pub struct TrunkExchange {
     /// The memory for all this, and for the passes that use it.
     pub(crate) memory: TrainerMemory,
     congestion: Mutex<Congestion>,
+    rollbacks: Mutex<RollbackWatch>,
     stages: Vec<Vec<PartId>>,
     /// A pass starts from this, and is given each stage's present weights as it comes to it.
     template: Mutex<Trunk>,
@@ -117,6 +119,7 @@ impl TrunkExchange {
         let (shards, stages, trunk) = client.world().compute(build).await;
         let congestion = Congestion::new(now).into();
         Self {
+            rollbacks: RollbackWatch::starting(client.rollback().0, now).into(),
             client,
             shards,
             memory,
@@ -141,6 +144,12 @@ impl TrunkExchange {
         let step = |shard: &ShardState| shard.copy.lock().version().unwrap_or_default().step;
         let mut steps = Vec::from_iter(self.shards.values().map(step));
         *steps.select_nth_unstable(self.shards.len() / 2).1
+    }
+
+    /// The last rollback, unless a step that begins now could meet weights from before it.
+    pub fn side(&self) -> Option<u64> {
+        let pulled = || self.shards.values().map(|shard| shard.copy.lock().updated).min();
+        self.rollbacks.lock().side(self.client.rollback(), pulled, self.client.world().now())
     }
 
     pub fn begin(&self, batch: Batch) -> Pass {

@@ -1,0 +1,16 @@
+# Restored parts learned from ruined ones
+
+**Found by** a reading of the journal, the documents, the tests and their history, at the start of the round.
+
+**How it showed.** Parts go back some seconds apart. A step in that time met both kinds, and sent the restored ones gradients that the ruined ones had computed.
+
+**The cause.** A trainer knew nothing of rollbacks.
+
+**The fix.** Each host says which rollback all of its parts have been through. A trainer that hears of a rollback drops its steps after their forward pass, until no host is behind
+and it has pulled every shard since. Pausing instead would have left it to hear from hosts only every 20 s.
+
+**Test.** `a_restored_part_learns_nothing_until_the_others_have_gone_back`.
+
+**The cost.** No training while parts go back, for two minutes at most.
+
+**What is left.** After those two minutes a trainer goes on, or one absent part or lying host would stop the run. Trainers in Python don't wait.
