@@ -29,7 +29,7 @@ use hivemesh_client::Client;
 use hivemesh_corpus::Batches;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::device::Accelerator;
-use hivemesh_model::{Batch, Footprint, OutputFilter, Pass, Quantized};
+use hivemesh_model::{Batch, OutputFilter, Pass, Quantized};
 
 use hivemesh_world::Task;
 use parking_lot::Mutex;
@@ -265,7 +265,7 @@ impl Shared {
 
     async fn train(self: Arc<Self>) {
         let world = self.client.world();
-        let memory = TrainerMemory::reserve(world.memory(), Footprint::of(self.client.spec())).await;
+        let memory = TrainerMemory::reserve(world.memory(), self.client.spec()).await;
         let rng = world.rng();
         let exchange = Arc::new(
             TrunkExchange::new(

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hivemesh_model::Footprint;
+use hivemesh_model::{Footprint, ModelSpec};
 use hivemesh_world::{Memory, Reservation};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
@@ -12,6 +12,8 @@ const SPARE_EXPERTS: u64 = 2;
 pub struct TrainerMemory {
     memory: Memory,
     footprint: Footprint,
+    /// Those of one sequence. The trainer's own footprint has room for as many.
+    logits_bytes: u64,
     first_sequence: Arc<Semaphore>,
     /// A step's memory peaks while it computes its loss.
     loss: Semaphore,
@@ -25,17 +27,20 @@ pub struct StepMemory {
 }
 
 impl TrainerMemory {
-    pub async fn reserve(memory: &Memory, footprint: Footprint) -> Self {
+    pub async fn reserve(memory: &Memory, spec: &ModelSpec) -> Self {
+        let (footprint, logits_bytes) =
+            (Footprint::of(spec), (spec.vocab * spec.context * size_of::<f32>()) as u64);
         let _reserved = memory.reserve(footprint.trainer + footprint.sequence).await;
         let (first_sequence, loss) = (Arc::new(Semaphore::new(1)), Semaphore::new(1));
-        Self { memory: memory.clone(), footprint, first_sequence, loss, _reserved }
+        Self { memory: memory.clone(), footprint, logits_bytes, first_sequence, loss, _reserved }
     }
 
     /// For as many of the sequences as fit, or `None` until a step has ended.
     pub fn for_step(&self, sequences: usize) -> Option<StepMemory> {
         let first = self.first_sequence.clone().try_acquire_owned().ok();
         let (sequences, rest) = (1..=sequences).rev().find_map(|sequences| {
-            let bytes = (sequences - usize::from(first.is_some())) as u64 * self.footprint.sequence;
+            let bytes = (sequences - usize::from(first.is_some())) as u64 * self.footprint.sequence
+                + (sequences as u64 - 1) * self.logits_bytes;
             Some((sequences, self.memory.try_reserve(bytes, SPARE_EXPERTS * self.footprint.expert)?))
         })?;
         Some(StepMemory { sequences, _reserved: (first, rest) })
@@ -50,4 +55,17 @@ impl TrainerMemory {
     pub async fn turn_for_loss(&self) -> Option<SemaphorePermit<'_>> {
         if self.memory.is_limited() { self.loss.acquire().await.ok() } else { None }
     }
+}
+
+#[test]
+fn a_step_has_no_more_sequences_than_there_is_room_for_the_logits_of() {
+    let (spec, memory) = (ModelSpec { vocab: 100_000, ..ModelSpec::tiny() }, Memory::default());
+    memory.set_limit(Some(400_000_000));
+    let trainer = futures::FutureExt::now_or_never(TrainerMemory::reserve(&memory, &spec)).unwrap();
+    let sequences = trainer.for_step(64).unwrap().sequences as u64;
+    let (Footprint { trainer, sequence, .. }, logits) = (Footprint::of(&spec), 100_000 * 64 * 4);
+    assert!(
+        sequences > 1 && trainer + sequences * (sequence + logits) - logits <= 400_000_000,
+        "{sequences}"
+    );
 }

@@ -123,7 +123,15 @@ impl TrainablePart {
 
     fn forward_in(&self, bits: Bits, x: &[f32]) -> Vec<f32> {
         charge(Kernel::ExpertForward, (x.len() / self.spec.expert_width) as f64);
-        Expert::stored(&self.spec, &self.served.weights).answering_in(bits).forward(x)
+        let expert = Expert::stored(&self.spec, &self.served.weights).answering_in(bits);
+        Vec::from_iter(x.chunks(self.rows_at_once() * self.spec.expert_width).map(|x| expert.forward(x)))
+            .concat()
+    }
+
+    /// A larger call is computed in pieces, since no memory is reserved for it.
+    fn rows_at_once(&self) -> usize {
+        const ACTIVATIONS_MAX: usize = 1 << 20;
+        (ACTIVATIONS_MAX / self.spec.expert_hidden).max(crate::architecture::expert::ROWS_BUFFERED)
     }
 
     /// Several calls' outputs, from one pass over the weights for each precision. A call names the bits of its answer.
@@ -189,14 +197,14 @@ impl TrainablePart {
 
     fn backward_weighted(&mut self, bits: Bits, x: &[f32], dy: &[f32], row_weights: &[f32]) -> Vec<f32> {
         charge(Kernel::ExpertBackward, row_weights.len() as f64);
-        let dx = Expert::stored(&self.spec, &self.served.weights).answering_in(bits).backward(
-            x,
-            dy,
-            row_weights,
-            &mut self.factors,
-        );
-        if self.factors.is_full(&self.spec) {
-            self.factors.add_to(&mut self.gradient, &self.spec);
+        let expert = Expert::stored(&self.spec, &self.served.weights).answering_in(bits);
+        let (rows, mut dx) = (self.rows_at_once(), Vec::with_capacity(x.len()));
+        let len = rows * self.spec.expert_width;
+        for ((x, dy), row_weights) in x.chunks(len).zip(dy.chunks(len)).zip(row_weights.chunks(rows)) {
+            dx.extend(expert.backward(x, dy, row_weights, &mut self.factors));
+            if self.factors.is_full(&self.spec) {
+                self.factors.add_to(&mut self.gradient, &self.spec);
+            }
         }
         dx
     }

@@ -1,10 +1,11 @@
 //! Evaluates the held-out loss through the swarm, in the intervals for which this member is chosen.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_corpus::{CorpusStore, Token};
-use hivemesh_model::Batch;
+use hivemesh_model::{Batch, ModelSpec};
 use hivemesh_net::Identity;
 use hivemesh_run::OrderSet;
 
@@ -15,6 +16,8 @@ use crate::Node;
 
 /// About a step, so that a batch asks no more of the link or of memory.
 const BATCH_TOKENS: usize = 1024;
+/// Only one sequence's logits have memory reserved, so a batch of more has at most 16 MB of them.
+const LOGITS_MAX: usize = 4 << 20;
 /// A model counts as whole with this share of its experts. In a large swarm some are always between owners.
 const WHOLE_SHARE: f32 = 0.9;
 
@@ -30,23 +33,24 @@ struct EvalSet {
 
 impl EvalSet {
     /// One for each source whose text ends at one of `ends`, in bytes. They share `tokens` by their lengths.
-    fn of_sources(text: &[Token], ends: &[u32], tokens: usize, context: usize) -> Vec<Option<Self>> {
-        let (mut texts, mut offset) = (vec![Vec::new(); ends.len().max(1)], 0);
-        let last = texts.len() - 1;
-        for &token in text {
-            texts[ends.partition_point(|&end| end <= offset).min(last)].push(token);
+    fn of_sources(text: &[Token], ends: &[u32], tokens: usize, spec: &ModelSpec) -> Vec<Option<Self>> {
+        let (mut lengths, mut offset, mut rest) = (vec![0; ends.len().max(1)], 0, text);
+        let last = lengths.len() - 1;
+        for token in text {
+            lengths[ends.partition_point(|&end| end <= offset).min(last)] += 1;
             offset = offset.saturating_add(token.bytes);
         }
+        let texts = Vec::from_iter(lengths.into_iter().filter_map(|length| rest.split_off(..length)));
         let share = |own: &[Token]| tokens.saturating_mul(own.len()).div_ceil(text.len().max(1));
-        texts.iter().map(|own| Self::of(own, share(own), context)).collect()
+        texts.iter().map(|own| Self::of(own, share(own), spec)).collect()
     }
 
     fn tokens(&self) -> f32 {
         self.batches.iter().map(Batch::tokens).sum::<usize>() as f32
     }
 
-    fn of(text: &[Token], tokens: usize, context: usize) -> Option<Self> {
-        let length = context.min(text.len().checked_sub(1).filter(|&length| length > 0)?);
+    fn of(text: &[Token], tokens: usize, spec: &ModelSpec) -> Option<Self> {
+        let length = spec.context.min(text.len().checked_sub(1).filter(|&length| length > 0)?);
         let count = tokens.div_ceil(length).min((text.len() - 1) / length);
         let sequences: Vec<_> =
             (0..count).map(|index| &text[index * (text.len() - 1) / count..][..=length]).collect();
@@ -54,7 +58,10 @@ impl EvalSet {
         let batch =
             |some: &[&[Token]]| Batch::new(some.concat().iter().map(|token| token.id).collect(), length);
         Some(Self {
-            batches: sequences.chunks((BATCH_TOKENS / length).max(1)).map(batch).collect(),
+            batches: sequences
+                .chunks((BATCH_TOKENS.min(LOGITS_MAX / spec.vocab) / length).max(1))
+                .map(batch)
+                .collect(),
             bytes_per_token: Token::mean_bytes(&predicted) as f32,
         })
     }
@@ -172,10 +179,10 @@ impl Evaluator {
     async fn loss(&self, eval_sets: &mut Vec<Option<EvalSet>>) -> Option<(HeldOutLoss, Vec<Option<f32>>)> {
         let trainer = self.node.trainer().filter(|_| self.node.wants_to_train())?;
         if eval_sets.is_empty() {
-            let (text, context) = (self.text().await?, self.node.run().model.context);
+            let (text, spec) = (self.text().await?, &self.node.run().model);
             let ends = self.node.corpus().filter(|_| self.held_out.is_none()).map(CorpusStore::held_out_ends);
             *eval_sets =
-                EvalSet::of_sources(&text, &ends.unwrap_or_default(), self.curve.validation.tokens, context);
+                EvalSet::of_sources(&text, &ends.unwrap_or_default(), self.curve.validation.tokens, spec);
         }
         let mut source_bits = vec![None; eval_sets.len()];
         for (set, bits) in eval_sets.iter().zip(&mut source_bits) {
@@ -185,9 +192,9 @@ impl Evaluator {
         pooled(eval_sets, source_bits)
     }
 
-    async fn text(&self) -> Option<Arc<[Token]>> {
-        if self.held_out.is_some() {
-            return self.held_out.clone();
+    async fn text(&self) -> Option<Cow<'_, [Token]>> {
+        if let Some(own) = &self.held_out {
+            return Some(Cow::Borrowed(own));
         }
         let world = self.node.net().world();
         let deadline = world.now() + Duration::from_secs(self.curve.validation.every_s);
@@ -195,19 +202,37 @@ impl Evaluator {
     }
 }
 
+#[cfg(test)]
+fn with_context(context: usize) -> ModelSpec {
+    ModelSpec { context, ..ModelSpec::tiny() }
+}
+
+#[test]
+fn a_large_vocabulary_is_scored_a_sequence_at_a_time() {
+    let eval_set = EvalSet::of(
+        &[Token { id: 1, bytes: 1 }; 999],
+        192,
+        &ModelSpec { vocab: 100_000, ..with_context(64) },
+    );
+    assert_eq!(Vec::from_iter(eval_set.unwrap().batches.iter().map(Batch::tokens)), [64; 3]);
+}
+
 #[test]
 fn the_eval_set_spans_the_text_in_batches_of_a_steps_size() {
     let text: Vec<_> = (0..100_000).map(|id| Token { id, bytes: 4 }).collect();
-    let eval_set = EvalSet::of(&text, 4000, 64).unwrap();
+    let eval_set = EvalSet::of(&text, 4000, &with_context(64)).unwrap();
     assert_eq!(Vec::from_iter(eval_set.batches.iter().map(Batch::tokens)), [1024, 1024, 1024, 960]);
     assert_eq!(eval_set.bytes_per_token, 4.0);
-    assert_eq!(EvalSet::of(&text[..3], 4000, 64).unwrap().batches, [Batch::new(vec![0, 1, 2], 2)]);
-    assert!(EvalSet::of(&text[..1], 4000, 64).is_none());
+    assert_eq!(
+        EvalSet::of(&text[..3], 4000, &with_context(64)).unwrap().batches,
+        [Batch::new(vec![0, 1, 2], 2)]
+    );
+    assert!(EvalSet::of(&text[..1], 4000, &with_context(64)).is_none());
 }
 
 #[test]
 fn a_loss_that_is_not_a_number_is_scored_as_the_worst() {
-    let sets = EvalSet::of_sources(&[Token { id: 1, bytes: 2 }; 10], &[10, 20], 4, 2);
+    let sets = EvalSet::of_sources(&[Token { id: 1, bytes: 2 }; 10], &[10, 20], 4, &with_context(2));
     for bits in [f32::NAN, f32::INFINITY, 1e9] {
         let worst = HeldOutLoss { bits_per_token: 999.0, bits_per_byte: 499.5 };
         assert_eq!(pooled(&sets, vec![Some(3.0), Some(bits)]), Some((worst, vec![Some(3.0), Some(999.0)])));
@@ -217,7 +242,9 @@ fn a_loss_that_is_not_a_number_is_scored_as_the_worst() {
 #[test]
 fn each_source_is_scored_on_its_own_text() {
     let text = [[Token { id: 1, bytes: 2 }; 5], [Token { id: 2, bytes: 3 }; 5]].concat();
-    let sets = EvalSet::of_sources(&text, &[10, 10, 25], 4, 2).into_iter().map(|set| Some(set?.batches));
+    let sets = EvalSet::of_sources(&text, &[10, 10, 25], 4, &with_context(2))
+        .into_iter()
+        .map(|set| Some(set?.batches));
     let batch_of = |id| Some(vec![Batch::new(vec![id; 3], 2)]);
     assert_eq!(Vec::from_iter(sets), [batch_of(1), None, batch_of(2)]);
 }
