@@ -13,6 +13,7 @@ the shares of a later side. A header without that number keeps its old bytes, si
 
 We didn't read the side from the checkpoints' labels. A restored checkpoint has its old number until it is saved again, and so has a part that `--partial` leaves alone.
 
-**Tests.** `a_snapshot_that_waits_for_a_part_takes_nothing_that_a_rollback_restores` and `a_snapshot_takes_no_part_that_has_yet_to_go_back`.
+**Tests.** `a_snapshot_that_waits_for_a_part_takes_nothing_that_a_rollback_restores`, `a_snapshot_takes_no_part_that_has_yet_to_go_back` and
+`a_council_that_begins_its_share_after_a_rollback_does_not_complete_the_snapshot`.
 
 **The cost.** While a rollback waits for a part's copies, no snapshot is completed. A mixture that an earlier release has closed is not detected.

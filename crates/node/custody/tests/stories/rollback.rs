@@ -284,6 +284,29 @@ fn a_snapshot_takes_no_part_that_has_yet_to_go_back() {
     });
 }
 
+#[test]
+fn a_council_that_begins_its_share_after_a_rollback_does_not_complete_the_snapshot() {
+    run(166, async |bed| {
+        let mut swarm = Swarm::new(bed, 12);
+        (swarm.config.councils, swarm.councils_may_overlap) = (2, true);
+        let mut swarm = swarm.trained_by(8).await;
+        let snapshot = swarm.take_snapshot().await;
+        swarm.save_all(30).await;
+        let (late, id) =
+            (swarm.leaders()[0].0, swarm.config.retention.ordered_id(swarm.snapshots().await.now_s));
+        swarm.orders.snapshot = Some(id);
+        let told = swarm.up().into_iter().filter(|&node| node != late);
+        told.for_each(|node| swarm.life(node).custody.set_orders(swarm.orders));
+        swarm.wait(40).await;
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm.all_go_back(1, 20).await;
+        swarm.wait(40).await;
+        assert_eq!(swarm.snapshots().await.get(id).unwrap().missing, 6);
+        assert!(matches!(swarm.try_reading(id.into()).await, Err(ArchiveError::NotInSnapshot(_))));
+    });
+}
+
 /// Custody never reads an order.
 const SIGNED: &str = "the order and its signature";
 
