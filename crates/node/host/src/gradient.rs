@@ -158,6 +158,9 @@ impl Host {
         {
             return Err(Refusal::Stale);
         }
+        if part.summary.lock().is_succeeding {
+            return Err(Refusal::Busy);
+        }
         if self.refused_trainers.lock().contains(&member) {
             return Err(Refusal::Invalid);
         }

@@ -23,6 +23,7 @@ mod part_host;
 mod reported_tokens;
 mod serve;
 mod staleness;
+mod succession;
 mod tickets;
 mod turnaround;
 mod waypoints;

@@ -101,6 +101,10 @@ pub struct PartSummary {
     pub draining: bool,
     /// Frozen or evicted, so it learns no more. Nothing reopens a part: a new epoch is a new `Part`.
     pub closed: bool,
+    /// It takes no gradients until its earlier owners have been told of it.
+    pub is_succeeding: bool,
+    /// Its heir has shown a certificate.
+    pub silent_until: Option<Instant>,
     pub answered: bool,
     /// Trainers' rows since the last step, and what an even gate would have sent.
     pub rows: f32,
@@ -151,6 +155,8 @@ impl Part {
             lease: None,
             draining: false,
             closed: false,
+            is_succeeding: false,
+            silent_until: None,
             answered: false,
             rows: 0.0,
             fair_rows: 0.0,
@@ -200,7 +206,9 @@ impl Part {
     /// Whether it may answer forward calls. A frozen part may, since its heir starts from the same weights.
     pub fn is_leased(&self, now: Instant) -> bool {
         let summary = self.summary.lock();
-        summary.lease.is_some_and(|until| summary.draining || now < until)
+        summary
+            .lease
+            .is_some_and(|until| summary.draining || (now < until && summary.silent_until < Some(now)))
     }
 
     /// The recent rate of its answers.

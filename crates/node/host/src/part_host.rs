@@ -66,7 +66,10 @@ impl PartHost for Host {
         self.draining.lock().remove(&id);
         if let Some(OwnedPart { part, unconfirmed, is_refused, .. }) = self.parts.lock().get_mut(&id) {
             *is_refused = false;
-            unconfirmed.take().into_iter().for_each(|own| self.world.record(own));
+            if let Some((own, host)) = unconfirmed.take().zip(self.this.upgrade()) {
+                self.world.record(own);
+                host.tell_predecessors(part.clone(), certificate.clone());
+            }
             part.summary.lock().certificate = Some(certificate);
         }
     }

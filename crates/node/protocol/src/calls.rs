@@ -304,6 +304,23 @@ impl Rpc for WereTaken {
     const REPLY_BYTES_MAX: usize = 2 * ITEMS_MAX;
 }
 
+/// From an heir to an earlier owner of its part, which may be cut off from their council.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Succeeded {
+    pub part: PartId,
+    pub version: Version,
+    pub certificate: OwnershipCertificate,
+}
+
+impl Rpc for Succeeded {
+    type Reply = ();
+    const METHOD: u8 = 70;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Custody;
+    const BYTES_MAX: usize = MESSAGE_BYTES_MAX - CALL_BYTES_MAX;
+    const REPLY_BYTES_MAX: usize = 0;
+}
+
 macro_rules! rpc {
     ($request:ty => $reply:ty, $method:literal, $purpose:ident) => {
         impl Rpc for $request {
@@ -328,6 +345,7 @@ fn golden() {
     hivemesh_testbed::golden::call::<Backward>();
     hivemesh_testbed::golden::call::<Pull>();
     hivemesh_testbed::golden::call::<Push>();
+    hivemesh_testbed::golden::call::<Succeeded>();
     hivemesh_testbed::golden::call::<WereTaken>();
     hivemesh_testbed::golden::call::<CertificatesRefused>();
 }

@@ -155,6 +155,7 @@ impl Swarm {
                 joined.unwrap().unwrap();
             }
             let host = Host::start(net.clone(), dht.clone(), spec.clone(), HostConfig::default());
+            host.heed_heirs(organiser().id());
             members.push(Member {
                 machine,
                 host,
