@@ -11,6 +11,9 @@ took a part which had yet to go back, and a council that opened its share only a
 **The fix.** The manifest's header names the last rollback. A later rollback closes the manifest as it stands, no part is taken before it has gone back, and a reader leaves out
 the shares of a later side. A header without that number keeps its old bytes, since names and seals are hashes of them.
 
+At first a rollback to a snapshot that a council didn't have kept it from ever completing another, which `a_reader_sees_which_parts_a_rollback_has_yet_to_reach` showed. Such a council
+now stays on its side.
+
 We didn't read the side from the checkpoints' labels. A restored checkpoint has its old number until it is saved again, and so has a part that `--partial` leaves alone.
 
 **Tests.** `a_snapshot_that_waits_for_a_part_takes_nothing_that_a_rollback_restores`, `a_snapshot_takes_no_part_that_has_yet_to_go_back` and

@@ -89,7 +89,9 @@ impl Planner {
     /// initial weights is the same on both sides.
     pub(super) fn awaits_rollback(&self, view: &View<'_>, part: PartId, record: &PartRecord) -> bool {
         let target = || self.target(view, view.orders.rollback?, part, record);
-        record.rollback < view.side() && !(record.saved.is_none() && target() == Some(Target::Initial))
+        let stays_initial =
+            || record.saved.is_none() && (!view.last_rollback().1 || target() == Some(Target::Initial));
+        record.rollback < view.side() && !stays_initial()
     }
 
     /// `None` if the part has gone back already, or can't yet.

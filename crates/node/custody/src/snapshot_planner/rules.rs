@@ -30,9 +30,22 @@ impl<'a> Rules<'a> {
         self.council_state.authority.chain.scope.council
     }
 
-    /// The number of the last rollback, by this node's orders or by the catalog.
+    /// The last rollback's number, by this node's orders or by the catalog, and whether the council has its snapshot.
+    pub fn last_rollback(&self) -> (u64, bool) {
+        let ordered =
+            self.orders.rollback.map(|one| (one.number, one.snapshot, one.hash_for(self.council())));
+        let kept = self.catalog().order.as_ref().map(|kept| (kept.number, kept.snapshot, kept.hash));
+        ordered
+            .max(kept)
+            .map_or((0, true), |(number, id, hash)| (number, self.catalog().find(id, hash).is_some()))
+    }
+
+    /// The side that the council's parts are on, or are going to. Without the rollback's snapshot they stay where they are.
     pub fn side(&self) -> u64 {
-        self.orders.rollback_number().max(self.catalog().order.as_ref().map_or(0, |kept| kept.number))
+        match self.last_rollback() {
+            (number, true) => number,
+            _ => self.council_state.records.values().map(|record| record.rollback).max().unwrap_or(0),
+        }
     }
 
     /// Those of a snapshot that begins now.
