@@ -10,4 +10,4 @@
 
 **Tests.** `a_rollback_with_no_trainer_left_takes_back_the_count_and_the_end`.
 
-**The cost.** Up to seven bytes in each forward message and in its reply.
+**The cost.** Up to seven bytes in each forward message and in its reply. There is no count until most experts have gone back, so a run with a length doesn't train until then.

@@ -164,7 +164,9 @@ impl Guest {
         // This order must outrank every earlier one, and the member who let this guest in may have missed some.
         self.repeat_orders().await;
         // The mix goes first, so that the restored weights never train on what ruined them.
-        if let Some(order) = self.order_for_mix_of(organiser, id).await {
+        if let Some(order) =
+            self.order_for_mix_under(organiser, id, snapshot.stamps.map(|stamps| stamps.mix)).await
+        {
             self.give_to_councils(organiser, order).await?;
         }
         // The note goes out with the order, whose stamp is the higher.

@@ -134,7 +134,9 @@ fn a_rollback_that_is_overtaken_says_so() {
             {
                 bed.sleep(seconds(1) / 100).await;
             }
-            commands[0].0.pause(true);
+            // By now it has handed its order out, and waits for the parts.
+            bed.sleep(seconds(3)).await;
+            commands[0].0.pause(false);
             bed.sleep(seconds(2)).await;
             let result = roll_back(1).await;
             commands[0].0.resume();

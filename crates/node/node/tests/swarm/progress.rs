@@ -201,8 +201,10 @@ fn a_fast_clock_takes_no_point_off_the_others_curve() {
 #[test]
 fn hosts_count_the_rows_of_a_caller_that_follows_no_experts() {
     run(4, |bed| async move {
-        let for_python =
-            |run: RunFile| RunFile { model: ModelSpec { dense_params: Some(1000), ..run.model }, ..run };
+        let for_python = |run: RunFile| RunFile {
+            model: ModelSpec { dense_params: Some(1000), ..run.model.clone() },
+            ..with_length(run)
+        };
         let swarm = Swarm::of_run(&bed, 4, for_python, TrainConfig::default()).await;
         let ((machine, guest), rows) = (swarm.guest().await, [0.5; 10 * 16]);
         for expert in (0..8).map(hivemesh_ids::PartId) {
