@@ -240,8 +240,14 @@ impl Client {
     }
 
     /// Says whether a part has ever learned, by its council's word. That holds until an owner tells of it.
-    pub fn note_has_learned(&self, part: PartId, has_learned: bool) {
-        self.shared.owners.lock().note_has_learned(part, has_learned);
+    /// Returns whether only its save can tell how much.
+    pub fn note_has_learned(&self, part: PartId, has_learned: bool) -> bool {
+        self.shared.owners.lock().note_has_learned(part, has_learned)
+    }
+
+    /// Says how many rows an expert's save has learned from, after that rollback. That too holds until an owner tells of it.
+    pub fn note_saved_rows(&self, part: PartId, rows: f32, rollback: u64) {
+        self.shared.owners.lock().note_saved_rows(part, rows, rollback);
     }
 
     /// The tokens that the whole swarm has trained on. `None` until [`Self::watch_all`] has found most experts.

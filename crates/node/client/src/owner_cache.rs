@@ -485,9 +485,16 @@ impl OwnerCache {
         Some(TokenCount { rollback: self.rollback_counted, tokens: self.swarm_tokens? as f32 })
     }
 
-    pub fn note_has_learned(&mut self, part: PartId, has_learned: bool) {
-        if let Some(entry) = self.parts.get_mut(part.0 as usize) {
-            entry.has_learned = Some(has_learned);
+    pub fn note_has_learned(&mut self, part: PartId, has_learned: bool) -> bool {
+        let Some(entry) = self.parts.get_mut(part.0 as usize) else { return false };
+        entry.has_learned = Some(has_learned);
+        has_learned && entry.rows_learned.is_none() && entry.claims.is_empty()
+    }
+
+    pub fn note_saved_rows(&mut self, part: PartId, rows: f32, rollback: u64) {
+        if let Some(entry) = self.parts.get_mut(part.0 as usize).filter(|entry| entry.rows_learned.is_none())
+        {
+            (entry.rows_learned, entry.rollback) = (Some(rows.max(0.0)), rollback);
         }
     }
 

@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use hivemesh_client::Client;
 use hivemesh_custody::{Archive, PartSurvey};
+use hivemesh_ids::PartId;
+use hivemesh_ids::stand_in::scaled;
+use hivemesh_model::TrainablePart;
 use hivemesh_run::OrderSet;
 
 use super::ScoreGossip;
@@ -18,6 +21,8 @@ const SURVEY_AFTER: Duration = Duration::from_secs(5);
 /// In a large swarm some experts are always between owners, and guessing so few does no harm. A survey is a line
 /// for every part, and a node needs only one.
 const UNCOUNTED_SHARE_MAX: f32 = 0.005;
+/// A few seconds of the slowest link, once for each trainer.
+const SAVES_READ_BYTES_MAX: usize = 2 << 20;
 
 pub(crate) async fn follow_curve(client: Client, curve: Arc<ScoreGossip>, orders: Arc<OrderGossip>) {
     loop {
@@ -40,9 +45,28 @@ pub(crate) async fn find_untrained(client: Client, archive: Archive) {
             && is_guessing()
             && let Ok(survey) = archive.survey().await
         {
+            let mut absent = Vec::new();
             for PartSurvey { part, saved, .. } in survey {
-                client.note_has_learned(part, saved.is_some_and(|saved| saved.version.step > 0));
+                let has_learned = saved.is_some_and(|saved| saved.version.step > 0);
+                absent.extend(client.note_has_learned(part, has_learned).then_some(part));
             }
+            absent.retain(|&part| client.spec().is_expert(part));
+            read_saved_rows(&client, &archive, absent).await;
+        }
+    }
+}
+
+/// An expert that lost its room early has learned far less than the average, which it would otherwise count as.
+async fn read_saved_rows(client: &Client, archive: &Archive, experts: Vec<PartId>) {
+    let (bytes, (rollback, _)) = (client.spec().checkpoint_bytes(PartId(0)), client.rollback());
+    for part in experts.into_iter().take(scaled(SAVES_READ_BYTES_MAX) / bytes) {
+        let (Ok(Some(saved)), spec) = (archive.fetch(part, bytes).await, client.spec().clone()) else {
+            continue;
+        };
+        let read =
+            move || TrainablePart::restore(&spec, part, &saved.bytes).map(|expert| expert.rows_learned());
+        if let Ok(rows) = client.world().compute(read).await {
+            client.note_saved_rows(part, rows as f32, rollback);
         }
     }
 }
