@@ -286,3 +286,11 @@ fn a_client_on_two_mbps_that_calls_all_experts_at_once_reaches_some_and_no_call_
     let share = reached_by_a_sweep(2.0);
     assert!(share > 0.05, "on 2 Mbps it reached {share}");
 }
+
+/// See `journal/bug-late-joins-and-floods.md`.
+#[test]
+#[should_panic(expected = "on 2 Mbps it reached")]
+fn known_bug_a_client_on_two_mbps_reaches_most_experts_when_it_calls_them_all_at_once() {
+    let share = reached_by_a_sweep(2.0);
+    assert!(share > 0.9, "on 2 Mbps it reached {share}");
+}
