@@ -63,8 +63,9 @@ pub async fn stored_curve(disks: &[Arc<dyn Disk>], run: &RunFile) -> Vec<Point> 
     let mut orders = Vec::new();
     for disk in disks {
         orders.extend(stored_orders(&**disk).await);
-        let stored = disk.load(FILE.name, &FILE.format).await.ok().flatten().unwrap_or_default();
-        scores.merge(stored, u64::MAX - 1, |_, _| true);
+        // `Disk::load` would rename a damaged file, and these folders may be backups.
+        let file = disk.read(FILE.name).await.ok().flatten().unwrap_or_default();
+        scores.merge(FILE.format.decode(&file).unwrap_or_default(), u64::MAX - 1, |_, _| true);
     }
     let is_rollback =
         |signed: &&SignedOrder| matches!(signed.order(), Order::Rollback { .. } | Order::RollbackTo { .. });
