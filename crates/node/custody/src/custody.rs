@@ -50,7 +50,14 @@ impl Custody {
         let member = Member::new(Context::new(config, directory, store, host), snapshots);
         let Member { context, memberships, .. } = &*member;
         for membership in memberships.iter() {
-            membership.resume_replica().await?;
+            match membership.read_files().await {
+                // A founder can't tell without them whether the run has been founded already.
+                Err(error) if context.config.found.is_some() => return Err(error.into()),
+                Err(error) => {
+                    tracing::warn!(council = membership.council, %error, "can't read a council's files")
+                }
+                Ok(()) => {}
+            }
         }
         // A founding that was cut short has left the logs of some councils, to which nobody has been added.
         let has_grown = |one: &Arc<CouncilMembership>| {
@@ -144,8 +151,7 @@ impl Custody {
 
     /// The newest generation of `council` that this node has heard of.
     pub fn generation(&self, council: u16) -> u32 {
-        let replica = self.0.membership(council).and_then(|membership| membership.replica());
-        self.0.context.directory.generation(council).max(replica.map_or(0, |replica| replica.generation))
+        self.0.membership(council).map_or(0, |membership| membership.generation())
     }
 
     /// Whether the swarm has too few members with room on their disks to save anything, by the word of every leader
@@ -180,7 +186,7 @@ impl Custody {
     /// signers, but not for its witnesses, so no save is passed over.
     pub async fn recover(&self, founding_key: FoundingKey) -> Result<(), RecoverError> {
         let membership = self.membership_for(&founding_key).await?;
-        membership.restart_by_order(&founding_key).await.map_err(RecoverError::Waiting)?;
+        membership.restart_by_order(&founding_key).await?;
         self.await_lead(membership).await
     }
 
@@ -207,9 +213,7 @@ impl Custody {
         let membership = founding_key.council().and_then(|council| self.0.membership(council));
         let membership = membership.ok_or(RecoverError::NoSuchCouncil { last: layout.councils() - 1 })?;
         directory.look_up(membership.council).await;
-        if founding_key.generation() <= self.generation(membership.council) {
-            return Err(RecoverError::GenerationUsed(self.generation(membership.council)));
-        }
+        membership.check_order(founding_key)?;
         Ok(membership)
     }
 
@@ -275,6 +279,12 @@ impl Custody {
         troubles.extend(owner.part_troubles());
         for membership in memberships.iter() {
             let council = membership.council;
+            if !membership.has_read_files() {
+                troubles.push(format!(
+                    "the system fails to read this node's files of council {council}, so it neither votes nor signs there; \
+                     they are being tried again, so keep them, and check the disk"
+                ));
+            }
             let is_unpolled = self.0.leaderless_for(membership).is_some() && membership.idle_for() >= LEASE;
             if is_unpolled && membership.is_turned_away() {
                 troubles.push(format!(

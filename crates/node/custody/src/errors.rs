@@ -31,7 +31,12 @@ pub enum RecoverError {
     NoSuchCouncil { last: u16 },
     #[error("that council is already in generation {0}; choose a higher one")]
     GenerationUsed(u32),
-    #[error("this node could not write the new council's log; check that its disk has room")]
+    #[error(
+        "that council has split in two, and an order would end the other half's history; stop the members of the half \
+         that is to be given up, and wait a minute"
+    )]
+    Split,
+    #[error("this node could not read or write the council's log; check its disk, and that it has room")]
     Disk,
     #[error("the order has lapsed, since going on could lose saves; {0}")]
     Waiting(Outage),

@@ -20,7 +20,8 @@
 //! Round trips take up to a second, and the simulator must be able to replay a run.
 //!
 //! - **Election timeouts are staggered,** not random (`election.rs`).
-//! - **A leader steps down** if it commits nothing for 30 s, even while a majority answers its heartbeats.
+//! - **A leader steps down** if it commits nothing for 30 s, even while a majority answers its heartbeats. So does one
+//!   whose disk is far slower than theirs (`disk_lag.rs`).
 //!
 //! A voter may lie. `crate::replica` checks its signatures, and this module sees to it that no message can crash a
 //! node.
@@ -32,6 +33,7 @@
 #[cfg(any(test, feature = "hostile"))]
 mod attack;
 mod configuration;
+mod disk_lag;
 mod election;
 mod log;
 mod log_file;

@@ -37,6 +37,7 @@ pub struct CouncilMembership {
     slot: Mutex<ReplicaSlot>,
     witness: witness::WitnessState,
     is_confirmed_alone: AtomicBool,
+    has_read_files: AtomicBool,
     /// It is held by the replica that may write the council's log.
     file_lock: Arc<tokio::sync::Mutex<()>>,
     fence_lock: tokio::sync::Mutex<()>,
@@ -78,6 +79,7 @@ impl CouncilMembership {
             slot: Mutex::default(),
             witness: Default::default(),
             is_confirmed_alone: AtomicBool::default(),
+            has_read_files: AtomicBool::default(),
             file_lock: Arc::default(),
             fence_lock: Default::default(),
         })

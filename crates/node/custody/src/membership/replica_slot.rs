@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
@@ -110,10 +111,10 @@ impl CouncilMembership {
         saves.filter(|(_, saved)| saved.generation < generation).collect()
     }
 
-    /// Whether the council counts on a replica here, running or not.
+    /// Whether the council may count on a replica here, running or not.
     pub fn has_replica(&self) -> bool {
         let slot = self.slot.lock();
-        slot.id.is_some() && slot.removed.is_none()
+        (slot.id.is_some() && slot.removed.is_none()) || !self.has_read_files()
     }
 
     pub fn first_council(&self) -> FirstCouncil {
@@ -160,8 +161,13 @@ impl CouncilMembership {
         }
     }
 
-    /// Starts the replica that the disk has, if it has one.
-    pub async fn resume_replica(&self) -> io::Result<()> {
+    /// Until then it knows nothing of what it has promised, so it neither votes nor signs, and writes none of those files.
+    pub fn has_read_files(&self) -> bool {
+        self.has_read_files.load(Ordering::Relaxed)
+    }
+
+    /// Reads the fence and the witness's record, and starts the replica that the disk has, if it has one.
+    pub async fn read_files(&self) -> io::Result<()> {
         let (directory, disk) = (&self.context.directory, self.world().disk());
         if let Some(certificate) = disk.load(&fence_name(self.council), &FENCE).await? {
             directory.learn(certificate);
@@ -171,6 +177,7 @@ impl CouncilMembership {
         if let Some(state) = replica::read(disk, self.council).await? {
             self.start_replica(state).await;
         }
+        self.has_read_files.store(true, Ordering::Relaxed);
         Ok(())
     }
 
@@ -319,6 +326,9 @@ impl CouncilMembership {
 
     /// Stops a replica that is removed or of an era that has ended, and starts one that should be running.
     pub fn update_replica(self: &Arc<Self>) {
+        if !self.has_read_files() {
+            return;
+        }
         let directory = &self.context.directory;
         let (now, ballot) = (self.world().now(), directory.ballot(self.council));
         // It was confirmed by mistake and has led, and has since met the council that it forgot.

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::future::{join, join_all};
@@ -18,7 +18,6 @@ use hivemesh_trust::{Chain, Endorsement, FoundingKey, SIGNERS};
 use rand::Rng as _;
 
 use super::CouncilMembership;
-use crate::Outage;
 use crate::consensus::{Configuration, PersistentState};
 use crate::limits::{CALL_TIME, SLOW_CALL_TIME};
 use crate::outage::Lack;
@@ -26,6 +25,7 @@ use crate::state_machine::{RestartPoint, offered_from};
 use crate::wire::{AskStance, BeginEra, FetchState, Promise};
 use crate::witness::restart::LATECOMERS_AWAITED;
 use crate::witness::{Canvass, Offer, OfferedState, SignedMark};
+use crate::{Outage, RecoverError};
 
 /// After a start, a witness that knows better has this long to be found. Each member looks for its council at least every 6 s.
 const VETOES_AWAITED: Duration = Duration::from_secs(12);
@@ -41,7 +41,7 @@ const DEFERENCE: Duration = CANVASS_AHEAD.saturating_add(CANVASS_PAUSE);
 const PEERS_ASKED: usize = 32;
 /// Honest witnesses differ by a few marks, and a liar's costs one search.
 const MARKS_TRIED_MAX: usize = 8;
-/// The organiser's order lapses after this long.
+/// The organiser's order lapses after this long, unless it only awaits latecomers.
 const ORDER_TRIED_FOR: Duration = Duration::from_secs(30);
 
 impl CouncilMembership {
@@ -57,8 +57,9 @@ impl CouncilMembership {
         self.idle_for().min(joined)
     }
 
-    /// How long this candidate holds back once it could restart the council. `None` while vetoes are awaited.
-    fn delay(&self, from: &RestartPoint, canvass: &Canvass) -> Option<Duration> {
+    /// How long this candidate holds back once it could restart the council: for earlier candidates, and for an election.
+    /// `None` while vetoes are awaited.
+    fn delay(&self, from: &RestartPoint, canvass: &Canvass) -> Option<(Duration, Duration)> {
         let is_able = |peer| canvass.is_able(peer);
         if self.waited() < VETOES_AWAITED {
             return None;
@@ -73,77 +74,118 @@ impl CouncilMembership {
         // An earlier candidate may be sure. If only that one waited, both could offer at once and split the promises.
         let may_be_sure = !deference.is_zero() || self.replica().is_some_and(|replica| replica.is_sure());
         let may_elect = may_be_sure && from.has_most_voters(is_able);
-        Some(deference + if may_elect { ELECTION_AWAITED } else { Duration::ZERO })
+        Some((deference, if may_elect { ELECTION_AWAITED } else { Duration::ZERO }))
+    }
+
+    /// For how much longer any restart waits for absent witnesses, who may know better than old disks.
+    fn latecomers_awaited_for(
+        &self,
+        from: Option<&RestartPoint>,
+        canvass: &Canvass,
+        quorum_since: Option<Instant>,
+    ) -> Duration {
+        // Members that keep restarting must not begin the wait again and again.
+        let has_awaited = quorum_since.is_some_and(|since| self.world().since(since) >= LATECOMERS_AWAITED);
+        from.filter(|_| !has_awaited)
+            .map_or(Duration::ZERO, |from| canvass.latecomers_awaited_for(&from.electorate))
     }
 
     /// Runs for as long as the node does.
     pub async fn keep_restarting(self: Arc<Self>) {
-        let (mut point, mut ready_since, mut quorum_since) = (None, None, None);
+        let (mut point, mut ready_since, mut quorum_since, mut turn_since) = (None, None, None, None);
         loop {
             self.world().sleep(CANVASS_PAUSE).await;
+            if !self.has_read_files() && self.read_files().await.is_err() {
+                continue;
+            }
+            self.probe_disk();
             if !self.is_standing() {
                 (point, ready_since, self.leader.lock().own_outage) = (None, None, None);
-                quorum_since = None;
+                (quorum_since, turn_since) = (None, None);
                 continue;
             }
             let began = self.world().now();
             let canvass = self.canvass(&mut point).await;
             let (outage, voters) = self.assess(point.as_ref(), &canvass, None);
             self.leader.lock().own_outage = Some(outage);
-            let awaited_for = point
-                .as_ref()
-                .map_or(Duration::ZERO, |point| canvass.latecomers_awaited_for(&point.electorate));
-            // Members that keep restarting must not begin the wait again and again.
             quorum_since = voters.as_ref().and(quorum_since.or(Some(self.world().now())));
-            let has_awaited =
-                quorum_since.is_some_and(|since| self.world().since(since) >= LATECOMERS_AWAITED);
-            if !awaited_for.is_zero() && !has_awaited {
-                // The canvass that counts begins when the wait is over, and not a whole canvass later.
-                if awaited_for < 2 * (CANVASS_AHEAD + CANVASS_PAUSE) {
-                    self.world().sleep_until(began + awaited_for.saturating_sub(CANVASS_PAUSE / 2)).await;
-                }
-                ready_since = None;
-                continue;
-            }
+            let awaited_for = self.latecomers_awaited_for(point.as_ref(), &canvass, quorum_since);
             let is_willing = |peer| canvass.0.get(&peer).is_some_and(|stance| stance.is_willing);
             let ready = point.as_ref().zip(voters).filter(|(from, _)| {
                 from.electorate
                     .lack_to_restart(|peer| is_willing(peer) && canvass.accepts(peer, &from.offered))
                     == 0
             });
-            let Some(((from, voters), delay)) =
+            let Some(((from, voters), (deference, election))) =
                 ready.and_then(|ready| self.delay(ready.0, &canvass).map(|delay| (ready, delay)))
             else {
-                ready_since = None;
+                (ready_since, turn_since) = (None, None);
                 continue;
             };
-            if self.world().since(*ready_since.get_or_insert(self.world().now())) < delay {
+            // Raft has its chance while latecomers are awaited. The candidates' turns begin afterwards, or all would offer at once.
+            let ready = *ready_since.get_or_insert(self.world().now());
+            if !awaited_for.is_zero() {
+                // The canvass that counts begins when the wait is over, and not a whole canvass later.
+                if awaited_for < 2 * (CANVASS_AHEAD + CANVASS_PAUSE) {
+                    self.world().sleep_until(began + awaited_for.saturating_sub(CANVASS_PAUSE / 2)).await;
+                }
+                turn_since = None;
+                continue;
+            }
+            if self.world().since(*turn_since.get_or_insert(self.world().now())) < deference
+                || self.world().since(ready) < deference + election
+            {
                 continue;
             }
             self.leader.lock().offered = Some(self.world().now());
             self.restart(from, &canvass, voters, from.chain().clone()).await;
-            (point, ready_since) = (None, None);
+            (point, ready_since, turn_since) = (None, None, None);
         }
     }
 
-    /// The same on the organiser's order, which stands in for the signers and begins a new generation. It needs the same promises.
-    pub async fn restart_by_order(self: &Arc<Self>, key: &FoundingKey) -> Result<(), Outage> {
-        let (context, mut point) = (&self.context, None);
+    /// The same on the organiser's order, which stands in for the signers and begins a new generation. It needs the same promises,
+    /// and waits as long for vetoes and for latecomers.
+    pub async fn restart_by_order(self: &Arc<Self>, key: &FoundingKey) -> Result<(), RecoverError> {
+        let (context, mut point, mut quorum_since) = (&self.context, None, None);
         let chain = key.found(self.council, context.layout.councils(), context.id());
         self.world().sleep(VETOES_AWAITED.saturating_sub(context.uptime())).await;
-        let deadline = self.world().now() + ORDER_TRIED_FOR;
+        let mut deadline = self.world().now() + ORDER_TRIED_FOR;
         loop {
             let canvass = self.canvass(&mut point).await;
+            self.check_order(key)?;
             let (outage, voters) = self.assess(point.as_ref(), &canvass, Some(key.generation()));
-            if let Some((from, voters)) = point.as_ref().zip(voters)
-                && self.restart(from, &canvass, voters, chain.clone()).await.is_some()
-            {
-                return Ok(());
+            quorum_since = quorum_since.or(voters.as_ref().map(|_| self.world().now()));
+            if let Some((from, voters)) = point.as_ref().zip(voters) {
+                if !self.latecomers_awaited_for(Some(from), &canvass, quorum_since).is_zero() {
+                    deadline = self.world().now() + ORDER_TRIED_FOR;
+                } else if self.restart(from, &canvass, voters, chain.clone()).await.is_some() {
+                    return Ok(());
+                }
             }
             if self.world().now() >= deadline {
-                return Err(outage);
+                return Err(RecoverError::Waiting(outage));
             }
             self.world().sleep(CANVASS_PAUSE).await;
+        }
+    }
+
+    /// The newest generation that this node has heard of. Only its chain may be known, if it has no leader.
+    pub fn generation(&self) -> u32 {
+        let (council, directory) = (self.council, &self.context.directory);
+        let of_chain = directory.with_chain(council, |chain| chain.scope.generation);
+        of_chain.max(self.replica().map(|replica| replica.generation)).unwrap_or(0)
+    }
+
+    /// A new generation outranks all others, so it must be new, and must not end a history that it doesn't go on from.
+    pub fn check_order(&self, key: &FoundingKey) -> Result<(), RecoverError> {
+        if !self.has_read_files() {
+            Err(RecoverError::Disk)
+        } else if self.context.directory.rival(self.council).is_some() {
+            Err(RecoverError::Split)
+        } else if key.generation() <= self.generation() {
+            Err(RecoverError::GenerationUsed(self.generation()))
+        } else {
+            Ok(())
         }
     }
 

@@ -67,7 +67,8 @@ impl CouncilMembership {
     pub async fn sign_mark(self: &Arc<Self>, Witness { signed, chain, .. }: Witness) -> Option<Signature> {
         let Self { council, context, witness, .. } = &**self;
         let generation = signed.mark.place.generation;
-        (generation >= context.directory.generation(*council)
+        (self.has_read_files()
+            && generation >= context.directory.generation(*council)
             && context.directory.is_marked(*council, &signed, chain.as_ref())
             && witness.record.lock().sign(&signed))
         .then_some(())?;
@@ -81,7 +82,7 @@ impl CouncilMembership {
     /// makes it keep more.
     pub fn hear_of_confirmed(self: &Arc<Self>, mark: EraPlace) {
         let record = &mut *self.witness.record.lock();
-        if record.unaudited.len() < ERAS_HEARD_OF_MAX && record.remember(mark) {
+        if self.has_read_files() && record.unaudited.len() < ERAS_HEARD_OF_MAX && record.remember(mark) {
             let membership = self.clone();
             self.world().spawn(async move { _ = membership.sync_record().await });
         }
@@ -119,7 +120,7 @@ impl CouncilMembership {
             // Nobody gives way to a candidate that has had its turn.
             is_standing: self.is_standing()
                 && offered.is_none_or(|when| self.world().since(when) >= TURN_ENDS_AFTER),
-            life: self.context.store.is_writable().then_some(self.context.life),
+            life: (self.has_read_files() && self.context.store.is_writable()).then_some(self.context.life),
         }
     }
 
@@ -138,6 +139,7 @@ impl CouncilMembership {
                 && self.is_willing(candidate)
         };
         (may_ask
+            && self.has_read_files()
             && chain.scope == self.context.layout.scope(council, generation)
             && offer.from.generation >= directory.generation(council))
         .then_some(())?;
@@ -191,6 +193,19 @@ impl CouncilMembership {
             }
         });
         is_synced.await.ok()
+    }
+
+    /// While the disk is failing, the record is written again and again. So a node that could not promise never passes for one
+    /// that could, merely because nothing has been asked of its disk for a while.
+    pub(super) fn probe_disk(self: &Arc<Self>) {
+        if !self.context.store.is_writable()
+            && self.is_led()
+            && let Ok(mut file) = self.witness.file.try_lock()
+        {
+            *file = Default::default();
+            let membership = self.clone();
+            self.world().spawn(async move { _ = membership.sync_record().await });
+        }
     }
 
     async fn write_record(&self) -> io::Result<()> {

@@ -29,8 +29,9 @@ use crate::wire::{FirstCouncil, Search};
 
 /// Commands gather for this long, so that a voter syncs its disk at most twice a second.
 const ENTRY_TICKS: u64 = 2;
-/// Room to resume all of a council's parts at once, twice over. More commands are refused, and their senders ask
-/// again.
+/// A search resumes at most this many parts in one entry.
+const RESUMED_AT_ONCE_MAX: usize = 640;
+/// Room for those, twice over. More commands are refused, and their senders ask again.
 const ENTRY_BYTES_MAX: usize = 512 << 10;
 /// The calls that may wait for one council to commit. It is more than the net lets in, or readers could keep out saves.
 const WAITERS_MAX: usize = HANDLERS_MAX + 2 * MEMBERS_MAX;
@@ -347,23 +348,36 @@ impl Replica {
         }
         let mut results = SearchResults::default();
         answers.into_iter().for_each(|(member, inventory)| results.add(member, inventory));
-        self.with(|state| {
-            let (leader_state, (_, council_state)) = (state.leader_state.as_mut()?, state.raft.state()?);
-            // A holder may have come back meanwhile.
-            let still = leader_state.scheduler.parts_to_search(council_state);
-            let time_as_leader = leader_state.scheduler.time_as_leader();
-            let parts_to_search = parts_to_search.iter().filter(|sought| still.contains(sought));
-            let is_from_a_member = |voucher: &Voucher| voucher.is_from_a_member(&self.directory.net);
-            let ordered = leader_state.snapshots.orders.rollback_number();
-            let commands = parts_to_search.flat_map(|sought @ (part, record)| {
-                let resume = results.resume(sought, council_state, ordered, is_from_a_member);
-                let given_up = record.saved_version().filter(|_| record.given_up && resume.is_some());
-                resume.into_iter().chain(given_up.map(|save| Command::KeepGivenUp { part: *part, save }))
-            });
-            let findings = results.findings(council_state, self.directory.net.id());
-            drop(leader_state.submit(findings.into_iter().chain(commands).collect()));
-            leader_state.next_search = Some(time_as_leader + SEARCH_EVERY);
-            Some(())
+        let mut submitted: Option<oneshot::Receiver<()>> = None;
+        for parts in parts_to_search.chunks(RESUMED_AT_ONCE_MAX) {
+            if let Some(confirmed) = submitted {
+                confirmed.await.unwrap_or_default();
+            }
+            submitted = self.with(|state| self.resume_found(state, &results, parts)).flatten();
+        }
+        self.with_leader_state(leader_certificate.term, |leader_state| {
+            leader_state.next_search = Some(leader_state.scheduler.time_as_leader() + SEARCH_EVERY);
         });
+    }
+
+    fn resume_found(
+        &self,
+        state: &mut ReplicaState,
+        results: &SearchResults,
+        parts_to_search: &[(PartId, PartRecord)],
+    ) -> Option<oneshot::Receiver<()>> {
+        let (leader_state, (_, council_state)) = (state.leader_state.as_mut()?, state.raft.state()?);
+        // A holder may have come back meanwhile.
+        let still = leader_state.scheduler.parts_to_search(council_state);
+        let parts_to_search = parts_to_search.iter().filter(|sought| still.contains(sought));
+        let is_from_a_member = |voucher: &Voucher| voucher.is_from_a_member(&self.directory.net);
+        let ordered = leader_state.snapshots.orders.rollback_number();
+        let commands = parts_to_search.flat_map(|sought @ (part, record)| {
+            let resume = results.resume(sought, council_state, ordered, is_from_a_member);
+            let given_up = record.saved_version().filter(|_| record.given_up && resume.is_some());
+            resume.into_iter().chain(given_up.map(|save| Command::KeepGivenUp { part: *part, save }))
+        });
+        let findings = results.findings(council_state, self.directory.net.id());
+        Some(leader_state.submit(findings.into_iter().chain(commands).collect()))
     }
 }

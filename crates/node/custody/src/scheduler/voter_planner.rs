@@ -22,7 +22,7 @@ const VOTERS_SAFE_MIN: usize = 4;
 const SPARE_LEARNERS: usize = 3;
 /// How long a council keeps an absent voter that nobody can replace. It is a guess at a reboot.
 const VOTER_AWAITED: Duration = Duration::from_secs(45);
-/// The same, if it would be left with fewer than `VOTERS_SAFE_MIN`. A guess.
+/// After this long it goes even if it still answers, and fewer than `VOTERS_SAFE_MIN` are left. A guess.
 const VOTER_GIVEN_UP: Duration = Duration::from_secs(120);
 /// From this many voters up, absent ones that nobody can replace are removed only in pairs. Eight need the same
 /// majority as nine, so removing one would only give up its vote.
@@ -258,6 +258,10 @@ impl VoterPlanner {
             let floor = match members.live(peer) {
                 Some(report) if report.leaving => VOTERS_MIN,
                 _ if away >= VOTER_GIVEN_UP => VOTERS_SAFE_MIN - 1,
+                // Three of four can't spare another, and the two that would be left are too few to restart.
+                _ if members.is_dead(peer) && !replaceable && groups.present.len() == VOTERS_SAFE_MIN - 1 => {
+                    VOTERS_SAFE_MIN - 1
+                }
                 _ if replaceable || !members.is_dead(peer) || away < VOTER_AWAITED => self.voters_wanted,
                 _ => VOTERS_SAFE_MIN,
             };

@@ -9,20 +9,20 @@ use super::members::MemberTable;
 use super::placement::lottery_number;
 use crate::limits::COPIES_MIN;
 use crate::witness::WitnessList;
-use crate::witness::list::{WITNESSES_MAX, WITNESSES_MIN, majority};
+use crate::witness::list::{WITNESSES_MAX, WITNESSES_MIN, majority, restart_quorum};
 
-/// While its members are only away, a list keeps three quarters of the most that it has had, within these bounds. One that
-/// shrank with the swarm each evening would need the very last to go. From ten, a restart can spare three. With eighteen a club of
+/// While its members are only away, a list keeps up to three quarters of the most that it has had, within these bounds. One that
+/// shrank with the swarm each evening would need the very last to go. From eight, a restart can spare two. With eighteen a club of
 /// 24 wakes by its 17th member, and a swarm of 40 still saves with a quarter of them (journal/witnesses.md).
-const FLOOR_MIN: usize = 10;
+const FLOOR_MIN: usize = 8;
 const FLOOR_MAX: usize = 18;
+/// A list that has had this many is long. A short one follows its members down, however fast they go.
+const LONG_FROM: usize = 10;
 /// A witness that is away for this long, while the others go on saving, is dropped even below the floor. A guess at more than
 /// the last members stay up after the rest.
 const FLOOR_KEPT_FOR: Duration = Duration::from_secs(6 * 3600);
-/// A shorter list drops a witness after a reboot's time, as the council does a voter, down to four...
+/// A guess at a reboot. After that a long list no longer counts on a witness, and a short one drops it.
 const WITNESS_AWAITED: Duration = Duration::from_secs(45);
-/// ...and after this long down to the three that a save needs.
-const WITNESS_GIVEN_UP: Duration = Duration::from_secs(120);
 
 /// The list that the next step should lead to, if there should be one.
 pub fn plan(list: &WitnessList, members: &MemberTable, voters: &[PeerId], salt: u32) -> Option<Vec<PeerId>> {
@@ -35,9 +35,10 @@ pub fn plan(list: &WitnessList, members: &MemberTable, voters: &[PeerId], salt: 
     let (mut wanted, mut absent): (Vec<_>, Vec<_>) = staying.into_iter().partition(|&peer| can_sign(peer));
 
     let newcomers = members.available().map(|(peer, _)| peer);
-    let mut newcomers: Vec<_> = newcomers.filter(|&peer| can_sign(peer) && !wanted.contains(&peer)).collect();
-    newcomers.sort_by_key(|&peer| lottery_number(peer, salt));
-    wanted.extend(newcomers.into_iter().take(WITNESSES_MAX - wanted.len()));
+    wanted.extend(Vec::from_iter(newcomers.filter(|&peer| can_sign(peer) && !wanted.contains(&peer))));
+    // Those who came together may go together, so every place is drawn by lot, and not only the free ones.
+    wanted.sort_by_cached_key(|&peer| lottery_number(peer, salt));
+    wanted.truncate(WITNESSES_MAX);
     if list.is_empty() && wanted.len() < COPIES_MIN {
         return None;
     }
@@ -51,12 +52,18 @@ pub fn plan(list: &WitnessList, members: &MemberTable, voters: &[PeerId], salt: 
         wanted.extend(leaving.into_iter().take(count));
     }
 
+    // Whoever can save must also be able to restart. Only a long list counts on those who have just gone, so that it stops
+    // when its swarm goes to bed.
+    let has_just_gone = |&&peer: &&PeerId| members.is_dead(peer) && members.silence(peer) < WITNESS_AWAITED;
+    let is_long = list.most() >= LONG_FROM && running >= majority(FLOOR_MIN);
+    let counted_on = running + absent.iter().filter(|peer| is_long && has_just_gone(peer)).count();
     absent.sort_by_key(|&peer| members.silence(peer));
     for peer in absent {
-        let floor = floor(list.most(), members.silence(peer));
+        let length = wanted.len() + 1;
         // Eight need the same majority as nine, so to drop one would only give up its signature.
-        let is_free = [6, 8].contains(&wanted.len());
-        if (wanted.len() < floor || is_free) && majority(wanted.len() + 1) <= running {
+        let is_wanted = length <= floor(list.most(), members.silence(peer)) || [7, 9].contains(&length);
+        let can_restart = restart_quorum(length) <= counted_on.max(COPIES_MIN);
+        if is_wanted && can_restart && majority(length) <= running {
             wanted.push(peer);
         }
     }
@@ -81,10 +88,6 @@ pub fn is_safe_to_begin(
 /// A witness that has been `away` for so long stays on a list that would otherwise be shorter than this. An even length needs
 /// no more promises than the odd one below it.
 fn floor(most: usize, away: Duration) -> usize {
-    let kept_for = if most >= FLOOR_MIN { FLOOR_KEPT_FOR } else { WITNESS_AWAITED };
-    match away {
-        _ if away < kept_for => (most * 3 / 4).next_multiple_of(2).clamp(FLOOR_MIN, FLOOR_MAX),
-        _ if away < WITNESS_GIVEN_UP => COPIES_MIN + 1,
-        _ => COPIES_MIN,
-    }
+    let kept_for = if most >= LONG_FROM { FLOOR_KEPT_FOR } else { WITNESS_AWAITED };
+    if away < kept_for { (most * 3 / 4).next_multiple_of(2).clamp(FLOOR_MIN, FLOOR_MAX) } else { COPIES_MIN }
 }

@@ -385,7 +385,7 @@ fn a_single_forgotten_save_that_turns_up_is_kept_and_reported() {
     });
 }
 
-async fn black_out(swarm: &mut Swarm) {
+pub async fn black_out(swarm: &mut Swarm) {
     let everyone = swarm.up();
     swarm.kill(&everyone);
     for node in everyone {

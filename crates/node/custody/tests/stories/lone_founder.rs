@@ -356,6 +356,11 @@ fn two_histories_after_a_mistaken_confirmation_are_reported_and_never_merged() {
             swarm.wait(120).await;
             let leaders = swarm.leaders();
             assert!(leaders.len() == 2 && leaders.iter().all(|one| swarm.has_trouble(one.0, "split in two")));
+            for &(node, _) in &leaders {
+                let split = Err(hivemesh_custody::RecoverError::Split);
+                assert_eq!(swarm.recover(node, &swarm.organiser, 1).await, split);
+                assert_eq!(swarm.give_up_council(node, 1).await, split);
+            }
             assert_eq!((saves_at(&swarm, 1).await, saves_at(&swarm, half[1]).await), (saves.clone(), others));
 
             swarm.kill(&half);

@@ -1,6 +1,10 @@
 //! Nothing counts until a majority of the witnesses has signed for it, and a council restarts only on their promises. The
 //! checker fails a story if a part begins from anything but its last save.
 
+mod disks;
+mod dwindling;
+mod orders;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hivemesh_custody::{Lack, Outage, PartHost, RecoverError};
@@ -111,7 +115,7 @@ async fn go_to_bed(swarm: &Swarm) -> (Vec<usize>, Vec<usize>) {
 
 #[test]
 fn a_swarm_that_goes_to_bed_one_by_one_keeps_eighteen_witnesses_and_wakes_without_the_last_two() {
-    for seed in 604..606 {
+    for seed in 604..607 {
         run(seed, async |bed| {
             let mut swarm = Swarm::training(bed, 24, 26).await;
             let (order, listed) = go_to_bed(&swarm).await;
@@ -274,10 +278,9 @@ fn a_leader_whose_term_has_ended_confirms_no_heir() {
     (612..615).for_each(|seed| an_heir_asks_a_leader_that_has_been_replaced(seed, 1));
 }
 
-/// The list keeps its floor of ten. Six of those can confirm a mark, but a restart needs seven.
+/// On a list of ten, six could confirm a mark, but a restart would need seven.
 #[test]
-#[should_panic(expected = "until there is a leader")]
-fn known_bug_six_members_that_are_left_of_eleven_restart_after_a_blackout() {
+fn six_members_that_are_left_of_eleven_restart_after_a_blackout() {
     run(615, async |bed| {
         let mut swarm = Swarm::training(bed, 11, 13).await;
         let leader = swarm.voters()[0];

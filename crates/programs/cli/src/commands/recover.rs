@@ -58,16 +58,30 @@ fn local_node(folder: &OrganiserFolder, target: &Target) -> Result<Control> {
 
 /// Returns what the council lacks, if the order has lapsed.
 fn try_to_recover(control: &Control, folder: &OrganiserFolder, council: u16) -> Result<Option<Outage>> {
-    let key = next_key(control, folder, council)?;
-    let outage: Option<Outage> = control.post("recover", &key)?;
+    let mut key = next_key(control, folder, council)?;
+    let outage: Option<Outage> = match control.post("recover", &key) {
+        // A node learns a stopped council's generation only by canvassing it, and the folder may be a backup.
+        Err(_) if generation(control, council).is_ok_and(|used| used >= key.generation()) => {
+            key = next_key(control, folder, council)?;
+            control.post("recover", &key)?
+        }
+        answer => answer?,
+    };
     if outage.is_none() {
-        println!("Council {council} goes on in generation {}, with every save.", key.generation());
+        println!(
+            "Council {council} goes on in generation {}, from the last saves that its witnesses know of.",
+            key.generation()
+        );
     }
     Ok(outage)
 }
 
 /// The node refuses if the council answers.
+fn generation(control: &Control, council: u16) -> Result<u32> {
+    control.get(&format!("generation/{council}"))
+}
+
 fn next_key(control: &Control, folder: &OrganiserFolder, council: u16) -> Result<FoundingKey> {
-    let generation = folder.next_generation(control.get(&format!("generation/{council}"))?)?;
+    let generation = folder.next_generation(generation(control, council)?)?;
     Ok(FoundingKey::recovery(folder.organiser()?.identity(), council, generation))
 }

@@ -11,6 +11,7 @@ use std::mem;
 use hivemesh_ids::PeerId;
 use raft::{Config, RawNode, SnapshotStatus, StateRole};
 
+use super::disk_lag::DiskLag;
 use super::election::{
     ELECTION_STAGGER_TICKS, ELECTION_TICKS, HEARTBEAT_TICKS, LEADER_SILENT_TICKS, Tally, Turnout,
     election_timeout_ticks,
@@ -52,6 +53,7 @@ pub struct RaftNode<M: StateMachine> {
     /// On the leader: its commit index, and for how many ticks later entries have waited without it moving.
     stalled: (u64, usize),
     unsure_ticks: usize,
+    disk_lag: DiskLag,
     /// For each write that is under way: the number of its `Ready`, and the messages that may be sent only once it is
     /// durable.
     unpersisted: VecDeque<(u64, Vec<RaftMessage>)>,
@@ -104,6 +106,7 @@ impl<M: StateMachine> RaftNode<M> {
             probation: Probation::default(),
             stalled: (0, 0),
             unsure_ticks: 0,
+            disk_lag: DiskLag::default(),
             unpersisted: [(0, Vec::new())].into(),
             output: Output { writes: vec![rewrite], ..Output::default() },
         };
@@ -283,7 +286,9 @@ impl<M: StateMachine> RaftNode<M> {
             && committed < raft.raft_log.last_index();
         self.stalled = (committed, if is_stalled { self.stalled.1 + 1 } else { 0 });
         self.unsure_ticks = if is_unsure { self.unsure_ticks + 1 } else { 0 };
-        if self.stalled.1 >= COMMIT_TICKS_MAX || self.unsure_ticks >= UNSURE_TICKS_MAX {
+        let lags = self.leader_term.is_some()
+            && self.disk_lag.tick(raft.raft_log.last_index(), committed, raft.raft_log.persisted);
+        if self.stalled.1 >= COMMIT_TICKS_MAX || self.unsure_ticks >= UNSURE_TICKS_MAX || lags {
             raft.become_follower(raft.term, raft::INVALID_ID);
             self.process_ready();
         }

@@ -31,6 +31,7 @@ impl<M: StateMachine> RaftNode<M> {
         let leads = (self.raw_node.raft.state == StateRole::Leader).then_some(self.raw_node.raft.term);
         if leads != self.leader_term {
             (self.leader_term, self.probation) = (leads, Probation::default());
+            self.disk_lag = Default::default();
             if leads.is_some() {
                 let first_of_term = self.raw_node.raft.raft_log.last_index();
                 self.probation.on_response(self.id(), self.life, self.log_trust(), first_of_term);

@@ -1,0 +1,55 @@
+//! One member's troubled disk must not stop its council.
+
+use hivemesh_ids::PartId;
+use hivemesh_testbed::run;
+
+use crate::swarm::{Swarm, seconds};
+
+#[test]
+fn a_leader_whose_disk_hangs_or_is_far_slower_than_the_others_is_replaced() {
+    for sync_s in [13, 3600] {
+        run(665, async |bed| {
+            let swarm = Swarm::training(bed, 7, 12).await;
+            let (leader, (part, owner)) = (swarm.voters()[0], swarm.ordinary_part());
+            swarm.machine(leader).disk().set_fsync(seconds(sync_s));
+            let is_replaced = |swarm: &Swarm| matches!(swarm.leaders()[..], [(one, _)] if one != leader);
+            swarm.until("another leads", 25, is_replaced).await;
+            let before = swarm.saved(part);
+            swarm.until("it is saved again", 60, |swarm| swarm.saved(part) > before).await;
+            let read = swarm.machine(owner).run(swarm.life(owner).archive.saved(part)).await.unwrap();
+            assert!(read.unwrap().map(|saved| saved.version) > before);
+        });
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_is_as_slow_as_the_others_stays() {
+    run(666, async |bed| {
+        let swarm = Swarm::training(bed, 7, 12).await;
+        let (leader, before) = (swarm.voters()[0], swarm.saved(PartId(0)));
+        (0..7).for_each(|node| swarm.machine(node).disk().set_fsync(seconds(2)));
+        for _ in 0..300 {
+            swarm.wait(1).await;
+            assert_eq!(swarm.voters()[0], leader);
+        }
+        assert!(swarm.saved(PartId(0)) > before);
+    });
+}
+
+/// Three witnesses must all promise, so the council restarts only once that one has read its record.
+#[test]
+fn a_member_that_cannot_read_its_councils_files_as_it_starts_promises_nothing_until_it_can() {
+    run(667, async |bed| {
+        let mut swarm = Swarm::training(bed, 3, 8).await;
+        swarm.kill(&[0, 1, 2]);
+        swarm.machine(2).disk().set_failing_reads(true);
+        for node in 0..3 {
+            swarm.restart(node).await;
+        }
+        swarm.wait(90).await;
+        assert!(swarm.leaders().is_empty() && swarm.has_trouble(2, "files of council 0"));
+        swarm.machine(2).disk().set_failing_reads(false);
+        swarm.save_all(120).await;
+        assert_eq!(swarm.losses(), 0);
+    });
+}

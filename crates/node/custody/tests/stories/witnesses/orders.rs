@@ -1,0 +1,73 @@
+//! The organiser's orders follow the rules of any other restart.
+
+use futures::future::join;
+use hivemesh_custody::RecoverError;
+use hivemesh_testbed::run;
+use hivemesh_trust::FoundingKey;
+
+use crate::stale::{copy_disks, go_back, last_saves};
+use crate::swarm::Swarm;
+
+/// Four of nine miss some saves. After a blackout three of the others have old disks, and two are 45 s late.
+#[test]
+fn an_order_to_recover_waits_for_latecomers_as_any_restart_does() {
+    run(668, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        let voters = swarm.voters();
+        let disks = copy_disks(&swarm, &voters[2..]);
+        swarm.kill(&voters[5..]);
+        swarm.wait(35).await;
+        swarm.kill(&voters[..5]);
+        let is_held = |&(part, _): &_| swarm.holders(part).iter().any(|holder| voters[..2].contains(holder));
+        let saves = Vec::from_iter(swarm.parts().zip(last_saves(&swarm)).filter(is_held));
+        go_back(&mut swarm, &disks).await;
+
+        let (machine, custody) = (swarm.machine(voters[2]).clone(), swarm.life(voters[2]).custody.clone());
+        let order = machine.run(custody.recover(FoundingKey::recovery(&swarm.organiser, 0, 1)));
+        let come_late = async {
+            swarm.wait(45).await;
+            assert!(swarm.leaders().is_empty(), "it has not waited");
+            swarm.restart(voters[0]).await;
+            swarm.restart(voters[1]).await;
+        };
+        assert_eq!(join(order, come_late).await.0, Some(Ok(())));
+        swarm.save_all(120).await;
+        assert!(!saves.is_empty());
+        for (part, save) in saves {
+            assert!(swarm.history(part).descends(swarm.saved(part), save.unwrap()), "{part:?}");
+        }
+    });
+}
+
+#[test]
+fn a_node_that_never_met_a_stopped_councils_leader_does_not_use_its_generation_again() {
+    run(669, async |bed| {
+        let mut swarm = Swarm::training(bed, 6, 12).await;
+        swarm.recover(0, &swarm.organiser, 1).await.unwrap();
+        swarm.settle(90).await;
+        swarm.kill(&[0, 1, 2]);
+        swarm.wait(60).await;
+        swarm.grow(1).await;
+        assert_eq!(swarm.recover(6, &swarm.organiser, 1).await, Err(RecoverError::GenerationUsed(1)));
+        assert_eq!(swarm.life(6).custody.generation(0), 1);
+    });
+}
+
+#[test]
+fn the_census_of_a_council_of_4096_parts_ends() {
+    run(670, async |bed| {
+        let mut swarm = Swarm::new(bed, 4096);
+        swarm.config.checkpoint_bytes = (200, 200);
+        swarm.grow(4).await;
+        swarm.settle(120).await;
+        swarm.train(true);
+        swarm.wait(1).await;
+        swarm.train(false);
+        let are_saved = |swarm: &Swarm| swarm.parts().all(|part| swarm.saved(part).is_some());
+        swarm.until("all are saved", 120, are_saved).await;
+        swarm.give_up_council(1, 1).await.unwrap();
+        let go_on =
+            |swarm: &Swarm| swarm.served().values().filter(|one| one.0.generation == 1).count() == 4096;
+        swarm.until("all go on", 120, go_on).await;
+    });
+}
