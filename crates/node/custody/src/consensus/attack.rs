@@ -26,6 +26,7 @@ impl<M: StateMachine> RaftNode<M> {
             to,
             life: 0,
             log_trust: LogTrust::Sure,
+            admissions: Default::default(),
             term,
             body,
         })
@@ -50,6 +51,14 @@ impl<M: StateMachine> RaftNode<M> {
         let basis = self.base().map(|(_, base)| base.basis.clone()).unwrap_or_default();
         let base = Base { state: AppliedState { configuration, machine }, basis };
         let body = MessageBody::InstallSnapshot { at, state: encode(&base).into() };
-        RaftMessage { from: self.id(), to, life: 0, log_trust: LogTrust::Sure, term, body }
+        RaftMessage {
+            from: self.id(),
+            to,
+            life: 0,
+            log_trust: LogTrust::Sure,
+            admissions: Default::default(),
+            term,
+            body,
+        }
     }
 }

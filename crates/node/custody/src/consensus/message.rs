@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log_file::Base;
 use super::quorum::LogTrust;
-use super::{ReplicaId, StateMachine};
+use super::{Admissions, ReplicaId, StateMachine};
 use crate::codec::decode;
 
 /// The bound on terms and indexes. It is far more than a council will reach, and far from overflow.
@@ -25,6 +25,7 @@ pub struct RaftMessage {
     /// The sender's incarnation number. It is drawn anew each time that its replica is loaded from disk.
     pub(super) life: u64,
     pub log_trust: LogTrust,
+    pub(super) admissions: Admissions,
     pub(super) term: u64,
     pub(super) body: MessageBody,
 }

@@ -15,6 +15,7 @@
 //!   that asked, and nobody grants the same vote twice.
 //! - **Probation** (`probation.rs`). The leader counts a restarted voter's acknowledgements only once it and a quorum
 //!   have an entry that was appended after the restart.
+//! - **Only a replica's last life counts** (`admissions.rs`), even if an earlier one still runs on another computer.
 //! - **A log begins at its last confirmed state** (`log.rs`), and that is the only Raft snapshot that is ever sent.
 //!
 //! Round trips take up to a second, and the simulator must be able to replay a run.
@@ -30,6 +31,7 @@
 //!   library sees them.
 //! - **One message raises the term by a bounded amount,** and the state machine may veto a change of configuration.
 
+mod admissions;
 #[cfg(any(test, feature = "hostile"))]
 mod attack;
 mod configuration;
@@ -49,6 +51,7 @@ use hivemesh_ids::PeerId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use admissions::Admissions;
 pub use configuration::{ConfChange, Configuration, ReplicaId, Role, era_of, era_start};
 pub use log_file::{AppliedState, Base, DiskWrite, LogTail, PersistentState, frame, take_frame};
 pub use message::{LogId, RaftMessage, StateDigest};

@@ -52,6 +52,11 @@ impl Probation {
         restarted
     }
 
+    /// A life of the replica that no longer counts has answered.
+    pub fn doubt(&mut self, replica: ReplicaId) {
+        self.0.entry(replica).and_modify(|follower| follower.knows = false);
+    }
+
     pub fn acknowledge(&mut self, replica: ReplicaId, index: u64) {
         if let Some(follower) = self.0.get_mut(&replica) {
             follower.acknowledged = follower.acknowledged.max(index);
@@ -85,6 +90,16 @@ impl Probation {
             }
         }
         has_ended_any
+    }
+
+    /// Whether this life of the replica is the last that has answered.
+    pub fn has_met(&self, replica: ReplicaId, life: u64) -> bool {
+        self.0.get(&replica).is_some_and(|follower| follower.life == life)
+    }
+
+    /// Whether the replica knows that it is sure, and has acknowledged that entry.
+    pub fn is_sure_of(&self, replica: ReplicaId, index: u64) -> bool {
+        self.0.get(&replica).is_some_and(|follower| follower.knows && follower.has(index))
     }
 
     pub fn is_sure(&self, replica: ReplicaId) -> bool {

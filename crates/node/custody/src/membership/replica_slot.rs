@@ -14,7 +14,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::CouncilMembership;
 use crate::checkpoint::Label;
-use crate::consensus::{PersistentState, ReplicaId, era_of};
+use crate::consensus::{Admissions, PersistentState, ReplicaId, era_of};
 use crate::limits::SEEK_EVERY_MIN;
 use crate::replica::{self, Replica, RunningReplica};
 use crate::state_machine::CouncilState;
@@ -50,9 +50,9 @@ pub struct ReplicaSlot {
     /// removed, since a node that has no trace of a replica counts as one that lost its disk.
     id: Option<GenerationAndId>,
     running: Option<RunningReplica>,
-    /// The log of a replica that stopped because it could not write, and whether it was sure of that. The next goes on from
+    /// The log of a replica that stopped because it could not write, and its admissions if it was sure. The next goes on from
     /// this and not from the disk, so a full disk doesn't count as a restart.
-    unwritten: Option<(PersistentState<CouncilState>, bool)>,
+    unwritten: Option<(PersistentState<CouncilState>, Option<Admissions>)>,
     /// The last era of which this life was one of the first voters, and since when.
     pub(super) joined: Option<(Ballot, Instant)>,
     /// When this node first heard that the council had removed that replica.
@@ -363,7 +363,7 @@ impl CouncilMembership {
         }
         // Otherwise a replica stops by itself only when it can't write its log.
         if let Some(stopped) = slot.running.take_if(|running| running.replica.has_stopped()) {
-            slot.unwritten = Some((stopped.replica.log(), stopped.replica.is_sure()));
+            slot.unwritten = Some((stopped.replica.log(), stopped.replica.admissions()));
             self.context.store.note_failure();
             slot.next_attempt = Some(now + REPLICA_RETRY);
         }
@@ -382,15 +382,15 @@ impl CouncilMembership {
         let slot = &mut *self.slot.lock();
         if slot.id == Some(id) {
             let is_discarded = std::mem::take(&mut slot.is_discarded);
-            let is_its = |(state, _): &(PersistentState<_>, bool)| {
+            let is_its = |(state, _): &(PersistentState<_>, _)| {
                 (state.generation, state.replica) == id && !is_discarded
             };
             let known =
-                slot.unwritten.take().filter(is_its).or(on_disk.map(|state| (state, false)).filter(is_its));
-            let (state, is_sure) = known.unwrap_or_else(|| (PersistentState::blank(id.0, id.1), false));
+                slot.unwritten.take().filter(is_its).or(on_disk.map(|state| (state, None)).filter(is_its));
+            let (state, admissions) = known.unwrap_or_else(|| (PersistentState::blank(id.0, id.1), None));
             let running = slot.running.insert(self.run_replica(state, file_lock));
-            if is_sure {
-                running.replica.note_remembered();
+            if let Some(admissions) = admissions {
+                running.replica.inherit(admissions);
             }
         }
     }

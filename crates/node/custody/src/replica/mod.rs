@@ -65,7 +65,8 @@ use tokio::sync::Notify;
 use crate::ReplicaStatus;
 use crate::config::Layout;
 use crate::consensus::{
-    Configuration, DiskWrite, LogTrust, Output, PersistentState, RaftMessage, RaftNode, ReplicaId, era_of,
+    Admissions, Configuration, DiskWrite, LogTrust, Output, PersistentState, RaftMessage, RaftNode,
+    ReplicaId, era_of,
 };
 use crate::directory::Directory;
 use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK};
@@ -302,6 +303,15 @@ impl Replica {
 
     pub fn note_remembered(&self) {
         self.state.lock().raft.note_remembered();
+    }
+
+    /// `None` unless it is sure.
+    pub fn admissions(&self) -> Option<Admissions> {
+        self.state.lock().raft.admissions()
+    }
+
+    pub fn inherit(&self, admissions: Admissions) {
+        self.state.lock().raft.inherit(admissions);
     }
 
     pub fn has_stopped(&self) -> bool {

@@ -233,7 +233,7 @@ fn a_member_cannot_pose_as_a_leader_or_a_voter() {
 
         // From a real replica and from an unknown one: "I lead term 99", to every replica that there might be.
         for (from, to) in [2, 99].into_iter().flat_map(|from| (1..=9).map(move |to| (from, to))) {
-            let message = decode(&[from, to, 0, 0, 99, 3, 0, 0]).unwrap();
+            let message = decode(&[from, to, 0, 0, 0, 0, 0, 99, 3, 0, 0]).unwrap();
             call(
                 &swarm,
                 villain,

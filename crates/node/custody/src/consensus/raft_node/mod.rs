@@ -21,8 +21,8 @@ use super::message::MessageBody;
 use super::probation::Probation;
 use super::quorum::LogTrust;
 use super::{
-    AppliedState, Base, ConfChange, Configuration, DiskWrite, LogId, PersistentState, RaftMessage, ReplicaId,
-    StateMachine, era_of,
+    Admissions, AppliedState, Base, ConfChange, Configuration, DiskWrite, LogId, PersistentState,
+    RaftMessage, ReplicaId, StateMachine, era_of,
 };
 use crate::codec::encode;
 use crate::limits::REPLICAS_MAX;
@@ -45,6 +45,9 @@ pub struct RaftNode<M: StateMachine> {
     /// its answer can name that life.
     last_sender_life: u64,
     sure: bool,
+    admissions: Admissions,
+    /// On the leader: the first entry of its term, or the first since it last changed the admissions.
+    admissions_index: u64,
     tally: Tally,
     turnout: Turnout,
     /// The term that this replica leads, if it does.
@@ -100,6 +103,8 @@ impl<M: StateMachine> RaftNode<M> {
             life,
             last_sender_life: 0,
             sure: false,
+            admissions: Admissions::default(),
+            admissions_index: 0,
             tally: Tally::default(),
             turnout: Turnout::default(),
             leader_term: None,
@@ -119,10 +124,20 @@ impl<M: StateMachine> RaftNode<M> {
         self.raw_node.store().persistent_state()
     }
 
-    /// For a replica that has forgotten no vote and no entry: its log is new, or is the [`Self::log`] of one that was sure. It
+    /// For a replica that has forgotten no vote and no entry: its log is new. It
     /// promises nothing more until that has been written.
     pub fn note_remembered(&mut self) {
         self.sure = true;
+    }
+
+    /// What a replica that is sure remembers besides its log.
+    pub fn admissions(&self) -> Option<Admissions> {
+        self.sure.then(|| self.admissions.clone())
+    }
+
+    /// For one that goes on from the [`Self::log`] and the [`Self::admissions`] of another.
+    pub fn inherit(&mut self, admissions: Admissions) {
+        (self.sure, self.admissions) = (true, admissions);
     }
 
     pub fn id(&self) -> ReplicaId {

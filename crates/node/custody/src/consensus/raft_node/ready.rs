@@ -34,6 +34,7 @@ impl<M: StateMachine> RaftNode<M> {
             self.disk_lag = Default::default();
             if leads.is_some() {
                 let first_of_term = self.raw_node.raft.raft_log.last_index();
+                self.admissions_index = first_of_term;
                 self.probation.on_response(self.id(), self.life, self.log_trust(), first_of_term);
             }
         }
@@ -108,11 +109,18 @@ impl<M: StateMachine> RaftNode<M> {
                 MessageBody::RequestVoteResponse { asked_by, .. } => *asked_by = self.last_sender_life,
                 _ => {}
             }
+            let must_tell =
+                self.leader_term.is_some() && !self.probation.is_sure_of(to, self.admissions_index);
             Some(RaftMessage {
                 from: self.id(),
                 to,
                 life: self.life,
                 log_trust: self.log_trust(),
+                admissions: if must_tell {
+                    self.admissions.clone()
+                } else {
+                    self.admissions.abridged_for(to)
+                },
                 term,
                 body,
             })

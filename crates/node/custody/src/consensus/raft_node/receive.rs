@@ -8,7 +8,7 @@ use crate::codec::decode;
 use crate::consensus::log_file::{AppliedState, Base};
 use crate::consensus::message::{CampaignType, MessageBody};
 use crate::consensus::quorum::LogTrust;
-use crate::consensus::{RaftMessage, ReplicaId, StateMachine, era_of};
+use crate::consensus::{Admissions, RaftMessage, ReplicaId, StateMachine, era_of};
 
 /// A replica whose disk is this many writes behind drops messages.
 const WRITES_PENDING_MAX: usize = 256;
@@ -35,7 +35,12 @@ impl<M: StateMachine> RaftNode<M> {
     }
 
     fn filter_and_step(&mut self, message: RaftMessage) {
-        let RaftMessage { from, life, log_trust, term, body, .. } = message;
+        let is_from_leader = message.is_from_leader();
+        let RaftMessage { from, life, log_trust, admissions, term, body, .. } = message;
+        if is_from_leader && (self.term()..=self.term() + TERM_LEAP_MAX).contains(&term) {
+            self.learn_admissions(&admissions, term);
+        }
+        let (claimed, log_trust) = (log_trust, self.admissions.trust(from, &admissions, log_trust));
         let raft = &self.raw_node.raft;
         match body {
             _ if self.state().is_some() && term.saturating_sub(raft.term) > TERM_LEAP_MAX => {
@@ -48,7 +53,12 @@ impl<M: StateMachine> RaftNode<M> {
             | MessageBody::HeartbeatResponse
                 if self.leader_term == Some(term) =>
             {
-                self.on_follower_response(from, life, log_trust, body);
+                if log_trust == claimed {
+                    self.on_follower_response(from, life, log_trust, body);
+                } else {
+                    // It has been replaced. It is sent the admissions again, and then answers as a new life.
+                    self.probation.doubt(from);
+                }
             }
             MessageBody::RequestVoteResponse { granted: true, asked_by, .. } if asked_by != self.life => {}
             MessageBody::RequestVoteResponse { pre_vote, granted: true, .. } => {
@@ -61,7 +71,10 @@ impl<M: StateMachine> RaftNode<M> {
             // `raft-rs` may campaign only when all of its log is on disk.
             MessageBody::TimeoutNow if !self.sure || !self.unpersisted.is_empty() => {}
             MessageBody::Heartbeat { commit, trusted_life } => {
-                self.sure |= term >= raft.term && trusted_life == Some(self.life);
+                if !self.sure && term >= raft.term && trusted_life == Some(self.life) {
+                    self.admissions.end_own(raft.id, &admissions);
+                    self.sure = !self.admissions.has_replaced(raft.id, &self.admissions);
+                }
                 // Until this replica is sure, the leader's commit index may rest on what an earlier life
                 // acknowledged, so it is ignored.
                 let commit = if self.sure { commit.min(raft.raft_log.last_index()) } else { 0 };
@@ -77,6 +90,16 @@ impl<M: StateMachine> RaftNode<M> {
                 }
             }
             body => self.step(from, term, body),
+        }
+    }
+
+    /// A life that learns that it has been replaced goes on as a new one, so that no word meant for the old can make it sure.
+    fn learn_admissions(&mut self, told: &Admissions, term: u64) {
+        self.admissions.learn(told, term);
+        self.admissions
+            .forget_removed(self.raw_node.store().state.as_ref().map(|state| &state.configuration));
+        if self.sure && self.admissions.has_replaced(self.id(), &self.admissions) {
+            (self.sure, self.life) = (false, self.life.wrapping_add(1));
         }
     }
 
@@ -115,6 +138,10 @@ impl<M: StateMachine> RaftNode<M> {
     ) {
         let (term, last_index) = (self.raw_node.raft.term, self.raw_node.raft.raft_log.last_index());
         let Some(progress) = self.raw_node.raft.mut_prs().get_mut(replica) else { return };
+        if log_trust == LogTrust::Unsure && !self.probation.has_met(replica, life) {
+            self.admissions.begin(replica, term);
+            self.admissions_index = last_index + 1;
+        }
         if self.probation.on_response(replica, life, log_trust, last_index + 1) {
             progress.matched = 0;
             progress.become_probe();
@@ -149,6 +176,7 @@ impl<M: StateMachine> RaftNode<M> {
             return;
         };
         let own = self.id();
+        self.admissions.forget_removed(Some(configuration));
         self.probation.acknowledge(own, self.raw_node.raft.raft_log.persisted);
         if !self.probation.review(configuration) {
             return;

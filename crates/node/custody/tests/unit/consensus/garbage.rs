@@ -65,7 +65,15 @@ fn body() -> impl Strategy<Value = MessageBody> {
 fn message() -> impl Strategy<Value = RaftMessage> {
     let log_trust = prop_oneof![Just(LogTrust::Sure), Just(LogTrust::Unsure)];
     (0..6u64, 1..3u64, 0..2u64, log_trust, prop_oneof![3 => 2..4u64, 1 => number()], body()).prop_map(
-        |(from, to, life, log_trust, term, body)| RaftMessage { from, to, life, log_trust, term, body },
+        |(from, to, life, log_trust, term, body)| RaftMessage {
+            from,
+            to,
+            life,
+            log_trust,
+            admissions: Default::default(),
+            term,
+            body,
+        },
     )
 }
 

@@ -4,6 +4,7 @@ mod forgetting;
 mod garbage;
 mod lying_leader;
 mod model_check;
+mod two_lives;
 
 use hivemesh_ids::PeerId;
 use hivemesh_world::Rng;
