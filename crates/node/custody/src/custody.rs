@@ -255,6 +255,7 @@ impl Custody {
             copies_held,
             disk_bytes,
             unreadable: store.unreadable(),
+            unconfirmed: store.unconfirmed(),
             imports_held: context.imports().len(),
             unsaved_age_s: unsaved_since.map_or(0.0, |since| world.since(since).as_secs_f64()),
             awaits_confirmation: self.awaits_confirmation(),

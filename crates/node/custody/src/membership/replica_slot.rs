@@ -17,6 +17,7 @@ use crate::checkpoint::Label;
 use crate::consensus::{Admissions, PersistentState, ReplicaId, era_of};
 use crate::limits::SEEK_EVERY_MIN;
 use crate::replica::{self, Replica, RunningReplica};
+use crate::snapshots::Change;
 use crate::state_machine::CouncilState;
 use crate::wire::{CheckReplica, FirstCouncil, RaftCall, RaftCallReply};
 use crate::witness::Ballot;
@@ -192,16 +193,17 @@ impl CouncilMembership {
             layout.parts_of(council),
         );
         // The organiser's own node is believed about the losses that were being reported.
-        let logged = self
-            .own_log()
-            .await
-            .and_then(|log| log.replay(log.end()))
-            .into_iter()
-            .flat_map(|old| old.machine.records);
+        let old = self.own_log().await.and_then(|log| Some(log.replay(log.end())?.machine));
+        let logged = old.iter().flat_map(|old| &old.records);
         for part in
-            logged.filter(|(_, record)| record.has_lost).map(|(part, _)| part).chain(self.notices().lost)
+            logged.filter(|(_, record)| record.has_lost).map(|(&part, _)| part).chain(self.notices().lost)
         {
             state.records.entry(part).and_modify(|record| record.has_lost = true);
+        }
+        // No holder has the manifest of a snapshot that is still open, as all are that an earlier release took.
+        let open = old.iter().flat_map(|old| old.catalog.open());
+        for entry in open.filter(|entry| entry.parts() >= layout.parts_of(council).count()) {
+            state.catalog.apply_seconded(Change::Inherit(entry.manifest.clone()), 0, &mut state.records);
         }
         // A later generation finds the imports in its census, unless they have been saved since.
         if key.generation() == 0 {
