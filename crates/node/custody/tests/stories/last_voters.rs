@@ -47,6 +47,16 @@ fn the_last_two_voters_leave_within_seconds_and_are_told_to_keep_their_folders()
 }
 
 #[test]
+#[should_panic(expected = "until one leads")]
+fn known_bug_the_last_member_that_has_run_all_along_goes_on_with_newcomers() {
+    run(273, async |bed| {
+        let mut swarm = shrunk(bed, TO_THE_FOUNDER).await;
+        swarm.grow(3).await;
+        swarm.until("one leads", 120, |swarm| !swarm.leaders().is_empty()).await;
+    });
+}
+
+#[test]
 fn the_last_member_says_whom_it_waits_for_and_goes_on_with_the_other_voter_or_the_order() {
     for is_ordered in [false, true] {
         run(273, async |bed| {

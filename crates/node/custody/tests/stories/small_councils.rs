@@ -22,14 +22,25 @@ pub async fn assert_waits_for(swarm: &Swarm, words: &str) {
 }
 
 /// Two of the four may have old disks, and have made a save with the fifth.
+async fn four_of_five_after_a_blackout(bed: Testbed) -> Swarm {
+    let mut swarm = Swarm::training(bed, 5, 12).await;
+    swarm.kill(&swarm.up());
+    for node in 1..5 {
+        swarm.restart(node).await;
+    }
+    swarm
+}
+
 #[test]
-fn five_members_wait_for_the_fifth_after_a_blackout() {
+#[should_panic(expected = "until every part is saved again")]
+fn known_bug_five_members_can_spare_one_after_a_blackout() {
+    run(251, async |bed| _ = four_of_five_after_a_blackout(bed).await.save_all(180).await);
+}
+
+#[test]
+fn four_of_five_say_whom_they_wait_for_and_lose_nothing() {
     run(251, async |bed| {
-        let mut swarm = Swarm::training(bed, 5, 12).await;
-        swarm.kill(&swarm.up());
-        for node in 1..5 {
-            swarm.restart(node).await;
-        }
+        let mut swarm = four_of_five_after_a_blackout(bed).await;
         assert_waits_for(&swarm, "1 more must return").await;
         swarm.restart(0).await;
         swarm.save_all(120).await;

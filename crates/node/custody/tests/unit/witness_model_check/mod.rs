@@ -1,8 +1,9 @@
 //! An exhaustive check that no restart passes over a confirmed state, on the product's own lists, quorums and records.
 //!
 //! Within an era the log is taken to be one line, which is what Raft gives among voters that have not forgotten. It leaves out
-//! Raft itself, a leader that shows followers different entries, the veto, the organiser's orders, and progress.
+//! Raft itself, a leader that shows followers different entries, and progress. `beyond.rs` has vetoes, latecomers and one key in two places.
 
+mod beyond;
 mod model;
 mod rules;
 

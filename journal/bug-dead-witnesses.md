@@ -1,0 +1,34 @@
+# Councils drifted into lists that could save but not restart
+
+**Found by** the tester of councils and saves, and a reading of the project's records, at the start of the round.
+
+**How it showed.** Each case ended only with `order give-up --all`.
+
+| case | test in `stories/witnesses/`, which failed before |
+| --- | --- |
+| One of three members came back with a new key twice, a minute apart. | `the_third_of_three_members_may_come_back_with_a_new_key_again_and_again` |
+| Five of ten went for good, 25 s apart. | `saving_goes_on_when_most_members_go_for_good_one_at_a_time` |
+| Six of ten were saving, and then restarted. | `six_members_that_are_left_of_eleven_restart_after_a_blackout`, `ten_members_that_are_left_of_24_restart_after_a_blackout` |
+| One of five had a full disk before a blackout. | `a_member_with_a_full_disk_blocks_no_restart` |
+
+**Cause.** The planner kept the absent for as long as the others were a majority, but a restart needs up to two more. A member with a full disk answers polls, so its time never ran out.
+
+**Fix.** One rule replaces two timers: an absent witness stays only while those who run could restart without it. A list that has had ten also counts on those who went in the last 45 s,
+which keeps [the floor](witnesses.md#the-floor) for a swarm that goes to bed quickly. The lowest floor is eight, and not ten. Three voters drop a dead fourth at once.
+A node whose disk fails keeps rewriting its record, or it would pass for sound 15 s later and be listed again.
+
+**Cost.** A swarm that goes to bed slowly looks just like one whose members go for good. It now saves to the end, and in the morning needs its last three or so, where any eleven of eighteen did.
+Four members with one away are a list of three after 8 s, and not after 120 s, and three allow for one old disk and not two.
+
+## One quorum for saves and restarts
+
+This was judged on paper. For any two quorums to share three witnesses, a save would need 3 of 3, 4 of 4, 4 of 5 and 6 of 9. A list changes only by a quorum of itself.
+So one death among three or four members, or two at once among five, would stop a run for good. That is worse than the wait that it ends.
+
+## What is left
+
+- Four of five can't restart after a blackout. If three can confirm, those may be the absent one and two whose disks have gone back, and the four see nothing amiss.
+  No rule has all three of: two deaths at once, two old disks, and a restart by four. `known_bug_five_members_can_spare_one_after_a_blackout`.
+- The last member can't go on with newcomers: `known_bug_the_last_member_that_has_run_all_along_goes_on_with_newcomers`. No fix was tried.
+- Leaders that die five seconds apart drop nobody. No fix was tried.
+- The wait for an election now runs within the minute for latecomers, and not after it. That was not enough for either of the two expected failures that this minute causes.
