@@ -38,6 +38,8 @@ mod marking;
 mod neglect;
 mod polling;
 mod receipt_check;
+#[allow(dead_code)]
+mod reclaim;
 mod reconfiguration;
 mod requests;
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Owner, retired};
 use crate::checkpoint::{Copies, Digest};
 use crate::snapshots::Change;
-use crate::wire::{Discard, GiveUp, SaveBatch};
+use crate::wire::{Discard, GiveUp, Reclaim, SaveBatch};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
@@ -85,6 +85,11 @@ pub enum Command {
     ChangeWitnesses {
         revision: u64,
         to: Vec<PeerId>,
+    },
+    /// On the organiser's order, parts go on from these copies, which they had abandoned. Their last saves are abandoned in turn.
+    Reclaim {
+        order: Reclaim,
+        found: Vec<(PartId, Copies)>,
     },
 }
 

@@ -14,7 +14,7 @@ use crate::consensus::{AppliedState, Base, Configuration, LogId, PersistentState
 use crate::witness::{Basis, Electorate, EraPlace, Offer, OfferedState, Place, SignedMark};
 
 /// More epochs than a part can have used in a forgotten while: one a minute for six weeks.
-const EPOCH_LEAP_MIN: u32 = 1 << 16;
+pub(super) const EPOCH_LEAP_MIN: u32 = 1 << 16;
 /// Up to this many are added at random, so that two eras that start from the same old disks differ too. A generation has room
 /// for about 3,500 leaps.
 const EPOCH_LEAP_SPREAD: u32 = 1 << 20;

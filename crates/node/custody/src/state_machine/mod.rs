@@ -7,6 +7,7 @@ mod authority;
 pub mod catalog;
 mod command;
 mod era;
+mod reclaim;
 mod record;
 mod retired;
 mod running_time;
@@ -346,6 +347,11 @@ impl CouncilState {
                 {
                     (record.lineage, record.has_lost) = (record.lineage.without(save, resumed), true);
                 }
+            }
+            Command::Reclaim { order, found } => {
+                effects.extend(
+                    found.into_iter().filter_map(|(part, copies)| self.reclaim(&order, part, copies)),
+                );
             }
             Command::Discard(order) => {
                 for (part, since) in order.branches {

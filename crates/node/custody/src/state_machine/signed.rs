@@ -48,6 +48,10 @@ impl Command {
         match self {
             Self::GiveUp { order, .. } => order.generation == scope.generation && order.is_from(organiser),
             Self::Discard(order) => order.is_from(organiser),
+            Self::Reclaim { order, found } => {
+                order.is_from(organiser)
+                    && found.iter().all(|(_, copies)| copies.label.rollback <= orders.rollback_number())
+            }
             // The record takes its number from the label, and no order could outrank one that was made up.
             Self::Resume { from: Some(copies), .. } => copies.label.rollback <= orders.rollback_number(),
             Self::Snapshots(Change::RollBack { number, snapshot, to, .. }) => {

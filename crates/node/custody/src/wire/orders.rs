@@ -59,3 +59,25 @@ impl Discard {
         verify(organiser, Self::DOMAIN, &encode(&self.branches), &self.signature)
     }
 }
+
+/// Organiser to leader: these parts are to go back to the saves that they went on without. Like [`Discard`], it names where each
+/// present branch begins, so it takes effect once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reclaim {
+    pub council: u16,
+    pub branches: Vec<(PartId, Version)>,
+    signature: Signature,
+}
+
+#[allow(dead_code)]
+impl Reclaim {
+    const DOMAIN: &str = "hivemesh reclaim";
+
+    pub fn sign(organiser: &Identity, council: u16, branches: Vec<(PartId, Version)>) -> Self {
+        Self { council, signature: organiser.sign(Self::DOMAIN, &encode(&branches)), branches }
+    }
+
+    pub fn is_from(&self, organiser: PeerId) -> bool {
+        verify(organiser, Self::DOMAIN, &encode(&self.branches), &self.signature)
+    }
+}
