@@ -48,27 +48,42 @@ fn a_reply_does_not_wait_for_its_hosts_own_round() {
     });
 }
 
-/// Calls the hosts in turn with 5 KB each way, which takes about half of the node's link. Returns how many calls failed.
-async fn keep_calling(bed: &Testbed, node: &Node, hosts: &[Node], seconds: usize) -> usize {
-    let calls = hosts.iter().cycle().take(110 * seconds).zip(0..).map(async |(host, turn)| {
-        bed.sleep(s(1.0) * turn / 110).await;
+/// Calls the hosts in turn with 5 KB each way, of which 150 a second take 60% of the node's link.
+/// Returns how many calls failed.
+async fn keep_calling(bed: &Testbed, node: &Node, hosts: &[Node], per_s: u32, seconds: usize) -> usize {
+    let calls = hosts.iter().cycle().take(per_s as usize * seconds).zip(0..).map(async |(host, turn)| {
+        bed.sleep(s(1.0) * turn / per_s).await;
         node.echo::<CALL>(host, 5000, 5000, DEADLINE).await
     });
     join_all(calls).await.iter().filter(|outcome| outcome.is_err()).count()
 }
 
-#[test]
-fn transfers_that_begin_together_do_not_overflow_a_downlink_that_is_busy_with_calls() {
+fn begin_transfers_among_calls(per_s: u32) {
     run(1, |bed| async move {
         let (node, peers) = star(&bed, 3, 0.0).await;
         let saves = async {
             bed.sleep(s(15.0)).await;
             join_all(peers.iter().map(|peer| peer.echo::<BULK>(&node, 600_000, 0, s(10.0)))).await
         };
-        let (failed, saves) = join(keep_calling(&bed, &node, &peers, 22), saves).await;
+        let (failed, saves) = join(keep_calling(&bed, &node, &peers, per_s, 22), saves).await;
         assert!(saves.iter().all(Result::is_ok));
-        assert_eq!((failed, node.machine.take_dropped_bytes()[1]), (0, ("downlink", 0)));
+        assert_eq!(
+            (failed, node.machine.take_dropped_bytes()[1]),
+            (0, ("downlink", 0)),
+            "the downlink overflows"
+        );
     });
+}
+
+#[test]
+fn transfers_that_begin_together_do_not_overflow_a_downlink_that_is_busy_with_calls() {
+    begin_transfers_among_calls(110);
+}
+
+#[test]
+#[should_panic(expected = "the downlink overflows")]
+fn known_bug_transfers_do_not_overflow_a_downlink_of_which_calls_take_three_fifths() {
+    begin_transfers_among_calls(150);
 }
 
 #[test]
@@ -77,13 +92,13 @@ fn on_a_busy_link_short_calls_get_parity_only_if_the_path_loses_many_packets() {
         run(1, |bed| async move {
             let (node, peers) = star(&bed, 3, loss).await;
             let parity = || node.net.world().meter().readings().counter("overhead_bytes", "parity");
-            keep_calling(&bed, &node, &peers, 10).await;
+            keep_calling(&bed, &node, &peers, 150, 10).await;
             let before = parity();
-            keep_calling(&bed, &node, &peers, 10).await;
+            keep_calling(&bed, &node, &peers, 150, 10).await;
             (parity() - before) / 1240
         })
     });
-    assert!(clean < 110 && lossy > 880, "{clean} and {lossy} of 1,100 calls had parity");
+    assert!(clean < 150 && lossy > 1200, "{clean} and {lossy} of 1,500 calls had parity");
 }
 
 #[test]

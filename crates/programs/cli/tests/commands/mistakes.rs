@@ -129,3 +129,22 @@ fn an_edit_of_the_run_file_after_the_founding_is_pointed_out() {
     fs::write(workspace.path("run/run.toml"), run.replace("rate = 1.0", "rate = 0.5")).unwrap();
     assert!(workspace.join("founder", "--key run").log().contains("and is ignored"));
 }
+
+/// The system lists arguments before the program can hide them. See `journal/bug-other-users.md`.
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "the invite was in the list of processes")]
+fn known_bug_an_invite_that_is_given_as_an_argument_is_never_public() {
+    let workspace = Workspace::new();
+    workspace.init("--invite-only");
+    let invite = workspace.run("invite --key run");
+    for _ in 0..200 {
+        let mut command = workspace.command(&format!("join {invite} --version")).spawn().unwrap();
+        let mut was_public = false;
+        while command.try_wait().unwrap().is_none() {
+            let arguments = fs::read_to_string(format!("/proc/{}/cmdline", command.id()));
+            was_public |= arguments.is_ok_and(|arguments| arguments.contains(invite.trim()));
+        }
+        assert!(!was_public, "the invite was in the list of processes");
+    }
+}

@@ -71,10 +71,11 @@ fn an_export_of_a_run_at_rest_ends_though_every_attempt_is_cut_off() {
     assert!(ends_within_ten_brief_attempts(0));
 }
 
-/// It could end only with parts that are not the last saves. See `journal/bug-exports.md`.
+/// Each attempt fetches again every part that has been saved since. See `journal/bug-exports.md`.
 #[test]
-fn an_export_of_a_swarm_that_trains_does_not_end_on_outdated_parts_while_every_attempt_is_cut_off() {
-    assert!(!ends_within_ten_brief_attempts(1));
+#[should_panic(expected = "it never ends")]
+fn known_bug_an_export_of_a_swarm_that_trains_ends_though_every_attempt_is_cut_off() {
+    assert!(ends_within_ten_brief_attempts(1), "it never ends");
 }
 
 #[test]
