@@ -307,3 +307,23 @@ fn known_bug_snapshots_go_on_beside_an_old_best_on_disks_with_room_for_two() {
     assert!(snapshots_go_on_beside_an_old_best(3));
     assert!(snapshots_go_on_beside_an_old_best(2), "no new snapshot is completed");
 }
+
+/// It keeps the copies that it has until they expire, though the others have room for them.
+#[test]
+#[should_panic(expected = "it stays over its limit")]
+fn known_bug_a_holder_of_snapshots_comes_down_to_a_lowered_disk_limit() {
+    run(641, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 8).await;
+        for _ in 0..3 {
+            swarm.take_snapshot().await;
+            swarm.save_all(30).await;
+        }
+        swarm.rest().await;
+        let bytes = |node: usize| 2000 * swarm.machine(node).disk().names("snapshot-").len() as u64;
+        let holder = swarm.up().into_iter().max_by_key(|&node| bytes(node)).unwrap();
+        let limit = bytes(holder) / 2;
+        swarm.life(holder).custody.set_disk_limit(Some(limit));
+        swarm.wait(1200).await;
+        assert!(bytes(holder) <= limit, "it stays over its limit: {} bytes of {limit}", bytes(holder));
+    });
+}

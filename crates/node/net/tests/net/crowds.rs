@@ -33,3 +33,34 @@ fn reached(count: usize, mbps: f64) -> usize {
 fn known_bug_a_newcomer_on_a_fast_link_reaches_four_thousand_hosts_that_it_calls_at_once() {
     assert_eq!(reached(4000, 50.0), 4000, "hosts were not reached");
 }
+
+/// How many of `count` trainers a host is connected to, once each has called it twice, 20 s apart.
+fn trainers_kept(count: usize) -> usize {
+    run(1, async |bed| {
+        let (host, trainers) = (Node::new(&bed), nodes(&bed, count));
+        host.machine.set_mbps(50.0, 50.0);
+        let train = async |(index, trainer): (u32, &Node)| {
+            bed.sleep(s(20.0) * index / count as u32).await;
+            trainer.learn(&host);
+            trainer.net.warm(host.net.id());
+            for pause in [s(20.0), s(0.0)] {
+                while trainer.call(&host).await.is_err() {
+                    assert!(bed.now() < s(120.0), "a trainer never gets through");
+                    bed.sleep(s(0.1)).await;
+                }
+                bed.sleep(pause).await;
+            }
+        };
+        join_all((0..).zip(&trainers).map(train)).await;
+        trainers.iter().filter(|trainer| host.net.is_connected(trainer.net.id())).count()
+    })
+}
+
+/// Beyond its bound it drops the longest idle connection, which is the next to be needed.
+/// See `journal/four-thousand-members.md`.
+#[test]
+#[should_panic(expected = "trainers push each other out")]
+fn known_bug_a_host_stays_connected_to_five_thousand_trainers() {
+    assert_eq!(trainers_kept(4000), 4000);
+    assert_eq!(trainers_kept(5000), 5000, "trainers push each other out");
+}

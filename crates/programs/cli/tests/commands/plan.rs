@@ -88,3 +88,18 @@ fn init_warns_only_of_a_corpus_that_would_be_read_many_times() {
     assert_eq!(warning(3), "");
     assert!(warning(50).contains("would read text 50 times"));
 }
+
+/// See `journal/the-whole-loom-again.md`.
+#[test]
+#[should_panic(expected = "the forecast is too high")]
+fn known_bug_the_forecast_is_within_a_quarter_of_the_whole_looms_real_rate() {
+    let plan =
+        Workspace::new().json("plan --volunteers 200 --tokens 20B --preset loom --cores 3 --memory-mb 6000");
+    let rate = |line: &str| line.split_once(" tokens/s")?.0.rsplit(' ').next()?.parse::<u32>().ok();
+    let progress = include_str!("../../../../../docs/results/whole-loom-rc3-1601.txt");
+    let mut rates = Vec::from_iter(progress.lines().filter_map(rate));
+    rates.sort();
+    let median = f64::from(rates[rates.len() / 2]);
+    let forecast = plan["useful_tokens_per_s"].as_f64().unwrap();
+    assert!(forecast < 1.25 * median, "the forecast is too high: {forecast} tokens/s, and not {median}");
+}

@@ -460,3 +460,23 @@ fn nothing_is_judged_on_a_hostile_nodes_word() {
         assert_eq!([15.0, 25.0].map(|from| violations(from, lies.clone())), [0, 1]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the late join is excused")]
+fn known_bug_an_owners_slow_link_or_processor_excuses_no_late_join() {
+    let missed = History::trained().join(50.0, 60.0, "failed");
+    missed.breaks("join");
+    let violations = ["link", "cpu"].map(|kind| {
+        missed.clone().fault(30.0, &["a"], kind).but("until", 100).verdict().promises.join.violations
+    });
+    assert_eq!(violations, [1, 1], "the late join is excused");
+}
+
+/// `give-up --all` is recorded as an order for each part. It may cost only the saves that no running member has.
+#[test]
+#[should_panic(expected = "the loss is excused")]
+fn known_bug_a_give_up_excuses_no_loss_of_a_save_whose_holders_all_run() {
+    let ordered = History::saved_once().with(json!({"ev": "order", "t": 50.0, "kind": "give_up"}));
+    let verdict = ordered.own(60.0, "d", None, (2, 0)).verdict();
+    assert_eq!(verdict.promises.saved.violations, 1, "the loss is excused");
+}

@@ -81,3 +81,28 @@ fn trainers_rest_while_their_council_has_long_been_unable_to_save() {
         swarm.recovers().await;
     });
 }
+
+/// It asks one peer at a time, and every other time the lender that it has. See `journal/outside-check-of-rc3.md`.
+#[test]
+#[should_panic(expected = "it looks for lenders for over a minute")]
+fn known_bug_a_restarted_trainer_soon_finds_two_of_the_few_members_that_have_an_absent_shard() {
+    crate::harness::play(&["swarm.nodes=40", "swarm.train_share=0.1"], async |swarm| {
+        let mut trainers = swarm.nodes();
+        trainers.retain(|&host| swarm.plan().member(host).trains());
+        assert_eq!(trainers.len(), 4);
+        let mut holders = swarm.record().setup().spec.shard_parts().map(|part| swarm.holders_of(part));
+        let away = holders.find(|holders| !holders.iter().any(|host| trainers.contains(host))).unwrap();
+        swarm.kill(&away, DiskLeft::Own);
+        swarm.wait(60).await;
+        let steps = || Some(swarm.node(trainers[0])?.status().train?.steps);
+        let mut waits_s = Vec::new();
+        for _ in 0..5 {
+            swarm.kill(&trainers[..1], DiskLeft::Own);
+            swarm.restart(&trainers[..1]);
+            let began = swarm.bed().now();
+            swarm.until("it trains", 1200, || steps() > Some(0)).await;
+            waits_s.push((swarm.bed().now() - began).as_secs());
+        }
+        assert!(waits_s.iter().all(|&s| s < 60), "it looks for lenders for over a minute: {waits_s:?} s");
+    });
+}

@@ -234,3 +234,32 @@ fn a_crowd_that_comes_during_a_blackout_gets_in() {
     let faults = events(&outcome.record, "fault");
     assert_eq!(faults.iter().filter(in_the_blackout).filter(|line| line["kind"] == "up").count(), 3);
 }
+
+/// A part answers nobody from when it is told to go back until its new epoch is confirmed.
+/// See `journal/outside-check-of-witnesses.md`.
+#[test]
+#[should_panic(expected = "joins are late during a rollback")]
+fn known_bug_newcomers_reach_every_expert_during_a_rollback() {
+    crate::harness::play(&["traffic.join_probe_every_s=30", "links.rtt_ms=[900, 1000]"], async |swarm| {
+        let missed_by_newcomers = async || {
+            let missed = async |after_s| {
+                swarm.wait(after_s).await;
+                let reached = swarm.parts_that_a_newcomer_reaches(swarm.bystander(&[]), async {}).await;
+                swarm.experts().len() - reached.len()
+            };
+            futures::future::join_all((0..20).map(missed)).await.into_iter().sum::<usize>()
+        };
+        let ((probe, guest), organiser) = (swarm.organiser_probe(), swarm.organiser());
+        let snapshot = swarm.machine(probe).run(guest.take_snapshot(organiser)).await.unwrap().unwrap().id;
+        assert_eq!(missed_by_newcomers().await, 0);
+        let mut missed = [0; 3];
+        for missed in &mut missed {
+            swarm.recovers().await;
+            let rollback = swarm.machine(probe).run(guest.roll_back(organiser, snapshot, false));
+            let (outcome, count) = futures::future::join(rollback, missed_by_newcomers()).await;
+            outcome.unwrap().unwrap();
+            *missed = count;
+        }
+        assert_eq!(missed, [0; 3], "joins are late during a rollback");
+    });
+}

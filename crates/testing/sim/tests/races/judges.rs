@@ -265,3 +265,16 @@ fn known_bug_the_organiser_gives_no_council_to_a_liar() {
         assert_ne!(swarm.leader(0).unwrap().0, liar, "the liar founds the council");
     });
 }
+
+/// A part with no running holder is scored at its initial weights. See `journal/last-checks-of-rc3.md`.
+#[test]
+#[should_panic(expected = "the saved model seems to have lost its learning")]
+fn known_bug_a_power_cut_puts_no_false_point_on_the_curve_of_the_saved_loss() {
+    let cut = "faults=[{ at_s = 130, kind = 'power_loss', select = { share = 1.0 }, restart_after_s = 20, disk = 'own' }]";
+    let outcome =
+        Simulation { scenario: scenario(&["train_s=200", cut]), text: small_text(), drawn: None }.run();
+    assert!(outcome.report.verdict.losses.is_empty());
+    let curve = outcome.report.figures.unwrap().saved_bpb;
+    let never_jumps = curve.windows(2).all(|pair| pair[1].1 < pair[0].1 + 0.25);
+    assert!(never_jumps, "the saved model seems to have lost its learning: {curve:?}");
+}

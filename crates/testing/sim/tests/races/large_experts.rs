@@ -134,3 +134,26 @@ fn a_large_expert_shrinks_while_steps_compute_it_from_an_old_save() {
         swarm.judge_export(&small_text().held_out, &trainers).await.unwrap();
     });
 }
+
+/// Only its save tells its answers from noise. See `journal/bug-large-experts.md`.
+#[test]
+#[should_panic(expected = "a step goes without the expert")]
+fn known_bug_no_step_goes_without_a_large_expert_whose_save_is_slow_to_come() {
+    play(&SETS, async |swarm| {
+        let host = stop_with_a_large_expert(swarm).await[0];
+        let exported = swarm.judge_export(&small_text().held_out, &[]).await.unwrap();
+        let set_read_s = |seconds| {
+            let time = std::time::Duration::from_secs(seconds);
+            swarm.nodes().into_iter().for_each(|host| swarm.machine(host).disk().set_read_time(time));
+        };
+        set_read_s(20);
+        let step = swarm.machine(host).run(trainer(swarm, host).rehearse(&batches(1))).await.unwrap();
+        set_read_s(0);
+        swarm.judge_export(&small_text().held_out, &[host]).await.unwrap();
+        assert_eq!(trainer(swarm, host).large_experts(), [PART]);
+        assert!(
+            step.is_none_or(|bits| (exported - f64::from(bits)).abs() < 0.03),
+            "a step goes without the expert: it sees {step:?} bits, and the export has {exported}"
+        );
+    });
+}

@@ -54,3 +54,42 @@ fn far_hosts_whose_uplinks_fall_learn_from_their_rows() {
 fn hosts_that_are_only_just_too_slow_learn_from_their_rows() {
     [3.5, 4.0, 3.75, 3.25].into_iter().for_each(|up_mbps| slow_two_hosts([10, 10], up_mbps));
 }
+
+/// Plays `story` on the swarm of [`SLOW`], but for some keys, from when it begins to train.
+fn from_the_start(sets: &[&str], story: impl AsyncFn(&Swarm)) {
+    let sets = sets.iter().map(|&set| set.into()).collect();
+    let scenario = Scenario::parse(SLOW, &Overrides { sets, ..Overrides::default() }).unwrap();
+    hivemesh_testbed::run(scenario.seed, async |bed| {
+        let plan = Plan::new(&scenario);
+        let swarm = Swarm::new(&bed, &plan, small_text().train);
+        swarm.form(&mut Nemesis::new(&plan)).await.unwrap();
+        swarm.begin();
+        story(&swarm).await;
+    });
+}
+
+/// See `journal/second-reading-of-routing.md`.
+#[test]
+#[should_panic(expected = "and an export uses them all")]
+fn known_bug_a_slow_hosts_experts_learn_from_their_rows_though_nobody_has_room_for_them() {
+    from_the_start(&[], async |swarm| {
+        for host in swarm.rows_sent_and_learned().into_keys() {
+            let node = swarm.node(host).unwrap();
+            node.custody().set_parts_max(Some(node.custody().status().owned.len() as u32));
+        }
+        swarm.judge_steps().await.unwrap();
+    });
+}
+
+/// The judge is content with one good half minute.
+#[test]
+#[should_panic(expected = "the judge passes")]
+fn known_bug_the_judge_of_rows_fails_a_host_that_drops_over_a_quarter_while_it_watches() {
+    from_the_start(&[], async |swarm| {
+        let verdict = swarm.judge_steps().await;
+        let rows = swarm.rows_sent_and_learned();
+        let all_learned =
+            rows.values().all(|&(sent, learned)| learned as f64 >= LEARNED_SHARE_MIN * sent as f64);
+        assert!(all_learned || verdict.is_err(), "the judge passes {rows:?}");
+    });
+}
