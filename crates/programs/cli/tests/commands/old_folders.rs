@@ -18,11 +18,22 @@ fn unpack(name: &str) -> Workspace {
     workspace
 }
 
-/// An export's weights, by name.
+/// An export's weights, by name. A `nemotron_h`'s get those of disk format 3, which had a tensor for each expert.
 fn weights(workspace: &Workspace, export: &str) -> BTreeMap<String, Vec<u8>> {
     let file = fs::read(workspace.path(export).join("model.safetensors")).unwrap();
     let tensors = safetensors::SafeTensors::deserialize(&file).unwrap();
-    tensors.iter().map(|(name, tensor)| (name.into(), tensor.data().into())).collect()
+    let mut named = BTreeMap::new();
+    for (name, tensor) in tensors.iter() {
+        let (name, data) = (name.replace("model.", "backbone."), tensor.data());
+        match (name.split_once(".experts."), tensor.shape()) {
+            (Some((block, weight)), [count, _, _]) => named.extend(
+                (data.chunks(data.len() / count).enumerate())
+                    .map(|(index, one)| (format!("{block}.experts.{index}.{weight}.weight"), one.into())),
+            ),
+            _ => _ = named.insert(name, data.into()),
+        }
+    }
+    named
 }
 
 fn versions(workspace: &Workspace, export: &str) -> BTreeMap<String, [u64; 3]> {
@@ -125,4 +136,19 @@ fn a_lone_founder_of_format_1_goes_on_once_it_is_confirmed() {
 #[test]
 fn a_lone_founder_of_format_2_goes_on_once_it_is_confirmed() {
     assert_founder_goes_on("format-2-alone");
+}
+
+#[test]
+fn a_swarm_of_format_3_goes_on_after_a_blackout() {
+    assert_goes_on("format-3-blackout", None);
+}
+
+#[test]
+fn a_swarm_of_format_3_whose_members_all_left_goes_on() {
+    assert_goes_on("format-3-left", None);
+}
+
+#[test]
+fn a_lone_founder_of_format_3_goes_on_once_it_is_confirmed() {
+    assert_founder_goes_on("format-3-alone");
 }
