@@ -36,6 +36,8 @@ pub enum DatasetError {
     TooShortToSplit(PathBuf, usize),
     #[error("{0} holds a run's tokens, not text; give the text that it was made from")]
     Tokens(PathBuf),
+    #[error("{0} is a Delta table, whose files also hold deleted rows; write it out as plain parquet")]
+    DeltaTable(PathBuf),
     #[error(transparent)]
     TooLarge(#[from] TooLarge),
     #[error(transparent)]
@@ -71,6 +73,10 @@ pub enum Problem {
     Ragged { expected: usize, found: usize },
     #[error("a cell begins with a quote and doesn't end with one; inside quotes, a quote is written twice")]
     OpenQuote,
+    #[error(
+        "a quote here closes {0} lines on, and those lines look like rows of their own; if they are, put quotes around both cells and write the inner ones twice, and if not, save the table as JSONL or parquet"
+    )]
+    QuotedRows(usize),
     #[error("this is not a JSON object ({0}); JSONL has one on each line")]
     NotJson(String),
     #[error(

@@ -28,6 +28,8 @@ pub(crate) struct DataFile {
     pub modified: SystemTime,
     /// The one that holds the text, if this is a table.
     pub column: String,
+    /// Its column was named with it, so it is not prose.
+    pub must_be_table: bool,
     /// Prose is then given byte for byte, with no end after it.
     pub is_verbatim: bool,
 }
@@ -161,12 +163,16 @@ impl<'a> Folder<'a> {
         let is_metadata = |file: &DataFile| METADATA.contains(&file.name());
         let is_table = |file: &DataFile| file.table().is_some() && !is_metadata(file);
         let is_delimited = |file: &DataFile| file.table() == Some(TableFormat::Delimited);
+        // Beside files that are named as tables, the column may be meant for those alone.
+        if location.column.is_some() && !files.iter().any(is_table) {
+            files.iter_mut().for_each(|file| file.must_be_table = !is_metadata(file));
+        }
         if location.is_one_file() {
             return Ok(Self { root, files, left_out: Vec::new(), is_of_tables: false, is_dataset: false });
         }
         // Beside other data, a CSV without the text is an index or a fixture. If most is such, the column is wrong.
         let is_index = |file: &DataFile| is_delimited(file) && file.lacks_its_column();
-        let mut left_out = Vec::new();
+        let mut left_out = crate::leftovers::extract(root, &mut files)?;
         if share(&files, is_index) <= 0.5 {
             left_out.extend(files.extract_if(.., |file| is_index(file)));
         }
@@ -221,6 +227,7 @@ fn walk(path: &Path, column: &str, files: &mut Vec<DataFile>) -> Result<(), Data
             bytes: metadata.len(),
             modified,
             column: column.into(),
+            must_be_table: false,
             is_verbatim: false,
         });
         return Ok(());

@@ -9,6 +9,7 @@ mod cut;
 mod error;
 mod files;
 mod held_out;
+mod leftovers;
 mod location;
 mod read;
 mod staging;

@@ -5,7 +5,7 @@ use std::io::BufRead;
 
 use csv_core::{ReadFieldResult, ReaderBuilder};
 
-use super::{Chunker, ROW_BYTES_MAX};
+use super::{Chunker, ROW_BYTES_MAX, check_no_hole};
 use crate::error::Problem;
 
 /// Where the decimal sign is a comma, spreadsheets part cells with semicolons.
@@ -16,6 +16,8 @@ const NO_SEPARATOR: u8 = 0xff;
 const TOP_ROWS: usize = 30;
 /// A table without a header has whole documents in its first row, and an error shows only their starts.
 const NAME_CHARS_MAX: usize = 40;
+/// Prose has commas and semicolons, so fewer of its lines may each have a row's number of them by chance.
+const PUNCTUATED_ROWS_MIN: usize = 20;
 
 type Row = Vec<Vec<u8>>;
 
@@ -36,13 +38,18 @@ pub(super) fn read(
     if start.trim_ascii().is_empty() {
         return Ok(());
     }
-    let header = Header::find(start, column).ok_or_else(|| no_column(start, column))?;
-    let (index, width) = (header.index_of(column)?, header.names.len());
+    let mut header = Header::find(start, column).ok_or_else(|| no_column(start, column))?;
+    let mut index = header.index_of(column)?;
     let mut rows = Rows::new(reader, header.separator);
     while let Some(row) = rows.next()? {
         chunker.note_position(file)?;
-        // Tables that were joined end to end repeat their header.
-        if chunker.rows <= header.place as u64 || filled(&row) == 0 || row == header.names {
+        let width = header.names.len();
+        rows.check_swallowed_none(width)?;
+        if chunker.rows <= header.place as u64 || filled(&row) == 0 {
+            chunker.row(None)?;
+        } else if header.is_like(&row, column) {
+            header.names = row;
+            index = header.index_of(column)?;
             chunker.row(None)?;
         } else if row.len() <= index || row.get(width..).is_some_and(|beyond| filled(beyond) > 0) {
             chunker.skip(Problem::Ragged { expected: width, found: row.len() })?;
@@ -53,13 +60,14 @@ pub(super) fn read(
     Ok(())
 }
 
-/// Spreadsheets also save tables as `.txt`. Prose doesn't begin with exactly this name in a list, and then as long a list.
+/// Spreadsheets also save tables as `.txt`. Prose doesn't have this name in a list, and then mostly lists as long.
 pub(super) fn begins_as_table(start: &[u8], column: &str) -> bool {
-    SEPARATORS.into_iter().any(|separator| match &top_rows(start, separator)[..] {
-        [names, row, ..] => {
-            names.len() > 1 && row.len() == names.len() && names.iter().any(|name| name == column.as_bytes())
-        }
-        _ => false,
+    Header::find(start, column).is_some_and(|Header { separator, place, names }| {
+        let below = top_rows(start, separator).split_off(place + 1);
+        let whole = below.iter().filter(|row| row.len() == names.len()).count();
+        let is_a_sentence = names.iter().any(|name| name.starts_with(b" "));
+        // The last row may be cut off.
+        names.len() > 1 && !is_a_sentence && whole > 0 && 4 * whole >= 3 * (below.len() - 1)
     })
 }
 
@@ -76,6 +84,15 @@ impl Header {
         })
     }
 
+    /// Tables that were joined end to end each have their header. A row of data may hold one of its names by chance.
+    fn is_like(&self, row: &Row, column: &str) -> bool {
+        let has = |name: &str| row.iter().any(|cell| is_named(cell, name));
+        let shared = || {
+            self.names.iter().filter_map(|name| name_in(name)).filter(|name| !name.is_empty() && has(name))
+        };
+        has(column) && shared().count() >= filled(&self.names).min(2)
+    }
+
     /// Of `Text` and `text`, the one that is spelled as it was asked for.
     fn index_of(&self, column: &str) -> Result<usize, Problem> {
         let mut indices =
@@ -88,7 +105,13 @@ impl Header {
 }
 
 fn is_named(name: &[u8], column: &str) -> bool {
-    String::from_utf8_lossy(name).trim().eq_ignore_ascii_case(column)
+    name_in(name).is_some_and(|name| name.eq_ignore_ascii_case(column))
+}
+
+/// After a byte order mark, the parser takes quotes for text.
+fn name_in(cell: &[u8]) -> Option<&str> {
+    let cell = str::from_utf8(cell).ok()?;
+    Some(cell.strip_prefix('\u{feff}').map_or(cell, |rest| rest.trim_matches('"')).trim())
 }
 
 /// It lists the first row that has several cells, which is the likeliest header.
@@ -114,37 +137,62 @@ struct Rows<R> {
     input: R,
     parser: csv_core::Reader,
     separator: u8,
+    /// The last row, as the file has it.
+    written: Vec<u8>,
 }
 
 impl<R: BufRead> Rows<R> {
     fn new(input: R, separator: u8) -> Self {
-        Self { input, parser: ReaderBuilder::new().delimiter(separator).build(), separator }
+        Self {
+            input,
+            parser: ReaderBuilder::new().delimiter(separator).build(),
+            separator,
+            written: Vec::new(),
+        }
     }
 
     fn next(&mut self) -> Result<Option<Row>, Problem> {
-        let (mut row, mut cell, mut written, mut row_bytes) = (Row::new(), Vec::new(), Vec::new(), 0);
+        let (mut row, mut cell, mut cell_start) = (Row::new(), Vec::new(), 0);
+        self.written.clear();
         let mut output = [0; 1024];
         loop {
             let input = self.input.fill_buf().map_err(Problem::damaged)?;
             let (result, taken, given) = self.parser.read_field(input, &mut output);
             cell.extend(&output[..given]);
-            written.extend(&input[..taken]);
+            self.written.extend(&input[..taken]);
             self.input.consume(taken);
-            row_bytes += taken as u64;
             match result {
-                _ if row_bytes > ROW_BYTES_MAX => return Err(Problem::LineTooLong(ROW_BYTES_MAX >> 20)),
+                _ if self.written.len() as u64 > ROW_BYTES_MAX => {
+                    return check_no_hole(&cell).and(Err(Problem::LineTooLong(ROW_BYTES_MAX >> 20)));
+                }
                 ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => {}
                 ReadFieldResult::End => return Ok(None),
                 ReadFieldResult::Field { record_end } => {
                     // All but the file's last cell end with a separator or a line break.
-                    written.truncate(written.len() - usize::from(taken > 0));
-                    row.push(self.checked(std::mem::take(&mut cell), &written)?);
-                    written.clear();
+                    let written = &self.written[cell_start..self.written.len() - usize::from(taken > 0)];
+                    check_no_hole(written)?;
+                    row.push(self.checked(std::mem::take(&mut cell), written)?);
+                    cell_start = self.written.len();
                     if record_end {
                         return Ok(Some(row));
                     }
                 }
             }
+        }
+    }
+
+    /// In a table without quoting, two stray quotes make one cell of all the rows between them. A few may be ragged.
+    fn check_swallowed_none(&self, width: usize) -> Result<(), Problem> {
+        let lines = || self.written.split(|byte| b"\r\n".contains(byte)).filter(|line| !line.is_empty());
+        // Code is indented with tabs, and verse ends its lines with commas.
+        let is_row = |line: &&[u8]| {
+            let cells = || line.split(|&byte| byte == self.separator);
+            cells().count() == width && cells().filter(|cell| !cell.is_empty()).count() > 1
+        };
+        let (count, least) = (lines().count(), if self.separator == b'\t' { 2 } else { PUNCTUATED_ROWS_MIN });
+        match count >= least && 10 * lines().filter(is_row).count() >= 9 * count {
+            true => Err(Problem::QuotedRows(count - 1)),
+            false => Ok(()),
         }
     }
 

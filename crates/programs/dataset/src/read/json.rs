@@ -10,7 +10,7 @@ use serde::Deserializer as _;
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::{Chunker, ROW_BYTES_MAX};
+use super::{Chunker, ROW_BYTES_MAX, check_no_hole};
 use crate::error::Problem;
 
 /// Only the wanted field is decoded, so half an emoji in another does no harm.
@@ -43,6 +43,7 @@ fn lines(file: &File, mut reader: impl BufRead, column: &str, chunker: &mut Chun
         if reader.by_ref().take(ROW_BYTES_MAX).read_until(b'\n', &mut line).map_err(Problem::damaged)? == 0 {
             return Ok(());
         }
+        check_no_hole(&line)?;
         if line.len() as u64 == ROW_BYTES_MAX {
             return Err(Problem::LineTooLong(ROW_BYTES_MAX >> 20));
         }

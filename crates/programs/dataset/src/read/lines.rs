@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{Read, Seek};
 
-use super::{CHUNK_BYTES, Chunker};
+use super::{CHUNK_BYTES, Chunker, check_no_hole};
 use crate::cut::cut_before;
 use crate::error::Problem;
 
@@ -42,6 +42,7 @@ pub(super) fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker
         if has_many_controls(&text) {
             return Err(Problem::NotText);
         }
+        check_no_hole(&text)?;
         match chunker.data.is_verbatim {
             true => chunker.chunk.text.extend(&text),
             false => chunker.append(&text),

@@ -22,6 +22,9 @@ pub const TEXT_COLUMN: &str = "text";
 const ROW_BYTES_MAX: u64 = 32 << 20;
 /// Large enough that handing it to a thread costs nothing, and small enough to queue two for every core.
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+/// Fewer NULs together are strays, and too few to hide a row.
+const HOLE_BYTES_MIN: usize = 16;
+const HOLE: &str = "it has a stretch of zeros, as an unfinished download does";
 
 #[derive(Default)]
 pub(crate) struct Chunk {
@@ -100,13 +103,19 @@ fn read_textual(
     let reader = BufReader::with_capacity(CHUNK_BYTES, start.as_slice().chain(rest));
     let begun = || match json::begins_as_table(&start) {
         true => Some(TableFormat::Json),
-        false => delimited::begins_as_table(&start, column).then_some(TableFormat::Delimited),
+        false => (chunker.data.must_be_table || delimited::begins_as_table(&start, column))
+            .then_some(TableFormat::Delimited),
     };
     match named.or_else(begun) {
         Some(TableFormat::Delimited) => delimited::read(file, &start, reader, column, chunker),
         Some(_) => json::read(file, &start, reader, column, chunker),
         None => lines::text(file, reader, chunker),
     }
+}
+
+/// A download manager gives a file its full size first, so what it has not fetched is zeros.
+fn check_no_hole(bytes: &[u8]) -> Result<(), Problem> {
+    memchr::memmem::find(bytes, &[0; HOLE_BYTES_MIN]).map_or(Ok(()), |_| Err(Problem::damaged(HOLE)))
 }
 
 impl Chunker<'_> {

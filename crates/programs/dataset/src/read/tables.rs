@@ -1,7 +1,7 @@
 //! One column of a parquet file, or of Arrow: a stream, as Hugging Face's `save_to_disk` writes, or a file (Feather).
 
 use std::fs::File;
-use std::io::Seek;
+use std::io::{BufRead, BufReader, Seek};
 
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef, RecordBatchReader};
@@ -9,11 +9,13 @@ use arrow_ipc::reader::{FileReader as ArrowFileReader, StreamReader};
 use parquet::column::reader::ColumnReader;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
-use super::Chunker;
+use super::{Chunker, HOLE};
 use crate::error::Problem;
 
 /// Only the pages of these rows are in memory, however large their row group.
 const ROWS_AT_ONCE: usize = 32;
+/// A disk's sector. Scraped text may have shorter runs of NULs, which Arrow stores as they are.
+const HOLE_IN_CELLS_BYTES_MIN: usize = 512;
 
 fn find(column: &str, names: Vec<String>) -> Result<usize, Problem> {
     names
@@ -58,7 +60,13 @@ pub(super) fn parquet(file: File, column: &str, chunker: &mut Chunker) -> Result
 }
 
 pub(super) fn arrow_stream(file: &File, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
-    arrow(file, StreamReader::try_new_buffered(file, None).map_err(Problem::damaged)?, column, chunker)
+    let mut bytes = BufReader::new(file);
+    arrow(file, StreamReader::try_new(&mut bytes, None).map_err(Problem::damaged)?, column, chunker)?;
+    // Zeros read as the mark that ends a stream.
+    match bytes.fill_buf().map_err(Problem::damaged)? {
+        [] => Ok(()),
+        _ => Err(Problem::damaged("its rows end before the file does")),
+    }
 }
 
 pub(super) fn arrow_file(file: &File, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
@@ -72,10 +80,17 @@ fn arrow(
     chunker: &mut Chunker,
 ) -> Result<(), Problem> {
     let index = find(column, reader.schema().fields().iter().map(|field| field.name().clone()).collect())?;
+    let mut zeros = 0;
     for rows in reader {
         let rows = rows.map_err(Problem::damaged)?;
         chunker.position = file.stream_position().map_err(Problem::damaged)?;
         for cell in cells(rows.column(index)).ok_or_else(|| Problem::ColumnNotText(column.into()))? {
+            for &byte in cell.unwrap_or_default() {
+                zeros = if byte == 0 { zeros + 1 } else { 0 };
+                if zeros == HOLE_IN_CELLS_BYTES_MIN {
+                    return Err(Problem::damaged(HOLE));
+                }
+            }
             chunker.row(cell.map(str::from_utf8).transpose().map_err(|_| Problem::NotText)?)?;
         }
     }

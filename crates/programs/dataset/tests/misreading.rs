@@ -1,0 +1,111 @@
+//! Files that could be read as other text than they hold.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, RecordBatch, StringArray};
+use arrow_ipc::writer::StreamWriter;
+use common::{folder_of, read, read_path};
+
+fn arrow(batches: &[&[&str]]) -> Vec<u8> {
+    let batch = |rows: &[&str]| {
+        RecordBatch::try_from_iter([("text", Arc::new(StringArray::from(rows.to_vec())) as ArrayRef)])
+            .unwrap()
+    };
+    let mut writer = StreamWriter::try_new(Vec::new(), &batch(&[]).schema()).unwrap();
+    batches.iter().for_each(|rows| writer.write(&batch(rows)).unwrap());
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn a_saved_dataset_is_the_shards_and_splits_that_it_lists() {
+    let state: &[u8] = br#"{"_data_files": [{"filename": "data-00000-of-00001.arrow"}]}"#;
+    let (kept, old) = (arrow(&[&["owl"]]), arrow(&[&["removed"]]));
+    let folder = folder_of(&[
+        ("dataset_dict.json", br#"{"splits": ["clean"]}"#),
+        ("clean/state.json", state),
+        ("clean/data-00000-of-00001.arrow", &kept),
+        ("clean/data-00001-of-00002.arrow", &old),
+        ("clean/cache-5e0c.arrow", &old),
+        ("raw/state.json", state),
+        ("raw/data-00000-of-00001.arrow", &old),
+    ]);
+    for path in ["", "clean", "clean/*.arrow"] {
+        assert_eq!(read_path(&folder.path().join(path)).as_deref(), Ok("owl¶"), "{path}");
+    }
+    std::fs::remove_file(folder.path().join("clean/data-00000-of-00001.arrow")).unwrap();
+    assert!(read_path(folder.path()).unwrap_err().contains("data-00000-of-00001.arrow"));
+
+    let cache = folder_of(&[("dataset_info.json", b"{}"), ("rows.arrow", &kept), ("cache-5e0c.arrow", &old)]);
+    assert_eq!(read_path(cache.path()).as_deref(), Ok("owl¶"));
+}
+
+#[test]
+fn sparks_unfinished_tasks_are_left_out_and_a_delta_table_is_refused() {
+    let row: &[u8] = b"{\"text\": \"owl\"}\n";
+    let spark = folder_of(&[("part-0.json", row), ("_temporary/0/part-0.json", row)]);
+    assert_eq!(read_path(spark.path()).as_deref(), Ok("owl¶"));
+    let delta = folder_of(&[("part-0.json", row), ("_delta_log/0.json", b"{\"add\": 1}\n")]);
+    assert!(read_path(delta.path()).unwrap_err().contains("Delta"));
+    let blog = folder_of(&[("_posts/owl.md", b"owl")]);
+    assert!(read_path(blog.path()).unwrap().starts_with("owl"));
+}
+
+#[test]
+fn a_download_with_zeros_where_it_is_unfinished_is_refused() {
+    let row = "The owl saw the hen.";
+    let files = [
+        ("a.arrow", arrow(&[&[row; 1000][..]; 20])),
+        ("a.jsonl", format!("{{\"text\": \"{row}\"}}\n").repeat(20_000).into()),
+        ("a.csv", format!("id,text\n{}", format!("1,{row}\n").repeat(20_000)).into()),
+    ];
+    for (name, whole) in files {
+        assert_eq!(read(name, &whole).unwrap().matches('¶').count(), 20_000);
+        let end = whole.len();
+        let holes = (100_000..140_000).step_by(4096).map(|start| start..start + 4096);
+        for hole in holes.chain([end / 2..end, end - 100..end]) {
+            let mut bytes = whole.clone();
+            bytes[hole.clone()].fill(0);
+            assert!(read(name, &bytes).is_err_and(|error| error.contains("damaged")), "{name} {hole:?}");
+        }
+    }
+}
+
+#[test]
+fn two_stray_quotes_swallow_no_rows() {
+    for (separator, between) in [("\t", 0), ("\t", 400), (",", 400)] {
+        let table = format!("id;text;by\n1;\"Who;a\n{}3;there?\";c\n", "2;goes;b\n".repeat(between));
+        let error = read("a.tsv", table.replace(';', separator).as_bytes()).unwrap_err();
+        assert!(error.contains("row 2") && error.contains("quote"), "{error}");
+    }
+    assert_eq!(read("a.tsv", b"id\ttext\n1\t\"if a:\n\tb\"\n").as_deref(), Ok("if a:\n\tb¶"));
+    assert_eq!(read("a.csv", b"id,text\n1,\"Hi\nOwl, hen\"\n").as_deref(), Ok("Hi\nOwl, hen¶"));
+}
+
+#[test]
+fn a_table_named_txt_is_read_as_one_named_tsv() {
+    for top in ["Id\tText\tBy\n", "Posts of May\t\t\nid\ttext\tby\n"] {
+        let folder = folder_of(&[("a.txt", format!("{top}1\towl\ta\n2\then\tb\n").as_bytes())]);
+        for name in ["a.txt", "a.txt#text"] {
+            assert_eq!(read_path(&folder.path().join(name)).as_deref(), Ok("owl¶hen¶"), "{top} {name}");
+        }
+        for name in ["a.txt#nosuch", "*.txt#nosuch"] {
+            assert!(read_path(&folder.path().join(name)).unwrap_err().contains("no column \"nosuch\""));
+        }
+    }
+    let one_column = folder_of(&[("a.txt", b"Text\nowl\nhen\n")]);
+    assert_eq!(read_path(&one_column.path().join("a.txt#text")).as_deref(), Ok("owl¶hen¶"));
+    let prose =
+        "On reading\nsound, text, and pictures\nare, in short, all\nthat we have\nto go by\nin this.\n";
+    assert_eq!(read("a.txt", prose.as_bytes()).as_deref(), Ok(prose));
+}
+
+#[test]
+fn a_second_header_says_where_the_column_is_from_there_on() {
+    for second in ["text,by\nhen,b", "\u{feff}by,text\nb,hen", "\u{feff}\"Text\",\"id\",\"By\"\nhen,2,b"] {
+        let joined = format!("by,text\na,owl\nc,text\n{second}\n");
+        assert_eq!(read("a.csv", joined.as_bytes()).as_deref(), Ok("owl¶text¶hen¶"), "{second}");
+    }
+}

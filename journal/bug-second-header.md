@@ -1,0 +1,13 @@
+# After a second header, the wrong column was trained on
+
+Found by a trial of other projects' users' reports, at the start of the round. Two tables were joined, with their
+columns in another order.
+
+**Cause.** Only an exact repeat of the header was known.
+
+**Fix.** A row with the column's name and another of the header's is the header from there on, also after a byte order
+mark.
+
+**Test.** `a_second_header_says_where_the_column_is_from_there_on`.
+
+**Cost.** None known.
