@@ -23,20 +23,19 @@ PULL_TRIES = 3
 NOT_THE_TRUNK = ("experts.", "routing.")
 
 
-def own_names(folder):
-    """For a `nemotron_h`, the names that its experts and their biases have in the other architecture."""
-    config, names = json.loads((folder / "config.json").read_text()), {}
+def with_own_names(folder, tensors):
+    """Gives a `nemotron_h`'s experts and their biases the names that they have in the other architecture."""
+    config = json.loads((folder / "config.json").read_text())
     if "hivemesh" not in config:
-        return names
+        return tensors
     places = np.ndindex(*config["hivemesh"]["grid"])
     for block in (block for block, kind in enumerate(config["hybrid_override_pattern"]) if kind == "E"):
-        mixer = f"backbone.layers.{block}.mixer"
-        names[f"{mixer}.gate.e_score_correction_bias"] = f"routing.bias.{block}"
-        for expert in range(config["n_routed_experts"]):
+        mixer = f"model.layers.{block}.mixer"
+        tensors[f"routing.bias.{block}"] = tensors.pop(f"{mixer}.gate.e_score_correction_bias")
+        for pair in zip(*(tensors.pop(f"{mixer}.experts.{way}_proj") for way in ("up", "down")), strict=True):
             part = ".".join(map(str, next(places)))
-            names[f"{mixer}.experts.{expert}.up_proj.weight"] = f"experts.{part}.input"
-            names[f"{mixer}.experts.{expert}.down_proj.weight"] = f"experts.{part}.output"
-    return names
+            tensors[f"experts.{part}.input"], tensors[f"experts.{part}.output"] = pair
+    return tensors
 
 
 def matrices(folder):
@@ -45,11 +44,12 @@ def matrices(folder):
     start = 8 + int.from_bytes(data[:8], "little")
     header = json.loads(data[8:start])
     header.pop("__metadata__", None)
-    names, numbers = own_names(folder), memoryview(data)[start:]
-    return {
-        names.get(name, name): np.frombuffer(numbers[slice(*tensor["data_offsets"])], "<f4").reshape(tensor["shape"])
+    numbers = memoryview(data)[start:]
+    tensors = {
+        name: np.frombuffer(numbers[slice(*tensor["data_offsets"])], "<f4").reshape(tensor["shape"])
         for name, tensor in header.items()
     }
+    return with_own_names(folder, tensors)
 
 
 def exported_experts(folder):

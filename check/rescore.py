@@ -150,15 +150,15 @@ class NemotronH(Model):
         y = np.zeros_like(x)
         for expert in np.unique(chosen):
             at = np.nonzero(chosen == expert)
-            hidden = np.maximum(x[at[:2]] @ w(f"experts.{expert}.up_proj.weight").T, 0) ** 2
-            y[at[:2]] += shares[at][:, None] * (hidden @ w(f"experts.{expert}.down_proj.weight").T)
+            hidden = np.maximum(x[at[:2]] @ w("experts.up_proj")[expert].T, 0) ** 2
+            y[at[:2]] += shares[at][:, None] * (hidden @ w("experts.down_proj")[expert].T)
         return y @ w("fc2_latent_proj.weight").T if narrow else y
 
     def next_byte(self, prefixes):
-        h = self.w["backbone.embeddings.weight"][prefixes]
+        h = self.w["model.embeddings.weight"][prefixes]
         for block, kind in enumerate(self.config["hybrid_override_pattern"]):
             mixer = {"M": self.mamba, "*": self.attend, "E": self.mixture}[kind]
-            h = h + mixer(lambda name, block=block: self.w[f"backbone.layers.{block}.mixer.{name}"], norm(h))
+            h = h + mixer(lambda name, block=block: self.w[f"model.layers.{block}.mixer.{name}"], norm(h))
         return softmax(norm(h[:, -1]) @ self.w["lm_head.weight"].T)
 
 

@@ -145,3 +145,9 @@ def test_padding_may_part_examples_whose_positions_start_above_zero(model):
     tokens, positions = torch.tensor([[5, 9, 2, 0, 0, 11, 3]]), torch.tensor([[2, 3, 4, 1, 1, 2, 3]])
     logits = model(tokens, (tokens != 0).long(), position_ids=positions).logits
     assert_close(logits[tokens != 0], alone(model, [5, 9, 2], [11, 3]))
+
+
+def test_a_packed_example_that_begins_with_padding_does_not_see_the_one_before(model):
+    tokens, mask = torch.tensor([[5, 9, 2, 0, 0, 11, 3, 8]]), torch.tensor([[1, 1, 1, 0, 0, 1, 1, 1]])
+    logits = model(tokens, mask, seq_idx=torch.tensor([[0] * 3 + [1] * 5])).logits
+    assert_close(logits[0, 5:], alone(model, [11, 3, 8]))

@@ -72,12 +72,11 @@ def reading(folder: str | PathLike[str]) -> Iterator[tuple[SimpleNamespace, dict
         config = SimpleNamespace(**json.loads(Path(files, "config.json").read_text()))
         if getattr(config, "format", None) != FORMAT:
             raise ValueError(f"its format is not {FORMAT}, so another version of hivemesh wrote it")
-        tensors = {
-            name: tensor
-            for path in files.glob("model*.safetensors")
-            if path.exists()  # An export that was cut off may leave a link to nothing.
-            for name, tensor in load_file(path).items()
-        }
+        # An export that was cut off may leave a link to nothing.
+        paths = [path for path in files.glob("model*.safetensors") if path.exists()]
+        if len(paths) > 1 and files / "model.safetensors" in paths:
+            raise ValueError("it holds two models, in model.safetensors and in other files")
+        tensors = {name: tensor for path in paths for name, tensor in load_file(path).items()}
         after = identity_of(files), [path.read_bytes() for path in files.glob("versions.json")]
         if files_of(folder) != files or after != before:
             raise ValueError(REPLACED)

@@ -7,6 +7,7 @@ The computation is all in `exported.py`. A new setting of the model needs no cha
 
 from __future__ import annotations
 
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +20,7 @@ from transformers.modeling_outputs import CausalLMOutputWithPast
 from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.utils import can_return_tuple
 
-from .exported import REPLACED, ExportedModel, identity_of, no_cache, previous_places, rms_norm
+from .exported import REPLACED, ExportedModel, identity_of, key_of, no_cache, previous_places, rms_norm
 
 # With label smoothing, `Trainer` shifts the labels only for models in this table, and others learn to copy.
 MODEL_FOR_CAUSAL_LM_MAPPING_NAMES["hivemesh"] = "HivemeshForCausalLM"
@@ -91,6 +92,16 @@ class HivemeshForCausalLM(PreTrainedModel, GenerationMixin):
         if (config_folder == folder and config_text(folder) != text) or identity_of(folder) != before:
             raise ValueError(f"can't load {folder}: {REPLACED}")
         return loaded
+
+    def load_state_dict(
+        self, state_dict: Mapping[str, Any], strict: bool = True, assign: bool = False
+    ) -> Any:
+        """Also takes a checkpoint's names, which `Trainer` doesn't translate when it resumes."""
+        own, state = self.state_dict().keys(), {}
+        for name, tensor in state_dict.items():
+            key = f"model.{key_of(name)}"
+            state[key if name not in own and key in own else name] = tensor
+        return super().load_state_dict(state, strict, assign)
 
     def _init_weights(self, module: nn.Module) -> None:
         """Every weight comes from the export."""
@@ -200,17 +211,21 @@ def packed_examples(
     """`[B, S]`. Which example of its row each token is in, or `None` if no row has two."""
     starts = torch.zeros_like(is_token)
     new_starts, new_is_token = starts[:, -length:], is_token[:, -length:]
+    places = torch.arange(1, 1 + length, device=is_token.device).expand_as(new_is_token)
+    previous = previous_places(places, new_is_token, None)
+
+    def of_previous_token(marks: Tensor) -> Tensor:
+        return marks.expand_as(places).gather(1, (previous - 1).clamp(min=0))
+
     if position_ids is not None:
         new_starts |= position_ids == 0
         if (indices := find_packed_sequence_indices(position_ids)) is not None:
             # The positions of padding are arbitrary, so a jump from there means nothing.
             new_starts[:, 1:] |= (indices.diff() != 0) & new_is_token[:, :-1]
             # But across padding, only a new example's position fails to rise.
-            places = torch.arange(1, 1 + length, device=is_token.device).expand_as(new_is_token)
-            previous, positions = previous_places(places, new_is_token, None), position_ids.expand_as(places)
-            new_starts |= (previous > 0) & (positions <= positions.gather(1, (previous - 1).clamp(min=0)))
+            new_starts |= (previous > 0) & (position_ids <= of_previous_token(position_ids))
     if seq_idx is not None:
-        new_starts[:, 1:] |= seq_idx.diff() != 0
+        new_starts |= (previous > 0) & (seq_idx != of_previous_token(seq_idx))
     if ends is not None:
         # They count through all the rows, without the padding.
         new_starts |= torch.isin(new_is_token.flatten().cumsum(0) - 1, ends).view(-1, length)

@@ -1,8 +1,9 @@
 """A `nemotron_h` export in plain PyTorch, as `docs/reference/model.md` describes it.
 
-Modules have the names of the export's tensors, and shapes have the letters of `exported.py`.
+`state_of` gives an export's tensors the modules' names. Shapes have the letters of `exported.py`.
 """
 
+import re
 from typing import Any
 
 import torch
@@ -10,6 +11,19 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from .exported import Gate, LanguageModel, matrix, project, rms_norm
+
+
+def state_of(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
+    """From either form that `transformers` knows: with a block's experts stacked, or a tensor for each."""
+    state = {}
+    for name, tensor in tensors.items():
+        key = re.sub(r"^model\.", "backbone.", name)
+        experts, _, weight = key.rpartition(".")
+        if experts.endswith(".experts"):
+            state |= {f"{experts}.{index}.{weight}.weight": one.clone() for index, one in enumerate(tensor)}
+        else:
+            state[key] = tensor
+    return state
 
 
 class NemotronH(LanguageModel):

@@ -7,6 +7,7 @@ mod config;
 mod derived;
 mod floats;
 mod gguf;
+mod hashes;
 mod nemotron_h;
 mod reader;
 mod safetensors;
@@ -39,6 +40,10 @@ pub enum FileError {
     Write { path: PathBuf, source: io::Error },
     #[error("another export is writing {}; wait for it, or name another folder", path.display())]
     InUse { path: PathBuf },
+    #[error("the weights in {} have been changed since they were exported, and would be lost; name another folder", path.display())]
+    Changed { path: PathBuf },
+    #[error("{} holds two models, in model.safetensors and in numbered files, and `transformers` reads the first; move the older one away", path.display())]
+    TwoModels { path: PathBuf },
     #[error("can't read {}: {source}; give a folder that `hivemesh export` wrote", path.display())]
     Read { path: PathBuf, source: io::Error },
     #[error("{} can't be used ({why}); export the model again", path.display())]
@@ -73,7 +78,7 @@ pub fn load(dir: &Path) -> Result<(Model, PartVersions), FileError> {
     let mut model = Model::initial(export.spec());
     for part in (0..export.spec().parts()).map(PartId) {
         let quantized = exact(&export.weights(part)?);
-        model.set(part, quantized, export.bias(part)).map_err(|why| damaged(dir, why))?;
+        model.set(part, quantized, export.bias(part)?).map_err(|why| damaged(dir, why))?;
     }
     Ok((model, export.versions().clone()))
 }

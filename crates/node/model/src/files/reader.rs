@@ -11,7 +11,8 @@ use super::nemotron_h::unfold::{Unfolder, scale_columns};
 use super::nemotron_h::{self, Dialect};
 use super::safetensors::{FACTORS, INDEX, OpenFiles, file_names};
 use super::tensors::{Location, Saved, own_tensors};
-use super::{FileError, PartVersions, Vocabulary, config, damaged, derived, exact, locate};
+use super::{FileError, PartVersions, Vocabulary, config, damaged, derived, exact, locate, unsupported};
+use crate::architecture::balance::BIAS_MAX;
 use crate::architecture::expert::Expert;
 use crate::architecture::layout::{Block, Weight};
 use crate::codecs::checkpoint::Checkpoint;
@@ -21,6 +22,8 @@ use crate::inference::{CachedText, Inference};
 use crate::{ModelSpec, Routes, Trunk, bounded_bias};
 
 const OPENINGS_MAX: usize = 8;
+/// The share by which saving in bf16 may change a number.
+const ROUNDING_MAX: f32 = 1.0 / 256.0;
 
 /// A model on disk. Only its trunk is ever in memory whole, and only while it is scored or sampled.
 pub struct Export {
@@ -125,7 +128,7 @@ impl Export {
 
     /// The part as a new run's first save: these weights and this bias, with no training behind them.
     pub fn checkpoint(&self, part: PartId) -> Result<(Fingerprint, Vec<u8>), FileError> {
-        let checkpoint = Checkpoint::of(part, &self.weights(part)?, self.bias(part));
+        let checkpoint = Checkpoint::of(part, &self.weights(part)?, self.bias(part)?);
         Ok((checkpoint.weights.fingerprint(), checkpoint.encode()))
     }
 
@@ -178,7 +181,10 @@ impl Export {
         let unfolder = self.unfolder();
         let (spec, biases) = match &unfolder {
             Some(unfolder) => unfolder.dense_model(&self.dir)?,
-            None => (self.spec.clone(), self.biases.clone()),
+            None => (
+                self.spec.clone(),
+                (0..self.spec.experts()).map(|expert| self.bias(PartId(expert))).collect::<Result<_, _>>()?,
+            ),
         };
         let read = |weight| {
             unfolder.as_ref().map_or_else(|| self.matrix(weight), |stock| stock.dense_matrix(weight))
@@ -202,8 +208,15 @@ impl Export {
         Ok(last.rows(&self.spec.blocks(part)[0], |weight| self.matrix(weight))?.to_vec())
     }
 
-    pub(super) fn bias(&self, part: PartId) -> f32 {
-        self.biases.get(part.0 as usize).copied().map_or(0.0, bounded_bias)
+    pub(super) fn bias(&self, part: PartId) -> Result<f32, FileError> {
+        let bias = self.biases.get(part.0 as usize).copied().unwrap_or_default();
+        match bias.abs() > BIAS_MAX * (1.0 + ROUNDING_MAX) {
+            true => Err(unsupported(
+                &self.dir,
+                format!("the routing bias of expert {} is beyond its bound", self.spec.part_name(part)),
+            )),
+            false => Ok(bounded_bias(bias)),
+        }
     }
 
     fn matrix(&self, weight: Weight) -> Result<Vec<f32>, FileError> {

@@ -11,6 +11,7 @@ use safetensors::tensor::{Metadata, TensorInfo};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::hashes::{HASHES, Hashes};
 use super::tensors::{FileLayout, Location, Locations, Span, Tensor};
 use super::{FileError, FloatType, damaged, locate, read, unreadable, unsupported};
 use crate::codecs::quantized::{MAGNITUDE_MAX, max_abs};
@@ -81,12 +82,12 @@ impl FileLayout {
         self.add_file(name, [&(json.len() as u64).to_le_bytes()[..], &json].concat(), &placed, end as u64);
     }
 
-    pub fn index_json(&self) -> Value {
+    pub fn index_json(&self, hashes: &Hashes) -> Value {
         let files = || self.files.iter().filter(|file| is_weights_file(&file.name));
         let weight_map: BTreeMap<_, _> =
             files().flat_map(|file| file.tensors.iter().map(|name| (name, &file.name))).collect();
         let total_size: u64 = files().map(|file| file.data_bytes).sum();
-        json!({ "metadata": { "total_size": total_size }, "weight_map": weight_map })
+        json!({ "metadata": { "total_size": total_size, HASHES: hashes }, "weight_map": weight_map })
     }
 }
 
@@ -114,10 +115,15 @@ impl OpenFiles {
             }
             files.push((path, Mutex::new(file)));
         }
-        for tensor @ Tensor { name, shape, .. } in tensors {
-            match found.remove(stem(name)) {
-                Some((Some(location), found)) if found == *shape => locations.add(tensor, location),
-                _ => return Err(damaged(dir, format!("it has no {name} of {shape:?} floats"))),
+        for whole in tensors {
+            let pieces = whole.unstacked().filter(|_| !found.contains_key(stem(&whole.name)));
+            for tensor @ Tensor { name, shape, .. } in
+                pieces.as_deref().unwrap_or(std::slice::from_ref(whole))
+            {
+                match found.remove(stem(name)) {
+                    Some((Some(location), found)) if found == *shape => locations.add(tensor, location),
+                    _ => return Err(damaged(dir, format!("it has no {name} of {shape:?} floats"))),
+                }
             }
         }
         match found.pop_first() {
@@ -164,7 +170,8 @@ fn stem(name: &str) -> &str {
     name.trim_start_matches("model.").trim_start_matches("backbone.").trim_end_matches(".weight")
 }
 
-/// The first exports had one file and no index.
+/// The first exports had one file and no index. `save_pretrained` into an export's folder leaves its index if it
+/// writes one file, and its only file if it writes several. `transformers` then takes the only file.
 pub fn file_names(dir: &Path) -> Result<BTreeSet<String>, FileError> {
     #[derive(Deserialize)]
     struct Index {
@@ -173,13 +180,21 @@ pub fn file_names(dir: &Path) -> Result<BTreeSet<String>, FileError> {
     if !locate(dir, INDEX).exists() {
         return Ok([ONLY_FILE.into()].into());
     }
-    read(dir, INDEX, |bytes| {
+    let names = read(dir, INDEX, |bytes| {
         let names: BTreeSet<_> = serde_json::from_slice::<Index>(bytes)?.weight_map.into_values().collect();
         match names.iter().find(|name| !is_weights_file(name)) {
             Some(name) => Err(format!("{name:?} is not the name of a file of weights").into()),
             None => Ok(names),
         }
-    })
+    })?;
+    let exists = |name: &str| locate(dir, name).exists();
+    match exists(ONLY_FILE) {
+        true if names.iter().any(|name| name != ONLY_FILE && exists(name)) => {
+            Err(FileError::TwoModels { path: dir.into() })
+        }
+        true => Ok([ONLY_FILE.into()].into()),
+        false => Ok(names),
+    }
 }
 
 /// With the offset at which the data begins.
@@ -212,6 +227,6 @@ pub fn index_within(index: &[u8], folder: &str) -> serde_json::Result<Vec<u8>> {
 /// Whether a [`FileLayout`] could have named a file so.
 pub fn is_weights_file(name: &str) -> bool {
     let numbered = name.strip_prefix("model-").and_then(|rest| rest.strip_suffix(".safetensors"));
-    let is_number = |digits: &str| digits.bytes().all(|digit| digit.is_ascii_digit());
+    let is_number = |digits: &str| digits.bytes().all(|digit| digit.is_ascii_hexdigit() || digit == b'-');
     name == ONLY_FILE || numbered.is_some_and(|numbers| numbers.split("-of-").all(is_number))
 }

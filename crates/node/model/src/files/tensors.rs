@@ -74,6 +74,21 @@ impl Tensor {
         self.shape.iter().product()
     }
 
+    /// A stack of experts as one tensor for each, which is the other form that `transformers` reads and writes.
+    pub fn unstacked(&self) -> Option<Vec<Self>> {
+        let (Content::Saved(all), (block, weight)) = (&self.content, self.name.split_once(".experts.")?)
+        else {
+            return None;
+        };
+        let one = |(index, &saved)| Self {
+            name: format!("{block}.experts.{index}.{weight}"),
+            shape: self.shape[1..].into(),
+            content: Content::Saved(vec![saved]),
+            is_exact: self.is_exact,
+        };
+        Some(all.iter().enumerate().map(one).collect())
+    }
+
     /// Under Hivemesh's own name.
     pub fn own(spec: &ModelSpec, saved: Saved) -> Self {
         let (name, shape) = match saved {

@@ -15,6 +15,7 @@ use serde_json::json;
 
 use super::config::{self, CONFIG, TRANSFORMERS_FILES, VERSIONS};
 use super::floats::q8_blocks;
+use super::hashes::{self, Hashes};
 use super::nemotron_h::{self, Dialect};
 use super::safetensors::{FACTORS, INDEX, Storage, is_weights_file, read_span};
 use super::tensors::{self, FileLayout, Location, Saved};
@@ -100,6 +101,7 @@ impl ExportWriter {
         let identity = identity.finalize().to_string();
 
         let lock = lock(dir)?;
+        check_replaceable(dir, &layout)?;
         let resumed = source.and_then(|_| read_journal(&drafts, &identity, &layout));
         let open = || {
             swap::settle(dir)?;
@@ -226,8 +228,11 @@ impl ExportWriter {
             self.write(place, &derived.values(&self.spec, len, |saved| self.read_back(saved))?)?;
         }
         self.sync()?;
-        let is_gguf = self.layout.files[0].name == GGUF_FILE;
-        let mut described = if is_gguf { Vec::new() } else { self.files_for_transformers() };
+        self.check_has_folder()?;
+        check_replaceable(&self.dir, &self.layout)?;
+        let hashes = hashes::seal(&self.dir.join(DRAFTS), &mut self.layout);
+        let (hashes, is_gguf) = (hashes.map_err(|source| self.unwritable(source))?, is_gguf(&self.layout));
+        let mut described = if is_gguf { Vec::new() } else { self.files_for_transformers(&hashes) };
         described.push((VERSIONS, config::versions_json(&self.spec, &self.versions).to_string()));
         let mut small_files = attachments.to_vec();
         small_files.extend(described.iter().map(|(name, text)| (*name, text.as_bytes())));
@@ -236,9 +241,7 @@ impl ExportWriter {
         }
         let is_weights =
             |name: &str| if is_gguf { name == GGUF_FILE } else { is_weights_file(name) || name == FACTORS };
-        if !is_named(&self.lock, &self.dir.join(LOCK)) {
-            return Err(self.unwritable(io::Error::other("the folder was removed or replaced meanwhile")));
-        }
+        self.check_has_folder()?;
         // Windows moves no file that is open.
         drop((self.files, self.journal));
         publish(&self.dir, &self.layout, is_weights, &small_files)
@@ -246,9 +249,16 @@ impl ExportWriter {
         Ok(self.versions)
     }
 
-    fn files_for_transformers(&self) -> Vec<(&'static str, String)> {
+    fn check_has_folder(&self) -> Result<(), FileError> {
+        match is_named(&self.lock, &self.dir.join(LOCK)) {
+            true => Ok(()),
+            false => Err(self.unwritable(io::Error::other("the folder was removed or replaced meanwhile"))),
+        }
+    }
+
+    fn files_for_transformers(&self, hashes: &Hashes) -> Vec<(&'static str, String)> {
         let mut files = vec![
-            (INDEX, self.layout.index_json().to_string()),
+            (INDEX, self.layout.index_json(hashes).to_string()),
             (
                 config::GENERATION_CONFIG,
                 config::generation_config_json(self.vocabulary.end_of_text).to_string(),
@@ -264,6 +274,14 @@ impl ExportWriter {
     fn unwritable(&self, source: io::Error) -> FileError {
         FileError::Write { path: self.dir.clone(), source }
     }
+}
+
+fn is_gguf(layout: &FileLayout) -> bool {
+    layout.files[0].name == GGUF_FILE
+}
+
+fn check_replaceable(dir: &Path, layout: &FileLayout) -> Result<(), FileError> {
+    if is_gguf(layout) { Ok(()) } else { hashes::check_unchanged(dir) }
 }
 
 /// The parts that an earlier writer of the same export has synced.

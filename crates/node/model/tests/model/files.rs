@@ -237,3 +237,17 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_exports_index_leads_to_no_other_weights_once_it_is_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let [old, new] = [1, 2].map(|seed| {
+        let model = Model::initial(&ModelSpec { seed, ..ModelSpec::clone(&small()) });
+        files::save(folder.path(), &model, &PartVersions::new(), IN_PIECES).unwrap();
+        let mut files = contents(folder.path());
+        files.retain(|name, _| name.to_string_lossy().ends_with(".safetensors"));
+        files
+    });
+    assert!(old.len() > 3 && old != new);
+    assert!(old.iter().all(|(name, bytes)| new.get(name).is_none_or(|now| now == bytes)));
+}

@@ -44,6 +44,9 @@ pub fn to_spec(config: &Value) -> Result<ModelSpec, Why> {
             return Err(format!("its {key} is {}, and not {ours}", config[key]).into());
         }
     }
+    if config["is_causal"] == false {
+        return Err("its is_causal is false".into());
+    }
     // Infinity is not a number in JSON.
     let limits = &config["time_step_limit"];
     if limits[0].as_f64().is_some_and(|least| least > 0.0) || limits[1].is_number() {

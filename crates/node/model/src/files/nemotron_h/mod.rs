@@ -16,6 +16,8 @@ pub const SHARED_HIDDEN: usize = 32;
 /// Whose names and shapes the tensors have.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Dialect {
+    /// Those of the loaded model. `transformers` saves checkpoints under whatever names it loaded, and `Trainer`
+    /// resumes only the weights that have these.
     Transformers,
     Gguf,
 }
@@ -45,16 +47,11 @@ fn with_state(spec: &ModelSpec, state: usize) -> ModelSpec {
 pub fn tensors(spec: &ModelSpec, dialect: Dialect) -> Vec<Tensor> {
     let mut list = List { spec: &dialect.padded(spec), dialect, prefix: String::new(), tensors: Vec::new() };
     let sublayers = spec.sublayers();
-    list.saved("backbone.embeddings", "token_embd", Weight::Embedding);
-    list.derived(
-        "backbone.norm_f.weight",
-        "output_norm.weight",
-        Derived::Gains(sublayers.len()),
-        &[spec.width],
-    );
+    list.saved("model.embeddings", "token_embd", Weight::Embedding);
+    list.derived("model.norm_f.weight", "output_norm.weight", Derived::Gains(sublayers.len()), &[spec.width]);
     list.derived("lm_head.weight", "output.weight", Derived::FoldedHead, &[spec.vocab, spec.width]);
     for (position, sublayer) in sublayers.into_iter().enumerate() {
-        list.prefix = format!("{}.{position}.", dialect.pick("backbone.layers", "blk"));
+        list.prefix = format!("{}.{position}.", dialect.pick("model.layers", "blk"));
         list.derived("norm.weight", "attn_norm.weight", Derived::Gains(position), &[spec.width]);
         list.prefix += dialect.pick("mixer.", "");
         match sublayer {
@@ -125,27 +122,18 @@ impl List<'_> {
         for (weight, name) in EXPERT_WEIGHTS.into_iter().zip(["up", "down"]) {
             let [rows, columns] = weight.shape(self.spec);
             let all = experts.clone().map(|expert| Saved::Expert(PartId(expert), weight));
-            match self.dialect {
-                Dialect::Gguf => {
-                    self.stacked(&format!("ffn_{name}_exps"), all.collect(), &[count, rows, columns])
-                }
-                Dialect::Transformers => all.enumerate().for_each(|(index, one)| {
-                    self.stacked(&format!("experts.{index}.{name}_proj"), vec![one], &[rows, columns]);
-                }),
-            }
+            let name = self.dialect.pick(format!("experts.{name}_proj"), format!("ffn_{name}_exps.weight"));
+            self.stacked(&name, all.collect(), &[count, rows, columns]);
         }
     }
 
     fn saved(&mut self, transformers: &str, gguf: &str, weight: Weight) {
-        self.stacked(
-            self.dialect.pick(transformers, gguf),
-            vec![Saved::Trunk(weight)],
-            &weight.shape(self.spec),
-        );
+        let name = format!("{}.weight", self.dialect.pick(transformers, gguf));
+        self.stacked(&name, vec![Saved::Trunk(weight)], &weight.shape(self.spec));
     }
 
     fn stacked(&mut self, name: &str, all: Vec<Saved>, shape: &[usize]) {
-        let name = format!("{}{name}.weight", self.prefix);
+        let name = format!("{}{name}", self.prefix);
         self.tensors.push(Tensor {
             name,
             shape: shape.into(),
