@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import json
 import os
+import shutil
 import tempfile
+import weakref
 from pathlib import Path
 
 from ._native import LocalNode
@@ -32,11 +34,12 @@ class LocalSwarm:
     """Made by `local_swarm`. Its nodes host experts and shards, and leave the training to you."""
 
     def __init__(self, nodes: int, run_file: str) -> None:
-        self._folder = tempfile.TemporaryDirectory(prefix="hivemesh-")
+        root = tempfile.mkdtemp(prefix="hivemesh-")
         self._nodes: dict[str, LocalNode] = {}
         self._process = os.getpid()
+        self._remove = weakref.finalize(self, _remove_if_own, root, self._process)
         try:
-            folders = [Path(self._folder.name, str(index)) for index in range(nodes)]
+            folders = [Path(root, str(index)) for index in range(nodes)]
             founder = LocalNode.found(folders[0], run_file)
             self._nodes[founder.id] = founder
             for folder in folders[1:]:
@@ -76,4 +79,10 @@ class LocalSwarm:
             return
         for node in self.nodes:
             self.kill(node)
-        self._folder.cleanup()
+        self._remove()
+
+
+def _remove_if_own(folder: str, process: int) -> None:
+    """A child of `fork` runs its parent's finalizers when it exits."""
+    if os.getpid() == process:
+        shutil.rmtree(folder, ignore_errors=True)

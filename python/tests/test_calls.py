@@ -2,6 +2,8 @@
 
 import multiprocessing
 import subprocess
+import os
+import subprocess
 import sys
 
 import numpy as np
@@ -129,3 +131,23 @@ def test_a_forked_child_is_told_to_connect_again_and_leaves_its_parent_connected
     child.kill()
     assert child.exitcode == 0
     eventually(lambda: swarm.forward("0.0", np.ones((2, WIDTH))))
+
+
+FORKING = """
+import os, pathlib, sys, hivemesh
+with hivemesh.local_swarm(3, layers=1, grid=[2, 2]):
+    mark = next(pathlib.Path(os.environ["TMPDIR"]).iterdir()) / "mark"
+    mark.touch()
+    if os.fork() == 0:
+        sys.exit(0)
+    os.wait()
+    print(mark.exists())
+"""
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it needs fork")
+def test_a_forked_child_that_exits_leaves_its_parents_local_swarm_its_files(tmp_path):
+    done = subprocess.run(
+        [sys.executable, "-c", FORKING], env=os.environ | {"TMPDIR": str(tmp_path)}, capture_output=True
+    )
+    assert (done.stdout, list(tmp_path.iterdir())) == (b"True\n", []), done.stderr

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import torch
 from conftest import DEVICE, WIDTH, eventually, train_and_save
+from torch.utils.checkpoint import checkpoint
 
 import hivemesh
 from hivemesh.torch import RemoteMoE, Visits
@@ -155,3 +156,43 @@ def test_bad_tensors_are_named(swarm):
         (moe(torch.randn(2, WIDTH)) * torch.inf).sum().backward()
     with pytest.raises(ValueError, match="layers 0 to 9"):
         RemoteMoE(swarm, 10)
+
+
+def test_a_checkpointed_layer_gives_the_gradient_of_the_output_that_it_returned(local, layer):
+    with hivemesh.connect(local.invite, bits=32) as swarm:
+        train_and_save(swarm, swarm.experts(layer))
+        experts, moe = download(swarm, layer), RemoteMoE(swarm, layer).to(DEVICE)
+        x, choices = torch.randn(64, WIDTH, device=DEVICE, requires_grad=True), []
+
+        def block(x):
+            pending = moe.submit(x)
+            choices.append(pending.experts())
+            return pending.result().square().sum()
+
+        loss = checkpoint(block, x, use_reentrant=False)
+        (expected,) = torch.autograd.grad(local_mixture(moe, experts, x, choices[0]).square().sum(), x)
+        loss.backward()
+        assert moe.visits == Visits(asked=128, answered=128, learned=128)
+        assert torch.equal(*choices) and error(x.grad, expected) < 1e-3
+
+
+def test_a_reentrant_checkpoint_is_refused(swarm):
+    output = checkpoint(RemoteMoE(swarm), torch.randn(4, WIDTH, requires_grad=True), use_reentrant=True)
+    with pytest.raises(RuntimeError, match="use_reentrant=False"):
+        output.sum().backward()
+
+
+def test_a_second_derivative_is_refused(swarm):
+    moe, x = RemoteMoE(swarm), torch.randn(4, WIDTH, requires_grad=True)
+    for by in (moe.gate.weight, x):
+        (first,) = torch.autograd.grad(moe(x).sum(), x, create_graph=True)
+        with pytest.raises(RuntimeError, match="no second derivative"):
+            torch.autograd.grad(first.square().sum(), by)
+
+
+@pytest.mark.parametrize("dtype", [torch.float64, torch.bfloat16, torch.float16])
+def test_the_input_need_not_have_the_gates_type(swarm, dtype):
+    moe, x = RemoteMoE(swarm), torch.randn(4, WIDTH, dtype=dtype, requires_grad=True)
+    output = moe(x)
+    output.sum().backward()
+    assert (output.dtype, x.grad.dtype, moe.visits.learned) == (dtype, dtype, 8)

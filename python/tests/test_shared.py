@@ -86,3 +86,23 @@ def test_no_gradient_is_applied_over_32_versions_late():
             pass
         assert taken.values.any() and (before.values == taken.values).all()
         assert (step(shared).values == taken.values).all()
+
+
+def test_a_frozen_parameter_shifts_no_other(swarm):
+    model = nn.Linear(50, 50)
+    model.weight.requires_grad_(False)
+    with pytest.raises(ValueError, match="1 of the parameters are frozen"):
+        SharedParameters(swarm, model.parameters())
+
+
+def test_every_shard_learns_from_a_step_that_is_too_large_for_one_deadline():
+    size = 12_000_000
+    with (
+        hivemesh.local_swarm(3, layers=1, grid=[2, 2], dense_params=size) as local,
+        hivemesh.connect(local.invite) as swarm,
+    ):
+        weights = nn.Parameter(torch.zeros(size))
+        shared = SharedParameters(swarm, [weights], timeout_s=100)
+        weights.grad = torch.randn(size)
+        shared.step(tokens=4096)
+        eventually(lambda: shared.pull() or weights.view(1000, -1).any(1).all(), timeout_s=60)

@@ -14,11 +14,10 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.autograd.function import once_differentiable
 
 from .. import _native
 from .._arrays import Numbers, as_rows
-from ..errors import Unavailable
+from ..errors import CallError, Unavailable
 from ..swarm import Swarm
 
 # A gate that starts before it has heard of the experts would learn to avoid the late ones.
@@ -81,11 +80,18 @@ class RemoteMoE(nn.Module):
             found = x.dtype if isinstance(x, Tensor) else type(x).__name__
             raise TypeError(f"the input must be a floating-point tensor, not {found}")
         rows = as_rows(to_numpy(x), self.width, "the input")
-        scores = self.gate(x.reshape(-1, self.width))  # [N, G]
+        scores = self.gate(x.reshape(-1, self.width).to(self.gate.weight.dtype))  # [N, G]
+        batch = id(self), hash(rows.tobytes())
+        # Only `torch.utils.checkpoint` runs a forward pass during a backward one.
+        if torch._C._current_graph_task_id() != -1:
+            return Pending(self, _first_calls(batch), x, scores)
         checked = as_rows(to_numpy(scores), scores.shape[1], "the gate's output")
         connection = self.swarm._connection
         forward = _native.ForwardCalls(connection, self.layer, rows, checked, time.monotonic() - asked)
-        calls = _Calls(connection, forward, self.visits, self.swarm.run.top_k, self.partial_gradients)
+        calls = _Calls(batch, connection, forward, self.visits, self.swarm.run.top_k, self.partial_gradients)
+        if torch.is_grad_enabled():
+            with _lock:
+                _in_graphs.add(calls)
         return Pending(self, calls, x, scores)
 
     def extra_repr(self) -> str:
@@ -125,8 +131,10 @@ class Pending:
         return self._received
 
 
-@dataclass
+@dataclass(eq=False)
 class _Calls:
+    batch: tuple[int, int]
+    """Identifies the module and its input."""
     connection: _native.Connection
     forward: _native.ForwardCalls
     visits: Visits
@@ -134,9 +142,39 @@ class _Calls:
     partial_gradients: bool
     tickets: _native.BatchTickets | None = None
     backward: _native.BackwardCalls | None = None
+    outcome: tuple[Tensor, Tensor] | CallError | None = None
+
+    def wait(self) -> tuple[Tensor, Tensor]:
+        """Each slot's expert and output, which are the same however often they are asked for."""
+        if self.outcome is None:
+            try:
+                experts, outputs, self.tickets = self.forward.wait()
+            except CallError as error:
+                self.outcome = error
+                raise
+            self.outcome = torch.from_numpy(experts), torch.from_numpy(outputs)
+            with _lock:
+                self.visits.asked += len(experts)
+                self.visits.answered += int((experts >= 0).sum())
+        if isinstance(self.outcome, CallError):
+            raise self.outcome
+        return self.outcome
 
 
-_counting = threading.Lock()
+_lock = threading.Lock()
+_in_graphs: weakref.WeakSet[_Calls] = weakref.WeakSet()
+
+
+def _first_calls(batch: tuple[int, int]) -> _Calls:
+    """Those of the pass that is being recomputed. New calls could reach other experts, or other weights."""
+    with _lock:
+        found = [calls for calls in _in_graphs if calls.batch == batch and calls.backward is None]
+    if len(found) != 1:
+        raise RuntimeError(
+            "RemoteMoE can't tell which forward pass is being recomputed. Give `checkpoint` "
+            "use_reentrant=False and a deterministic function, and keep no other graph of the same batch"
+        )
+    return found[0]
 
 
 class _BackwardPass(threading.local):
@@ -158,31 +196,26 @@ class _Send(torch.autograd.Function):
         return x.new_zeros(()).expand(x.shape)
 
     @staticmethod
-    @once_differentiable
     def backward(ctx: Any, like: Tensor) -> tuple[Tensor, None, None]:
         _pass.unawaited = None
         must_be_whole = ctx.needs_input_grad[0] and not ctx.calls.partial_gradients
         gradients, taken = ctx.calls.backward.wait(must_be_whole)
-        with _counting:
+        with _lock:
             ctx.calls.visits.learned += taken
         by_slot = torch.from_numpy(gradients).view(*like.shape[:-1], ctx.calls.top_k, like.shape[-1])
-        return by_slot.sum(-2).to(like), None, None
+        return _FirstDerivative.apply(by_slot.sum(-2).to(like), like), None, None
 
 
 class _Receive(torch.autograd.Function):
     @staticmethod
     def forward(ctx: Any, sent: Tensor, calls: _Calls) -> tuple[Tensor, Tensor]:
         ctx.calls, ctx.shape = calls, sent.shape
-        experts, outputs, calls.tickets = calls.forward.wait()
-        with _counting:
-            calls.visits.asked += len(experts)
-            calls.visits.answered += int((experts >= 0).sum())
-        by_token = torch.from_numpy(experts.reshape(-1, calls.top_k)).to(sent.device)  # [N, K]
+        experts, outputs = calls.wait()
+        by_token = experts.reshape(-1, calls.top_k).to(sent.device, copy=True)  # [N, K]
         ctx.mark_non_differentiable(by_token)
-        return by_token, torch.from_numpy(outputs.reshape(*by_token.shape, sent.shape[-1])).to(sent)
+        return by_token, outputs.reshape(*by_token.shape, sent.shape[-1]).to(sent).detach()
 
     @staticmethod
-    @once_differentiable
     def backward(ctx: Any, _experts: Tensor, gradient: Tensor) -> tuple[Tensor, None]:
         # A pass through several batches is the trainer here, and holds each back until there is room for it.
         if _pass.unawaited is not None and _pass.unawaited() is not None:
@@ -191,7 +224,19 @@ class _Receive(torch.autograd.Function):
         rows = as_rows(to_numpy(gradient), ctx.shape[-1], "the gradient")
         ctx.calls.backward = _native.BackwardCalls(ctx.calls.tickets, rows, time.monotonic() - asked)
         _pass.unawaited = weakref.ref(ctx.calls)
-        return gradient.new_zeros(()).expand(ctx.shape), None
+        return _FirstDerivative.apply(gradient.new_zeros(()), gradient).expand(ctx.shape), None
+
+
+class _FirstDerivative(torch.autograd.Function):
+    """Ties a gradient to the one that it came from, so that no second derivative can pass the experts by."""
+
+    @staticmethod
+    def forward(ctx: Any, gradient: Tensor, _source: Tensor) -> Tensor:
+        return gradient.detach()
+
+    @staticmethod
+    def backward(ctx: Any, _gradient: Tensor) -> None:
+        raise RuntimeError("RemoteMoE has no second derivative, since the experts give only first ones")
 
 
 def to_numpy(tensor: Tensor) -> Numbers:

@@ -27,12 +27,19 @@ class SharedParameters:
 
     Args:
         swarm: from `hivemesh.connect`.
-        parameters: at their initial values, and in the same order on every trainer.
+        parameters: at their initial values, and the same ones in the same order on every trainer. Any
+            may be frozen afterwards, and then follows what the others learn.
         timeout_s: how long to try for the first download, before raising `Unavailable`.
     """
 
     def __init__(self, swarm: Swarm, parameters: Iterable[nn.Parameter], *, timeout_s: float = 30.0) -> None:
-        self._parameters = [parameter for parameter in parameters if parameter.requires_grad]
+        self._parameters = list(parameters)
+        # The swarm knows a number only by its place, and other trainers may not have frozen the same ones.
+        if frozen := sum(not parameter.requires_grad for parameter in self._parameters):
+            raise ValueError(
+                f"{frozen} of the parameters are frozen. If no trainer trains them, leave them out on every "
+                "trainer. If others do, freeze them after making SharedParameters"
+            )
         self._sizes = [parameter.numel() for parameter in self._parameters]
         self._room = swarm.run.dense_params or 0
         if not 0 < sum(self._sizes) <= self._room:
@@ -50,8 +57,8 @@ class SharedParameters:
         """Sends the gradients, clears them, and loads the swarm's newest parameters.
 
         `tokens` is how many the loss was the mean of; it weighs this batch against other trainers', and
-        the swarm takes smaller steps while all bring fewer than a few thousand. Takes one round trip.
-        Raises a `CallError` only if no shard answers.
+        the swarm takes smaller steps while all bring fewer than a few thousand. Takes one round trip,
+        or as long as the link needs for the parameters. Raises a `CallError` only if no shard answers.
         """
         if tokens < 1:
             raise ValueError(f"tokens must be at least 1, not {tokens}")

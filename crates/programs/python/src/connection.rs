@@ -45,7 +45,7 @@ pub struct Ticket(hivemesh_client::Ticket);
 pub struct Connection {
     pub worker: Worker,
     pub client: Client,
-    backpressure: Backpressure,
+    pub backpressure: Backpressure,
     pub bits: Bits,
     guest: Arc<Guest>,
     shown: ShownVersions,

@@ -9,6 +9,7 @@ mod dense;
 mod errors;
 mod local;
 mod moe;
+mod rounds;
 mod shown;
 mod worker;
 
