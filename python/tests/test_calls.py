@@ -1,7 +1,6 @@
 """The low-level calls, on a swarm of real nodes."""
 
 import multiprocessing
-import subprocess
 import os
 import subprocess
 import sys

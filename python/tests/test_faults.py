@@ -104,3 +104,15 @@ def test_a_gradient_that_lacks_a_dead_hosts_share_is_raised_unless_that_is_allow
             sent[0].result().sum().backward()
         sent[1].result().sum().backward()
         assert 0 < lenient.visits.learned < lenient.visits.answered
+
+
+def test_a_second_look_at_a_failed_batch_gives_the_same_error():
+    with hivemesh.local_swarm(3, layers=1, grid=[4]) as local, hivemesh.connect(local.invite) as swarm:
+        moe = RemoteMoE(swarm)
+        moe(torch.ones(2, 64))
+        local.close()
+        pending = moe.submit(torch.ones(2, 64))
+        with pytest.raises(hivemesh.CallError) as first:
+            pending.experts()
+        with pytest.raises(first.type):
+            pending.result()

@@ -106,3 +106,15 @@ def test_every_shard_learns_from_a_step_that_is_too_large_for_one_deadline():
         weights.grad = torch.randn(size)
         shared.step(tokens=4096)
         eventually(lambda: shared.pull() or weights.view(1000, -1).any(1).all(), timeout_s=60)
+
+
+def test_a_tied_parameter_that_is_listed_twice_learns():
+    with (
+        hivemesh.local_swarm(3, layers=1, grid=[2, 2], dense_params=256) as local,
+        hivemesh.connect(local.invite) as swarm,
+    ):
+        weights = nn.Parameter(torch.zeros(128))
+        shared = SharedParameters(swarm, [weights, weights])
+        weights.sum().backward()
+        shared.step(tokens=4096)
+        eventually(lambda: shared.pull() or (weights < 0).all(), timeout_s=30)

@@ -101,3 +101,13 @@ def test_a_model_that_is_not_causal_is_refused(stock, tmp_path):
     config = shutil.copytree(stock.folder / "model", tmp_path / "model") / "config.json"
     config.write_text(json.dumps(json.loads(config.read_text()) | dict(is_causal=False)))
     assert "is_causal" in stock.refusal("generate", config.parent, "--prompt=a")
+
+
+def test_other_weights_in_an_exports_folder_are_neither_read_nor_deleted(stock, tmp_path):
+    folder = shutil.copytree(stock.folder / "model", tmp_path / "model")
+    others = [folder / name for name in ("model-1000.safetensors", "model-old.safetensors")]
+    for path in others:
+        save_file({name: -tensor for name, tensor in load_file(folder / "model.safetensors").items()}, path)
+    stock.run("export", folder, "--dtype=f32", *FOLDERS)
+    assert all(path.exists() for path in others)
+    assert torch.equal(load_export(folder)(ROWS), load_export(stock.folder / "model")(ROWS))

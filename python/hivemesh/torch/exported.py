@@ -57,6 +57,16 @@ def identity_of(folder: Path) -> list[tuple[str, int, int, int]]:
     return found
 
 
+def weights_in(folder: Path) -> set[Path]:
+    """The only file, or else those that the index lists. `save_pretrained` may leave either behind."""
+    only, index = folder / "model.safetensors", folder / "model.safetensors.index.json"
+    names = json.loads(index.read_text()).get("weight_map").values() if index.exists() else [only.name]
+    listed = {folder / name for name in names}
+    if only.exists() and any(path.exists() for path in listed - {only}):
+        raise ValueError("it holds two models, in model.safetensors and in numbered files")
+    return {only} if only.exists() else listed
+
+
 def key_of(name: str) -> str:
     """A tensor's name in an export, to its key in the model's `state_dict`."""
     name = name.removeprefix("model.").removesuffix(".weight")  # `save_pretrained` may add these.
@@ -72,11 +82,7 @@ def reading(folder: str | PathLike[str]) -> Iterator[tuple[SimpleNamespace, dict
         config = SimpleNamespace(**json.loads(Path(files, "config.json").read_text()))
         if getattr(config, "format", None) != FORMAT:
             raise ValueError(f"its format is not {FORMAT}, so another version of hivemesh wrote it")
-        # An export that was cut off may leave a link to nothing.
-        paths = [path for path in files.glob("model*.safetensors") if path.exists()]
-        if len(paths) > 1 and files / "model.safetensors" in paths:
-            raise ValueError("it holds two models, in model.safetensors and in other files")
-        tensors = {name: tensor for path in paths for name, tensor in load_file(path).items()}
+        tensors = {name: tensor for path in weights_in(files) for name, tensor in load_file(path).items()}
         after = identity_of(files), [path.read_bytes() for path in files.glob("versions.json")]
         if files_of(folder) != files or after != before:
             raise ValueError(REPLACED)

@@ -86,9 +86,9 @@ class SharedParameters:
 
     @torch.no_grad()
     def _load(self, offsets: Numbers) -> None:
-        for parameter, initial, offset in zip(
-            self._parameters, self._initial, self._split(offsets), strict=True
-        ):
+        places = zip(self._parameters, self._initial, self._split(offsets), strict=True)
+        # A parameter that is listed twice learns in its first place, so that is loaded last.
+        for parameter, initial, offset in reversed(list(places)):
             parameter.copy_(initial + offset.view_as(initial))
 
     def _split(self, values: Numbers) -> list[Tensor]:

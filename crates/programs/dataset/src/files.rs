@@ -1,6 +1,7 @@
 //! Which files of a folder or a glob are its data.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -14,6 +15,7 @@ use crate::read::read;
 /// What Hugging Face keeps beside a dataset's rows.
 const METADATA: [&str; 5] =
     ["README.md", "dataset_dict.json", "dataset_info.json", "dataset_infos.json", "state.json"];
+const PACKED: [&str; 4] = [".gz", ".xz", ".zst", ".zstd"];
 /// The names that Hugging Face knows splits by.
 const TRAINING_SPLITS: [&str; 2] = ["train", "training"];
 const SCORING_SPLITS: [&str; 8] =
@@ -65,10 +67,7 @@ impl DataFile {
     /// The kind of table that its name promises.
     pub fn table(&self) -> Option<TableFormat> {
         let name = &self.name().to_ascii_lowercase();
-        let name = [".gz", ".xz", ".zst", ".zstd"]
-            .iter()
-            .find_map(|ending| name.strip_suffix(ending))
-            .unwrap_or(name);
+        let name = PACKED.iter().find_map(|ending| name.strip_suffix(ending)).unwrap_or(name);
         match name.rsplit_once('.')?.1 {
             "parquet" => Some(TableFormat::Parquet),
             "arrow" | "arrows" | "feather" | "ipc" => Some(TableFormat::Arrow),
@@ -76,6 +75,10 @@ impl DataFile {
             "csv" | "tsv" | "tab" => Some(TableFormat::Delimited),
             _ => None,
         }
+    }
+
+    pub fn is_named_as_packed(&self) -> bool {
+        PACKED.iter().any(|ending| self.name().to_ascii_lowercase().ends_with(ending))
     }
 
     fn name(&self) -> &str {
@@ -95,6 +98,13 @@ impl DataFile {
     fn split(&self, root: &Path) -> Option<Split> {
         self.named_split(root)
             .or_else(|| self.names_upward(root).find_map(|name| Split::among(&words_of(&name))))
+    }
+
+    /// Its folder and the words of its name but a split's, which its neighbour of another split has too.
+    fn family(&self) -> (Option<PathBuf>, Vec<String>) {
+        let mut words = words_of(self.name());
+        words.retain(|word| Split::among(std::slice::from_ref(word)).is_none());
+        (self.path.parent().map(Into::into), words)
     }
 
     fn names_upward(&self, root: &Path) -> impl Iterator<Item = Cow<'_, str>> {
@@ -119,7 +129,11 @@ fn list(written: &Path, column: &str) -> Result<FileList, DatasetError> {
     // A source tree may have a `test/` and a small `train.py`.
     let has_splits =
         files.iter().any(is_for_training) && (is_dataset || share(&files, is_for_training) > 1.0 / 3.0);
+    let is_named_for_scoring = |file: &DataFile| Split::among(&words_of(file.name())) == Some(Split::Scoring);
+    let families =
+        BTreeSet::from_iter(files.iter().filter(|file| !is_named_for_scoring(file)).map(DataFile::family));
     let is_for_scoring = |file: &DataFile| match has_splits {
+        _ if is_of_tables && is_named_for_scoring(file) && families.contains(&file.family()) => true,
         true => file.split(root) == Some(Split::Scoring),
         false => is_of_tables && file.named_split(root) == Some(Split::Scoring),
     };

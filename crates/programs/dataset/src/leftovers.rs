@@ -29,6 +29,8 @@ struct Listing {
     shards: Option<BTreeSet<String>>,
     splits: Option<BTreeSet<String>>,
     may_have_caches: bool,
+    /// It is the Hub's cache of a dataset, whose snapshots are links to its blobs.
+    has_blobs: bool,
 }
 
 impl Listing {
@@ -44,6 +46,7 @@ impl Listing {
             shards,
             splits: listed(folder, "dataset_dict.json", "splits", "")?,
             may_have_caches: folder.join("dataset_info.json").exists(),
+            has_blobs: ["blobs", "snapshots"].iter().all(|name| folder.join(name).is_dir()),
         })
     }
 
@@ -53,6 +56,7 @@ impl Listing {
             |list: &Option<BTreeSet<String>>| list.as_ref().is_some_and(|list| !list.contains(&*name));
         match name.ends_with(".arrow") {
             true => lacks(&self.shards) || self.may_have_caches && name.starts_with("cache-"),
+            false if self.has_blobs => name != "snapshots",
             // Spark and Hadoop keep unfinished tasks' files there.
             false => (name == "_temporary" || lacks(&self.splits)) && path.is_dir(),
         }

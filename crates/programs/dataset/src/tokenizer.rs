@@ -1,6 +1,7 @@
 //! Text to tokens and back: one token a byte, or a Hugging Face `tokenizer.json`.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use hivemesh_corpus::{Manifest, Text, Token, Tokens};
@@ -8,6 +9,7 @@ use serde_json::{Value, json};
 use tokenizers::{DecodeOptions, EncodeOptions};
 
 use crate::cut::segments;
+use crate::read::decoded;
 
 pub const TOKENIZER_FILE: &str = "tokenizer.json";
 
@@ -65,7 +67,9 @@ impl Tokenizer {
         if path.is_dir() && !file.exists() {
             return Err(TokenizerError::NotInFolder(path.into()));
         }
-        let json = std::fs::read(&file).map_err(|error| TokenizerError::Unreadable(file.clone(), error))?;
+        let mut json = Vec::new();
+        let read = File::open(&file).and_then(|bytes| decoded(bytes).read_to_end(&mut json));
+        read.map_err(|error| TokenizerError::Unreadable(file.clone(), error))?;
         Self::from_json(json).map_err(|error| TokenizerError::Invalid(file, error))
     }
 
@@ -115,12 +119,22 @@ impl Tokenizer {
         let mut file: Value = serde_json::from_slice(&learned.json).map_err(tokenizers::Error::from)?;
         let mut added = file["added_tokens"].as_array().cloned().unwrap_or_default();
         let name = END_OF_TEXT_NAMES[0];
-        let id = learned.inner.token_to_id(name).map_or(learned.inner.get_vocab_size(true), |id| id as usize);
+        let id = learned.inner.token_to_id(name).map_or(learned.vocab, |id| id as usize);
         added.retain(|token| token["content"] != name);
         added.push(json!({
             "id": id, "content": name, "special": true,
             "single_word": false, "lstrip": false, "rstrip": false, "normalized": false,
         }));
+        // The library numbers an added token by the count of those before it, unless the model has it too.
+        if let Some(vocab) = file["model"]["vocab"].as_object_mut()
+            && learned.vocab > learned.inner.get_vocab_size(true)
+        {
+            vocab.extend(
+                added
+                    .iter()
+                    .filter_map(|token| Some((token["content"].as_str()?.into(), token["id"].clone()))),
+            );
+        }
         file["added_tokens"] = added.into();
         Ok(Self::from_json(file.to_string().into())?)
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow_array::{ArrayRef, RecordBatch, StringArray};
 use arrow_ipc::writer::StreamWriter;
 use common::{folder_of, read, read_path};
+use hivemesh_dataset::{Tokenizer, load_text};
 
 fn arrow(batches: &[&[&str]]) -> Vec<u8> {
     let batch = |rows: &[&str]| {
@@ -107,5 +108,57 @@ fn a_second_header_says_where_the_column_is_from_there_on() {
     for second in ["text,by\nhen,b", "\u{feff}by,text\nb,hen", "\u{feff}\"Text\",\"id\",\"By\"\nhen,2,b"] {
         let joined = format!("by,text\na,owl\nc,text\n{second}\n");
         assert_eq!(read("a.csv", joined.as_bytes()).as_deref(), Ok("owl¶text¶hen¶"), "{second}");
+    }
+}
+
+#[test]
+fn a_test_split_beside_its_training_split_is_not_trained_on() {
+    let row = |word: &str| format!("{{\"text\": \"{word}\"}}\n").repeat(10_000).into_bytes();
+    let (owls, hens) = (row("owl"), row("hen"));
+    let layouts: [&[(&str, &[u8])]; 3] = [
+        &[("wiki.jsonl", &owls), ("wiki-test.jsonl", &hens)],
+        &[("training_data/wiki_train.jsonl", &owls), ("training_data/wiki_test.jsonl", &hens)],
+        &[
+            ("snapshots/a/train.jsonl", &owls),
+            ("snapshots/a/test.jsonl", &hens),
+            ("blobs/1", &owls),
+            ("blobs/2", &hens),
+            ("refs/main", b"a"),
+        ],
+    ];
+    for files in layouts {
+        let text = load_text(folder_of(files).path(), None, "text").unwrap();
+        assert!([text.train, text.held_out].concat() == b"owl\x03".repeat(10_000), "{}", files[0].0);
+    }
+}
+
+#[test]
+fn a_file_whose_writer_was_cut_off_is_refused() {
+    let stream = arrow(&[&["owl"]]);
+    for (name, bytes) in [("a.arrow", &stream[..stream.len() - 8]), ("a.jsonl.gz", b""), ("a.jsonl.zst", b"")]
+    {
+        assert!(read(name, bytes).is_err_and(|error| error.contains("damaged")), "{name}");
+    }
+}
+
+#[test]
+fn an_unquoted_separator_cuts_no_text_short() {
+    assert!(read("a.csv", b"id,text,note\n1,Owls, hens,\n").unwrap_err().contains("this row has 4"));
+}
+
+const PRUNED: &str = r#"{"version": "1.0", "added_tokens": [], "model": {"type": "BPE", "vocab": {"a": 0, "b": 2}, "merges": []}}"#;
+
+#[test]
+fn an_added_end_of_text_takes_no_words_id() {
+    let tokenizer = Tokenizer::from_json(PRUNED.into()).unwrap().with_end_of_text().unwrap();
+    assert_eq!(tokenizer.encode(b"ab\x03").unwrap(), [0, 2, 3]);
+}
+
+#[test]
+fn a_tokenizer_may_have_a_byte_order_mark() {
+    let marked = format!("\u{feff}{PRUNED}");
+    for bytes in [marked.encode_utf16().flat_map(u16::to_le_bytes).collect(), marked.into_bytes()] {
+        let folder = folder_of(&[("tokenizer.json", &bytes)]);
+        assert_eq!(Tokenizer::read(Some(folder.path())).unwrap().json(), PRUNED.as_bytes());
     }
 }

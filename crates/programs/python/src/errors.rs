@@ -21,13 +21,13 @@ pub fn raise(error: CallError) -> PyErr {
 
 pub fn raise_in_words(error: &CallError, words: String) -> PyErr {
     match error {
-        CallError::Busy | CallError::Rationed => Busy::new_err(words),
+        CallError::Busy | CallError::Outdated | CallError::Rationed => Busy::new_err(words),
         CallError::Congested => {
             Busy::new_err(format!("{words}; swarm.wait_for_link() returns when it has room"))
         }
         CallError::Stale => Stale::new_err(words),
         CallError::Duplicate => Duplicate::new_err(words),
-        CallError::Moved | CallError::Outdated => Moved::new_err(words),
+        CallError::Moved => Moved::new_err(words),
         CallError::Expired => Expired::new_err(words),
         CallError::Timeout | CallError::Starved => TimedOut::new_err(words),
         CallError::Unavailable => Unavailable::new_err(words),

@@ -14,7 +14,7 @@ use super::{FileError, locate, names, read, unreadable};
 
 /// Their key in the index's metadata.
 pub const HASHES: &str = "blake3";
-const DIGITS_IN_NAME: usize = 12;
+pub const DIGITS_IN_NAME: usize = 12;
 
 /// By the names of the files.
 pub type Hashes = BTreeMap<String, String>;

@@ -11,7 +11,7 @@ use safetensors::tensor::{Metadata, TensorInfo};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::hashes::{HASHES, Hashes};
+use super::hashes::{DIGITS_IN_NAME, HASHES, Hashes};
 use super::tensors::{FileLayout, Location, Locations, Span, Tensor};
 use super::{FileError, FloatType, damaged, locate, read, unreadable, unsupported};
 use crate::codecs::quantized::{MAGNITUDE_MAX, max_abs};
@@ -227,6 +227,13 @@ pub fn index_within(index: &[u8], folder: &str) -> serde_json::Result<Vec<u8>> {
 /// Whether a [`FileLayout`] could have named a file so.
 pub fn is_weights_file(name: &str) -> bool {
     let numbered = name.strip_prefix("model-").and_then(|rest| rest.strip_suffix(".safetensors"));
-    let is_number = |digits: &str| digits.bytes().all(|digit| digit.is_ascii_hexdigit() || digit == b'-');
-    name == ONLY_FILE || numbered.is_some_and(|numbers| numbers.split("-of-").all(is_number))
+    let is_number =
+        |digits: &&str| !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+    match Vec::from_iter(numbered.unwrap_or_default().split('-'))[..] {
+        [number, "of", count] => [number, count].iter().all(is_number),
+        [hash, number, "of", count] => {
+            hash.len() == DIGITS_IN_NAME && [hash, number, count].iter().all(is_number)
+        }
+        _ => name == ONLY_FILE,
+    }
 }

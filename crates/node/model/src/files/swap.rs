@@ -132,7 +132,8 @@ fn unlink(dir: &Path) -> Vec<Step> {
 fn move_in(dir: &Path, new: &[String]) -> Vec<Step> {
     let step = |name: &str| Step::Rename(dir.join(SWAP).join(NEW).join(name), dir.join(name));
     let others = new.iter().filter(|&name| name != CONFIG).map(|name| step(name));
-    others.chain([Step::SyncDir(dir.into()), step(CONFIG)]).collect()
+    let config = new.iter().filter(|&name| name == CONFIG).map(|name| step(name));
+    others.chain([Step::SyncDir(dir.into())]).chain(config).collect()
 }
 
 fn turn_by_note(dir: &Path, old: &[String], new: &[String]) -> Vec<Step> {
@@ -163,6 +164,11 @@ fn follow_note(dir: &Path) -> io::Result<Vec<Step>> {
         false => vec![remove(name)],
     };
     let sync = || Step::SyncDir(dir.into());
+    let end = [sync(), Step::Remove(swap.join(TURNED)), Step::SyncDir(swap.clone())];
+    // A GGUF is one file, which depends on no other.
+    if !names.contains(INDEX) {
+        return Ok(names.into_iter().flat_map(copy).chain(end).collect());
+    }
 
     // A reader that knows nothing of the note must find a file missing sooner than one that doesn't fit the weights.
     let mut steps = vec![remove(VERSIONS)];
@@ -180,7 +186,7 @@ fn follow_note(dir: &Path) -> io::Result<Vec<Step>> {
     steps.extend(names.iter().copied().filter(|name| !last.contains(name)).flat_map(copy));
     steps.push(sync());
     steps.extend(last.into_iter().flat_map(copy));
-    steps.extend([sync(), Step::Remove(swap.join(TURNED)), Step::SyncDir(swap.clone())]);
+    steps.extend(end);
     Ok(steps)
 }
 
@@ -319,6 +325,18 @@ mod tests {
                 let outcomes = (0..).map_while(|steps| cut_off(layouts[old], layouts[new], model, steps));
                 assert_eq!(BTreeSet::from_iter(outcomes).len(), 2);
             }
+        }
+    }
+
+    #[test]
+    fn without_links_a_gguf_comes_in_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, drafts, gguf) = (folder.path(), folder.path().join("drafts"), ["model.gguf".to_string()]);
+        let (_, mut expected) = export(dir, "same", "old", &[safetensors::ONLY_FILE], &[]);
+        for (text, steps) in [("first", move_in(dir, &gguf)), ("second", turn_by_note(dir, &gguf, &gguf))] {
+            expected.extend(fill(&drafts, &gguf, text));
+            take(gather(dir, &drafts, &gguf).into_iter().chain(steps)).and_then(|()| settle(dir)).unwrap();
+            assert_eq!(contents(dir), expected);
         }
     }
 

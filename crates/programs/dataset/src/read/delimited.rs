@@ -51,7 +51,7 @@ pub(super) fn read(
             header.names = row;
             index = header.index_of(column)?;
             chunker.row(None)?;
-        } else if row.len() <= index || row.get(width..).is_some_and(|beyond| filled(beyond) > 0) {
+        } else if row.len() <= index || row.len() > width && filled(&row[index + 1..]) > 0 {
             chunker.skip(Problem::Ragged { expected: width, found: row.len() })?;
         } else {
             chunker.row_unless_bad(str::from_utf8(&row[index]).map(Some).map_err(|_| Problem::NotUtf8))?;

@@ -12,6 +12,7 @@ use std::io::{BufReader, Read, Seek};
 
 use self::bad_rows::BadRows;
 pub use self::bad_rows::Skipped;
+pub(crate) use self::unpack::decoded;
 use crate::error::Problem;
 use crate::files::{DataFile, TableFormat};
 use crate::{DatasetError, END_OF_TEXT};
@@ -68,6 +69,7 @@ pub(crate) fn read(data: &DataFile, take: &mut dyn FnMut(Chunk) -> bool) -> Resu
     };
     let column = &data.column;
     let outcome = match data.table() {
+        _ if head.is_empty() && data.is_named_as_packed() => Err(Problem::damaged("it has no bytes")),
         _ if head.starts_with(b"version https://git-lfs") => Err(Problem::LfsPointer),
         _ if head.starts_with(b"PAR1") => tables::parquet(file, column, &mut chunker),
         _ if head.starts_with(b"ARROW1\0") => tables::arrow_file(&file, column, &mut chunker),

@@ -1,7 +1,7 @@
 //! One column of a parquet file, or of Arrow: a stream, as Hugging Face's `save_to_disk` writes, or a file (Feather).
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Seek};
+use std::io::{BufRead, BufReader, Read, Seek};
 
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef, RecordBatchReader};
@@ -16,6 +16,7 @@ use crate::error::Problem;
 const ROWS_AT_ONCE: usize = 32;
 /// A disk's sector. Scraped text may have shorter runs of NULs, which Arrow stores as they are.
 const HOLE_IN_CELLS_BYTES_MIN: usize = 512;
+const STREAM_END: [u8; 8] = [0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0];
 
 fn find(column: &str, names: Vec<String>) -> Result<usize, Problem> {
     names
@@ -63,10 +64,15 @@ pub(super) fn arrow_stream(file: &File, column: &str, chunker: &mut Chunker) -> 
     let mut bytes = BufReader::new(file);
     arrow(file, StreamReader::try_new(&mut bytes, None).map_err(Problem::damaged)?, column, chunker)?;
     // Zeros read as the mark that ends a stream.
-    match bytes.fill_buf().map_err(Problem::damaged)? {
-        [] => Ok(()),
-        _ => Err(Problem::damaged("its rows end before the file does")),
+    if !bytes.fill_buf().map_err(Problem::damaged)?.is_empty() {
+        return Err(Problem::damaged("its rows end before the file does"));
     }
+    let mut end = [0; STREAM_END.len()];
+    bytes
+        .seek_relative(-(end.len() as i64))
+        .and_then(|()| bytes.read_exact(&mut end))
+        .map_err(Problem::damaged)?;
+    if end == STREAM_END { Ok(()) } else { Err(Problem::damaged("its writer never closed it")) }
 }
 
 pub(super) fn arrow_file(file: &File, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {

@@ -14,6 +14,10 @@ const START_BYTES: u64 = 64 << 10;
 /// The longest window that zstd writes, 2 GiB, as in Reddit's archives. Only a file that has one takes that memory.
 const WINDOW_LOG_MAX: u32 = if usize::BITS < 64 { 30 } else { 31 };
 
+pub(crate) fn decoded(bytes: impl Read) -> impl Read {
+    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes)
+}
+
 /// The start of the text, and the rest. `head` is the file's first bytes. An archive or the like is refused by name.
 pub(super) fn open<'a>(file: &'a File, head: &[u8]) -> Result<(Vec<u8>, impl Read + use<'a>), Problem> {
     let unpacked: Box<dyn Read> = match head {
@@ -27,7 +31,7 @@ pub(super) fn open<'a>(file: &'a File, head: &[u8]) -> Result<(Vec<u8>, impl Rea
         [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => Box::new(XzReader::new(BufReader::new(file), true)),
         _ => Box::new(file),
     };
-    let mut decoded = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(unpacked);
+    let mut decoded = decoded(unpacked);
     let mut start = Vec::new();
     decoded.by_ref().take(START_BYTES).read_to_end(&mut start).map_err(Problem::damaged)?;
     // Prose may begin with the letters that mark a kind, such as "BM", but has no NUL. A PDF may have none either.

@@ -1,0 +1,12 @@
+# Shards whose writer was cut off were accepted
+
+Found by the second tester of Python, exports and data, at the start of the round. They were an Arrow stream that ended
+between two batches, and packed files of no bytes.
+
+**Cause.** The stream's last mark was not required, and packing was known only by the first bytes.
+
+**Fix.** Both are damage.
+
+**Test.** `a_file_whose_writer_was_cut_off_is_refused`.
+
+**Cost.** A stream that was never closed is refused even if it has all its rows.
