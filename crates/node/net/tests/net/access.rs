@@ -92,10 +92,20 @@ fn a_guest_is_never_called_and_a_ban_of_its_member_or_their_issuer_covers_it_unt
 
 #[test]
 fn of_two_nodes_with_one_key_one_stops_and_the_other_goes_on_being_called() {
+    assert_the_second_stops(20.0);
+}
+
+#[test]
+fn a_key_in_two_places_is_reported_though_both_have_just_started() {
+    assert_the_second_stops(4.0);
+}
+
+#[allow(clippy::unwrap_used)]
+fn assert_the_second_stops(apart_s: f64) {
     run(4, |bed| async move {
         bed.set_links(Links::steady(300.0));
         let (peer, first) = (node(&bed, 10, None), node(&bed, 11, None));
-        bed.sleep(s(20.0)).await;
+        bed.sleep(s(apart_s)).await;
         calls(&first, &peer).await.unwrap();
         let second = node(&bed, 11, None);
         let _ = calls(&second, &peer).await;
