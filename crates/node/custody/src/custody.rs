@@ -164,7 +164,18 @@ impl Custody {
 
     /// Whether some members follow another leader of the council, and the two will never hear each other.
     pub fn is_split(&self, council: u16) -> bool {
-        self.0.context.directory.rival(council).is_some()
+        let directory = &self.0.context.directory;
+        directory.rival(council).is_some()
+            || directory.refused(council).is_some()
+            || directory.is_contested(council)
+    }
+
+    /// The same, but the council's signers are asked first, since this node may never have met the other half.
+    pub async fn finds_split(&self, council: u16) -> bool {
+        if self.0.membership(council).is_some_and(|membership| membership.is_working()) {
+            self.0.context.directory.join_refusal(council).await;
+        }
+        self.is_split(council)
     }
 
     /// Whether this node has restarted as a council's only voter, and waits for [`Self::confirm_alone`].
@@ -287,7 +298,17 @@ impl Custody {
                 ));
             }
             let is_unpolled = self.0.leaderless_for(membership).is_some() && membership.idle_for() >= LEASE;
-            if is_unpolled && membership.is_turned_away() {
+            let holds_out = context.directory.refused(council).is_some();
+            if holds_out || context.directory.is_contested(council) {
+                let half = if holds_out { "older" } else { "newer" };
+                troubles.push(format!(
+                    "council {council} has split in two, because it was given up while it worked elsewhere, and this node \
+                     is in the {half} half. The newer half saves nothing while the older runs. To keep the older half's \
+                     saves, the organiser gives `hivemesh order recover {council}` on one of its nodes, or on a new one once \
+                     the newer half's are stopped; to keep the newer \
+                     half's, stop all of the older half's nodes, and start them again"
+                ));
+            } else if is_unpolled && membership.is_turned_away() {
                 troubles.push(format!(
                     "council {council} has all the {MEMBERS_MAX} members that it can take, so this node hosts none of its \
                      parts until a place is free; it can still train"

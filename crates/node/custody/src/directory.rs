@@ -2,6 +2,7 @@
 
 pub mod calendar;
 pub mod contents;
+mod holdout;
 pub mod opinions;
 mod seals;
 
@@ -59,6 +60,9 @@ struct Known {
     trust: TrustStore,
     /// For each council, who last showed a chain of another history, and when.
     rivals: BTreeMap<u16, (PeerId, Instant)>,
+    holdouts: BTreeMap<u16, holdout::Holdout>,
+    /// For each council, the generation that an earlier one was last heard to refuse, and when.
+    contested: BTreeMap<u16, (u32, Instant)>,
     looked_up: BTreeMap<PeerId, Instant>,
     answered: Option<Instant>,
     /// Of the councils that this node leads, those that have not started.
@@ -73,6 +77,8 @@ impl Directory {
             leader_certificates: BTreeMap::new(),
             trust: TrustStore::new(organiser.clone()),
             rivals: BTreeMap::new(),
+            holdouts: BTreeMap::new(),
+            contested: BTreeMap::new(),
             looked_up: BTreeMap::new(),
             answered: None,
             gathering: BTreeMap::new(),
@@ -107,9 +113,10 @@ impl Directory {
         self.known.lock().trust.newest(council).map(look)
     }
 
-    /// Returns whether the chain is genuine.
+    /// Returns whether the chain is genuine, and is not [refused](Self::refused).
     pub fn learn_chain(&self, chain: &Chain) -> bool {
-        self.known.lock().trust.learn(chain).is_some()
+        let known = &mut *self.known.lock();
+        !known.refuses(chain, self) && known.trust.learn(chain).is_some()
     }
 
     /// Whom the organiser chose to found its generation, if the chain is genuine. Nothing is learned from it.
@@ -123,7 +130,11 @@ impl Directory {
 
     /// Whether the council's replicas have signed the mark: the last signers of `chain`, or else any known ones.
     pub fn is_marked(&self, council: u16, signed: &SignedMark, chain: Option<&Chain>) -> bool {
-        let trust = &mut self.known.lock().trust;
+        let known = &mut *self.known.lock();
+        if chain.is_some_and(|chain| known.refuses(chain, self)) {
+            return false;
+        }
+        let trust = &mut known.trust;
         let Some(scope) = chain.or(trust.newest(council)).map(|chain| chain.scope) else { return false };
         (scope.council, scope.generation) == (council, signed.mark.place.generation)
             && signed
@@ -139,7 +150,9 @@ impl Directory {
     }
 
     pub fn is_genuine(&self, leader_certificate: LeaderCertificate) -> bool {
-        leader_certificate.check(&mut self.known.lock().trust).is_some()
+        let known = &mut *self.known.lock();
+        !known.refuses(&leader_certificate.chain, self)
+            && leader_certificate.check(&mut known.trust).is_some()
     }
 
     pub fn precedence(&self, council: u16) -> Option<Precedence> {
@@ -165,7 +178,11 @@ impl Directory {
 
     /// Keeps a leader certificate if it is genuine and newer than the known one. Returns whether it was.
     pub fn learn(&self, leader_certificate: LeaderCertificate) -> bool {
-        let Known { leader_certificates, trust, .. } = &mut *self.known.lock();
+        let known = &mut *self.known.lock();
+        if known.refuses(&leader_certificate.chain, self) {
+            return false;
+        }
+        let Known { leader_certificates, trust, .. } = known;
         let is_news = leader_certificates
             .get(&leader_certificate.council())
             .is_none_or(|known| known.precedence() < leader_certificate.precedence());
@@ -197,6 +214,12 @@ impl Directory {
         claimants.shuffle(&mut self.known.lock().rng);
         claimants.truncate(RECORDS_CHECKED_MAX);
         join_all(claimants.into_iter().map(|claimant| self.ask_for_leader(claimant, council, false))).await;
+        let is_earlier =
+            |value: &[u8]| decode::<Precedence>(value).is_some_and(|its| its.0 < self.generation(council));
+        for record in records.iter().filter(|record| is_earlier(&record.value)).take(RECORDS_CHECKED_MAX) {
+            let check = self.clone().check_for_holdout(record.writer, council);
+            self.world().spawn(async move { _ = check.await });
+        }
         true
     }
 
@@ -245,16 +268,22 @@ impl Directory {
 
     /// A chain that was refused may be of another history. Only the whole of it can show that.
     async fn check_for_rival(&self, peer: PeerId, council: u16) -> Option<()> {
-        let question = FindLeader { council, enrol: false, known: None };
-        let (shown, _) = self.call(peer, &question, CALL_TIME).await.ok()??;
-        let rival = shown.check(&mut TrustStore::new(self.organiser.clone()))?.chain;
+        let rival = self.whole_chain_from(peer, council).await?;
         if self.with_chain(council, |own| own.is_rival_of(&rival))? {
             self.known.lock().rivals.insert(council, (peer, self.world().now()));
         }
         Some(())
     }
 
-    /// A peer that has lately shown [another history](Chain::is_rival_of) of the council. That is only reported.
+    /// The chain of the leader whom `peer` follows, if it is genuine. Nothing is learned from it.
+    async fn whole_chain_from(&self, peer: PeerId, council: u16) -> Option<Chain> {
+        let question = FindLeader { council, enrol: false, known: None };
+        let (shown, _) = self.call(peer, &question, CALL_TIME).await.ok()??;
+        let chain = shown.check(&mut TrustStore::new(self.organiser.clone()))?.chain;
+        (chain.scope.council == council).then_some(chain)
+    }
+
+    /// A peer that has lately shown [another history](Chain::is_rival_of) of the council.
     pub fn rival(&self, council: u16) -> Option<PeerId> {
         let (peer, shown) = *self.known.lock().rivals.get(&council)?;
         (self.world().since(shown) < RIVAL_GONE_AFTER).then_some(peer)

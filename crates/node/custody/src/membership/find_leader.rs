@@ -97,6 +97,10 @@ impl CouncilMembership {
         if std::mem::replace(&mut self.leader.lock().announces_outage, own.is_some()) || own.is_some() {
             directory.announce_outage(council, own.as_ref());
         }
+        // A leader also stalls if an earlier generation holds out against its own.
+        if self.is_led() && directory.generation(council) > 0 {
+            directory.look_up(council).await;
+        }
         let accounts = directory.outages(council).await.into_iter().chain(own);
         self.leader.lock().outage = Outage::best(accounts, directory.generation(council));
         pause.await;

@@ -86,6 +86,9 @@ impl CouncilMembership {
     }
 
     pub fn note_poll(&self, is_stalled: bool) {
+        if !is_stalled {
+            self.context.directory.note_working(self.council, self.promised().generation);
+        }
         let leader = &mut *self.leader.lock();
         leader.polled = Some(self.world().now());
         leader.worked = if is_stalled { leader.worked } else { leader.polled };

@@ -49,6 +49,7 @@ impl CouncilMembership {
     pub(super) fn is_standing(&self) -> bool {
         self.context.directory.is_signer(self.council, self.context.id())
             && self.waited() + CANVASS_AHEAD >= VETOES_AWAITED
+            && !self.context.directory.is_contested(self.council)
     }
 
     /// How long it is since a leader worked, this node started or it began an era.
@@ -173,14 +174,18 @@ impl CouncilMembership {
     pub fn generation(&self) -> u32 {
         let (council, directory) = (self.council, &self.context.directory);
         let of_chain = directory.with_chain(council, |chain| chain.scope.generation);
-        of_chain.max(self.replica().map(|replica| replica.generation)).unwrap_or(0)
+        of_chain
+            .max(directory.refused(council))
+            .max(self.replica().map(|replica| replica.generation))
+            .unwrap_or(0)
     }
 
     /// A new generation outranks all others, so it must be new, and must not end a history that it doesn't go on from.
     pub fn check_order(&self, key: &FoundingKey) -> Result<(), RecoverError> {
+        let (council, directory) = (self.council, &self.context.directory);
         if !self.has_read_files() {
             Err(RecoverError::Disk)
-        } else if self.context.directory.rival(self.council).is_some() {
+        } else if directory.rival(council).is_some() || directory.is_contested(council) {
             Err(RecoverError::Split)
         } else if key.generation() <= self.generation() {
             Err(RecoverError::GenerationUsed(self.generation()))

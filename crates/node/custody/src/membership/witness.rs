@@ -88,6 +88,10 @@ impl CouncilMembership {
         }
     }
 
+    pub(super) fn promised(&self) -> Ballot {
+        self.witness.record.lock().promised
+    }
+
     pub(super) fn has_signed_any(&self) -> bool {
         self.witness.record.lock().mark.is_some()
     }
@@ -115,6 +119,7 @@ impl CouncilMembership {
             mark,
             remembers: self.witness.has_signed.load(Ordering::Relaxed),
             log_end: own.filter(|own| own.mark.is_none()).map(|own| own.place),
+            refuses: self.context.directory.refused(self.council).filter(|_| self.is_working()),
             uptime: self.context.uptime(),
             is_willing: self.is_willing(candidate),
             // Nobody gives way to a candidate that has had its turn.

@@ -93,6 +93,10 @@ impl Replica {
                 }
                 continue;
             };
+            if self.directory.is_contested(self.council) {
+                self.world().sleep(TICK).await;
+                continue;
+            }
             let Some(signed) = self.gather_replicas(&round, &mut nearest).await else {
                 self.world().sleep(TICK).await;
                 continue;

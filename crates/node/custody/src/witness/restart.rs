@@ -52,6 +52,8 @@ pub struct Stance {
     pub is_standing: bool,
     /// `None` if it can't write to its disk, and so can neither promise nor vote.
     pub life: Option<u64>,
+    /// Its council is working, and it refuses to follow this later generation.
+    pub refuses: Option<u32>,
     /// How long its process has run.
     pub uptime: Duration,
 }

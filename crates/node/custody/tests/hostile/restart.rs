@@ -43,6 +43,7 @@ fn lie(swarm: &Swarm, liar: usize, mut state: CouncilState) -> Arc<AtomicBool> {
         .map(|key| mark.as_replica(|statement| scope.endorse(key, statement)));
     let signed = Some(SignedMark { mark, endorsements: endorsements.into() });
     let stance = Stance {
+        refuses: None,
         remembers: true,
         uptime: Default::default(),
         promised: Ballot { generation: 0, era: u32::MAX },

@@ -45,6 +45,7 @@ fn no_witness_signs_a_mark_that_one_replica_has_made_up_and_no_such_mark_vetoes_
         let promised = Ballot { generation: 0, era: u32::MAX };
         let life = Some(swarm.life(liar).custody.life());
         let lie = Stance {
+            refuses: None,
             remembers: true,
             promised,
             mark: Some(signed),

@@ -222,11 +222,11 @@ fn saves_that_turn_up_after_a_recovery_are_kept_and_reported() {
     });
 }
 
-/// The old council has most of the witnesses, and saves all the while.
+/// The old council has most of the witnesses, and saves all the while. The organiser keeps the new one, as `status` says.
 #[test]
 fn the_saves_of_a_council_that_was_given_up_while_it_ran_are_kept_and_reported() {
     run(54, async |bed| {
-        let swarm = Swarm::training(bed, 20, 40).await;
+        let mut swarm = Swarm::training(bed, 20, 40).await;
         let voters = swarm.voters();
         let side = Vec::from_iter(swarm.up().into_iter().filter(|node| !voters.contains(node)).take(7));
         let rest = Vec::from_iter(swarm.up().into_iter().filter(|node| !side.contains(node)));
@@ -243,6 +243,12 @@ fn the_saves_of_a_council_that_was_given_up_while_it_ran_are_kept_and_reported()
             passed_over.extend(saved.holders.iter().map(|&peer| (part, saved.version, swarm.index(peer))));
         }
         swarm.bed.heal();
+        swarm.wait(120).await;
+        assert!(swarm.leaders().len() == 2 && swarm.losses() == 0);
+        swarm.kill(&rest);
+        for &node in &rest {
+            swarm.restart(node).await;
+        }
         swarm.settle(180).await;
         swarm.train(true);
         swarm.wait(120).await;

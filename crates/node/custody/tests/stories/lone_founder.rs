@@ -316,7 +316,7 @@ async fn confirmed_by_mistake(bed: Testbed, sizes: [usize; 2]) -> (Swarm, Vec<us
     (swarm, half, saves)
 }
 
-async fn saves_at(swarm: &Swarm, node: usize) -> Vec<Version> {
+pub async fn saves_at(swarm: &Swarm, node: usize) -> Vec<Version> {
     let mut saves = Vec::new();
     for part in swarm.parts() {
         let saved = swarm.machine(node).run(swarm.life(node).archive.saved(part)).await.unwrap();
@@ -368,6 +368,15 @@ fn two_histories_after_a_mistaken_confirmation_are_reported_and_never_merged() {
             assert!(swarm.up().into_iter().all(|node| !swarm.has_trouble(node, "split")));
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "the run has two histories")]
+fn known_bug_a_mistaken_confirmation_starts_no_second_history() {
+    run(213, async |bed| {
+        let (swarm, half, saves) = confirmed_by_mistake(bed, [7, 3]).await;
+        assert_eq!(saves_at(&swarm, half[1]).await, saves, "the run has two histories");
+    });
 }
 
 #[test]

@@ -177,6 +177,22 @@ fn saves_that_turn_up_after_the_parts_have_gone_on_are_kept_and_reported() {
     });
 }
 
+/// No running member can know of the later saves. The checker is not told to forget them.
+#[test]
+#[should_panic(expected = "was saved")]
+fn known_bug_seven_old_disks_of_nine_undo_no_save_however_late_the_other_two_are() {
+    run(205, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        swarm.rest().await;
+        let disks = copy_disks(&swarm, &swarm.voters()[2..]);
+        swarm.train(true);
+        swarm.save_all(40).await;
+        swarm.kill(&swarm.up());
+        go_back(&mut swarm, &disks).await;
+        swarm.wait(240).await;
+    });
+}
+
 /// Seven of nine go back, which is more than we assume. If the other two return while vetoes are awaited, every save that they
 /// hold is kept. If they return later, their logs have entries that the council has forgotten, so they must begin again.
 #[test]

@@ -44,7 +44,7 @@ pub async fn discard(guest: &Guest, organiser: &Organiser, names: &[String], all
     Ok(())
 }
 
-fn parse(spec: &ModelSpec, names: &[String]) -> Result<Vec<PartId>> {
+pub(super) fn parse(spec: &ModelSpec, names: &[String]) -> Result<Vec<PartId>> {
     let parse = |name: &String| {
         spec.parse_part(name)
             .with_context(|| format!("this run has no part {name}; use the names in `hivemesh status`"))

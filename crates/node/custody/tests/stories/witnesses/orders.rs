@@ -2,9 +2,11 @@
 
 use futures::future::join;
 use hivemesh_custody::RecoverError;
-use hivemesh_testbed::run;
+use hivemesh_ids::Version;
+use hivemesh_testbed::{Testbed, run};
 use hivemesh_trust::FoundingKey;
 
+use crate::lone_founder::saves_at;
 use crate::stale::{copy_disks, go_back, last_saves};
 use crate::swarm::Swarm;
 
@@ -69,5 +71,85 @@ fn the_census_of_a_council_of_4096_parts_ends() {
         let go_on =
             |swarm: &Swarm| swarm.served().values().filter(|one| one.0.generation == 1).count() == 4096;
         swarm.until("all go on", 120, go_on).await;
+    });
+}
+
+/// The organiser is cut off with two of eight, and gives the council up. Both halves save, and then they meet. Returns the last
+/// saves of the five.
+async fn given_up_while_it_works(bed: Testbed) -> (Swarm, Vec<Version>) {
+    let swarm = Swarm::training(bed, 8, 16).await;
+    swarm.isolate(&[0, 1, 2]);
+    swarm.wait(70).await;
+    swarm.give_up_council(0, 1).await.unwrap();
+    swarm.wait(90).await;
+    swarm.train(false);
+    swarm.wait(30).await;
+    assert!(last_saves(&swarm).iter().flatten().any(|save| save.generation == 1));
+    // Each of these two readers then follows its own half.
+    let saves = saves_at(&swarm, 3).await;
+    swarm.machine(0).run(swarm.life(0).archive.waiting()).await.unwrap().unwrap();
+    swarm.bed.heal();
+    swarm.wait(200).await;
+    (swarm, saves)
+}
+
+#[test]
+fn a_council_that_still_works_outlasts_the_order_to_give_it_up_and_goes_on_with_every_save() {
+    for seed in 671..674 {
+        run(seed, async |bed| {
+            let (swarm, saves) = given_up_while_it_works(bed).await;
+            let half = |node| if node < 3 { "is in the newer half" } else { "is in the older half" };
+            swarm
+                .until("all say so", 1, |swarm| (0..8).all(|node| swarm.has_trouble(node, half(node))))
+                .await;
+            assert_eq!(saves_at(&swarm, 3).await, saves);
+            let read = swarm.life(0).archive.saved(hivemesh_ids::PartId(15));
+            assert!(swarm.machine(0).run(read).await.unwrap().is_err());
+            assert_eq!(swarm.recover(0, &swarm.organiser, 2).await, Err(RecoverError::Split));
+
+            swarm.recover(3, &swarm.organiser, 2).await.unwrap();
+            swarm.settle(180).await;
+            swarm.train(true);
+            swarm.save_all(60).await;
+            for (part, save) in swarm.parts().zip(saves) {
+                assert!(swarm.history(part).descends(swarm.saved(part), save), "{part:?}");
+            }
+            assert!((0..8).all(|node| !swarm.has_trouble(node, "split")));
+        });
+    }
+}
+
+#[test]
+fn the_organiser_keeps_the_older_half_through_a_new_node() {
+    run(671, async |bed| {
+        let (mut swarm, saves) = given_up_while_it_works(bed).await;
+        swarm.kill(&[0, 1, 2]);
+        swarm.grow(1).await;
+        swarm.wait(30).await;
+        assert_eq!(swarm.machine(8).run(swarm.life(8).custody.finds_split(0)).await, Some(true));
+        assert_eq!(swarm.life(8).custody.generation(0), 1);
+        swarm.recover(8, &swarm.organiser, 2).await.unwrap();
+        for node in 0..3 {
+            swarm.restart(node).await;
+        }
+        swarm.settle(180).await;
+        swarm.train(true);
+        swarm.save_all(60).await;
+        for (part, save) in swarm.parts().zip(saves) {
+            assert!(swarm.history(part).descends(swarm.saved(part), save), "{part:?}");
+        }
+    });
+}
+
+/// A member's refusal is only in its memory.
+#[test]
+#[should_panic(expected = "the older half has given way with no order")]
+fn known_bug_a_council_that_outlasts_the_order_to_give_it_up_also_outlasts_a_blackout() {
+    run(671, async |bed| {
+        let (mut swarm, _) = given_up_while_it_works(bed).await;
+        crate::forks::black_out(&mut swarm).await;
+        swarm.wait(300).await;
+        let goes_on = swarm.leaders().iter().any(|(_, replica)| replica.generation == 0);
+        assert!(goes_on, "the older half has given way with no order");
     });
 }

@@ -1,0 +1,118 @@
+//! A council that is given up may only have been out of the organiser's reach, and go on saving.
+//!
+//! If the two meet before the new generation has grown, its census finds those saves. After that it would pass over them. So the
+//! members of a council that works refuse such a generation, and that confirms nothing more while they do. The organiser chooses.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use hivemesh_ids::PeerId;
+use hivemesh_trust::{Chain, SIGNERS};
+
+use super::{Directory, Known};
+use crate::limits::{CALL_TIME, LEADER_MISSED, LEASE};
+use crate::wire::{AskStance, Search};
+
+/// A refusal outlasts its council's work by this long, which is enough for a restart that awaits latecomers.
+const REFUSAL_KEPT_FOR: Duration = Duration::from_secs(120);
+/// A leader looks for its predecessor twice in this while.
+const CONTESTED_FOR: Duration = Duration::from_secs(40);
+
+/// How one council has been working, as one member has seen it.
+pub struct Holdout {
+    generation: u32,
+    /// The first and the last poll of a working leader, with no long gap between any two.
+    since: Instant,
+    last: Instant,
+    /// This member has promised to follow this generation, which therefore passes over nothing.
+    promised: u32,
+    refused: Option<u32>,
+}
+
+impl Holdout {
+    fn refused(&self, now: Instant) -> Option<u32> {
+        self.refused.filter(|_| now - self.last < REFUSAL_KEPT_FOR)
+    }
+
+    /// A council that has only just woken has saved nothing meanwhile, and its leader soon finds its successor.
+    fn works(&self, now: Instant) -> bool {
+        now - self.last < LEADER_MISSED && self.last - self.since >= LEASE
+    }
+}
+
+impl Known {
+    /// Whether nothing may be learned from this chain.
+    pub(super) fn refuses(&mut self, chain: &Chain, directory: &Directory) -> bool {
+        let (now, generation) = (directory.world().now(), chain.scope.generation);
+        let own = self.trust.newest(chain.scope.council).map(|known| known.scope.generation);
+        let Some(holdout) = self.holdouts.get_mut(&chain.scope.council) else { return false };
+        if own != Some(holdout.generation) || generation <= holdout.generation {
+            return false;
+        }
+        if Some(generation) > holdout.refused(now)
+            && generation != holdout.promised
+            && holdout.works(now)
+            && !chain.has_only_its_founder()
+            && directory.founder_of(chain).is_some()
+        {
+            holdout.refused = Some(generation);
+        }
+        Some(generation) <= holdout.refused(now)
+    }
+}
+
+impl Directory {
+    /// A leader that is not stalled has polled this node, which has `promised` nothing beyond that generation.
+    pub fn note_working(&self, council: u16, promised: u32) {
+        let (generation, now) = (self.generation(council), self.world().now());
+        let holdouts = &mut self.known.lock().holdouts;
+        let before = holdouts.get(&council).filter(|before| before.generation == generation);
+        let since = before.filter(|before| now - before.last < LEASE).map_or(now, |before| before.since);
+        let refused = before.and_then(|before| before.refused(now));
+        holdouts.insert(council, Holdout { generation, since, last: now, promised, refused });
+    }
+
+    /// The later generation that this node refuses to follow.
+    pub fn refused(&self, council: u16) -> Option<u32> {
+        let refused = self.known.lock().holdouts.get(&council)?.refused(self.world().now());
+        refused.filter(|&refused| refused > self.generation(council))
+    }
+
+    /// Whether an earlier generation still works, and refuses the one that this node follows.
+    pub fn is_contested(&self, council: u16) -> bool {
+        let contested = self.known.lock().contested.get(&council).copied();
+        contested.is_some_and(|(generation, when)| {
+            generation == self.generation(council) && self.world().since(when) < CONTESTED_FOR
+        })
+    }
+
+    /// `peer` claims to lead an earlier generation. Its signers are shown this one's leader, and asked what they make of that.
+    pub(super) async fn check_for_holdout(self, peer: PeerId, council: u16) -> Option<()> {
+        let chain = self.whole_chain_from(peer, council).await?;
+        let leader_certificate = self.leader_certificate(council)?;
+        let generation = Some(leader_certificate.generation()).filter(|&own| own > chain.scope.generation)?;
+        let (shown, signers) = (Search { leader_certificate }, &chain.signers().peers);
+        join_all(signers.iter().map(|&signer| self.call(signer, &shown, CALL_TIME))).await;
+        if self.refused_by(council, signers).await >= Some(generation) {
+            self.known.lock().contested.insert(council, (generation, self.world().now()));
+        }
+        Some(())
+    }
+
+    /// For a member that may never have met the generation which its council's signers refuse.
+    pub async fn join_refusal(&self, council: u16) {
+        let refused = self.refused_by(council, &self.signers(council, &[])).await;
+        if let Some(holdout) = self.known.lock().holdouts.get_mut(&council) {
+            holdout.refused = holdout.refused.max(refused);
+        }
+    }
+
+    /// The generation that two of these refuse, so that it is no one liar's word.
+    async fn refused_by(&self, council: u16, signers: &[PeerId]) -> Option<u32> {
+        let question = AskStance { council, generation: self.generation(council), signers: u64::MAX };
+        let ask = async |&signer| self.call(signer, &question, CALL_TIME).await.ok()??.0.refuses;
+        let mut refusals = join_all(signers.iter().map(ask)).await;
+        refusals.sort();
+        refusals.into_iter().nth_back(SIGNERS - 1)?
+    }
+}

@@ -1,0 +1,25 @@
+# An order on the small side outranked a council that still saved
+
+**Found by** a reading of the project's records, and shown on real processes, at the start of the round.
+
+**How it showed.** The organiser was cut off with two of eight members, and gave the `order give-up --all` that `status` named. The five went on saving.
+When the sides met, a part that was saved at step 510 went on from step 69.
+
+**Cause.** Every member followed the highest generation that it had seen.
+
+**Options.** Nobody can tell the dead from those who are cut off, so the order can't be refused. Once both halves have saved, any automatic choice abandons confirmed saves.
+So we didn't build one: neither a second generation that the order would hold in reserve, nor keeping each part's longer history.
+
+**Fix.** The members of a council that has worked for 30 s refuse a later generation that has grown without them, unless they have promised it (`directory/holdout.rs`).
+Its leader finds theirs in the DHT, and confirms nothing once two of their signers refuse it. So one half saves, and readers that follow the other get no answer.
+The organiser keeps the older half with `order recover`, or the newer by having the older stopped and started again.
+
+**Tests.** `a_council_that_still_works_outlasts_the_order_to_give_it_up_and_goes_on_with_every_save` and `the_organiser_keeps_the_older_half_through_a_new_node`.
+`the_saves_of_a_council_that_was_given_up_while_it_ran_are_kept_and_reported` had asserted the loss. It now asserts that there is none until the older half is stopped.
+
+**What failed.** At first the signers were only asked. None but the leader had ever met the new generation, so only one refused. They are now shown it first.
+
+**Cost.** Such a run needs its organiser again, where it used to merge by itself with a loss. That is so even if neither half has learned anything.
+
+**What is left.** A refusal is only in memory, and a node that starts follows the newer half. If most of the older half restarts before the organiser acts, its saves are abandoned as before, and `order reclaim` brings them back.
+That is `known_bug_a_council_that_outlasts_the_order_to_give_it_up_also_outlasts_a_blackout`.
