@@ -53,6 +53,8 @@ pub enum ArchiveError {
     TooSlow(PartId),
     #[error("part {} was salvaged or has just gone back, and has yet to be saved again; try again when three peers with room are running", .0.0)]
     NotYetSaved(PartId),
+    #[error("part {} has been given up, and has yet to go on; try again once it runs", .0.0)]
+    NotYetResumed(PartId),
     #[error("no other voter bears out what its council's leader says of part {}; try again, and look for suspects in `hivemesh status`", .0.0)]
     Disputed(PartId),
     #[error(
@@ -362,7 +364,17 @@ impl Archive {
             return Err(ArchiveError::NotOrganiser);
         }
         let discard = async |council| {
-            let records = self.ask(council, None).await?;
+            // The order names each part's branch, and one that has just been given up is about to begin another.
+            let world = self.directory.world();
+            let deadline = world.now() + ARCHIVE_PATIENCE;
+            let records = loop {
+                let records = self.ask(council, None).await?;
+                match parts.iter().find(|part| records.get(part).is_some_and(|record| record.is_given_up)) {
+                    None => break records,
+                    Some(&part) if world.now() >= deadline => return Err(ArchiveError::NotYetResumed(part)),
+                    Some(_) => world.sleep(TICK * 4).await,
+                }
+            };
             let branches = parts.iter().filter_map(|&part| Some((part, records.get(&part)?.since))).collect();
             self.ask_leader(council, &Discard::sign(organiser, council, branches)).await
         };

@@ -7,18 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use hivemesh_ids::{PartId, Version};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_trust::Chain;
 use hivemesh_world::Disk;
 
 use crate::checkpoint::{Checkpoint, Label};
 use crate::checkpoint_store::{Bundle, is_checkpoint_file};
 use crate::config::council_of;
-use crate::consensus::{AppliedState, PersistentState};
+use crate::consensus::{AppliedState, LogId, PersistentState};
 use crate::membership::{peek_fence, peek_record};
 use crate::snapshot_store::{is_snapshot_file, read_snapshot_file};
 use crate::state_machine::{CouncilState, PartRecord};
-use crate::witness::list::restart_quorum;
+use crate::witness::list::{majority, restart_quorum};
 use crate::witness::{Place, WitnessRecord};
 use crate::{PartState, replica};
 
@@ -66,21 +66,35 @@ struct CouncilFiles {
 }
 
 impl CouncilFiles {
-    async fn read(disks: &[Arc<dyn Disk>], council: u16) -> io::Result<Self> {
-        let mut signed = Vec::new();
+    async fn read(disks: &[Arc<dyn Disk>], keys: &[Option<PeerId>], council: u16) -> io::Result<Self> {
+        let (mut signed, mut of_known) = (Vec::new(), BTreeMap::<PeerId, WitnessRecord>::new());
         let (mut logs, mut followed) = (Vec::new(), Vec::<(usize, Chain)>::new());
         for (number, disk) in disks.iter().enumerate() {
-            signed.extend(peek_record(&**disk, council).await?);
             let fence = peek_fence(&**disk, council).await?;
             let log = replica::peek(&**disk, council).await?;
-            let logged =
-                log.as_ref().and_then(|log| log.replay(log.end())).map(|state| state.machine.authority.chain);
+            let state = log.as_ref().and_then(|log| log.replay(log.end()));
+            let in_log = log
+                .as_ref()
+                .zip(state.as_ref())
+                .and_then(|(log, state)| state.configuration.peer(log.replica));
+            // Of several folders of one node, only the latest speaks for it.
+            match (peek_record(&**disk, council).await?, keys.get(number).copied().flatten().or(in_log)) {
+                (Some(record), Some(node)) => {
+                    let records = of_known.remove(&node).into_iter().chain([record]);
+                    of_known.extend(
+                        records.max_by_key(|one| (one.promised, one.place())).map(|latest| (node, latest)),
+                    );
+                }
+                (record, _) => signed.extend(record),
+            }
+            let logged = state.map(|state| state.machine.authority.chain);
             // A node that has gone over to another history may still have the log of the one that it left.
             let is_left = fence.as_ref().zip(logged.as_ref()).is_some_and(|(now, own)| own.is_rival_of(now));
             logs.extend(log.filter(|_| !is_left));
             followed
                 .extend(fence.into_iter().chain(logged.filter(|_| !is_left)).map(|chain| (number, chain)));
         }
+        signed.extend(of_known.into_values());
         // A recovery ends a split.
         let generation = followed.iter().map(|(_, chain)| chain.scope.generation).max();
         followed.retain(|(_, chain)| Some(chain.scope.generation) == generation);
@@ -97,11 +111,22 @@ struct ReplayedLog {
     council_state: CouncilState,
     /// Whether it has every entry that was committed: a majority of its voters' logs were read, and no later era can have begun.
     is_complete: bool,
+    /// The parts whose saves the witnesses that were not read may have confirmed, or may not.
+    unsure: Vec<PartId>,
 }
 
 impl OfflineArchive {
     /// Reads every file once, and keeps only where each copy is.
     pub async fn open(disks: Vec<Arc<dyn Disk>>, councils: u16) -> io::Result<Self> {
+        Self::open_with_keys(disks, &[], councils).await
+    }
+
+    /// `keys` say whose each disk is. Without its key, a disk shows that only if it has a log.
+    pub async fn open_with_keys(
+        disks: Vec<Arc<dyn Disk>>,
+        keys: &[Option<PeerId>],
+        councils: u16,
+    ) -> io::Result<Self> {
         let (copies, newest_saves, logs, newest_recorded, split_off) = Default::default();
         let mut archive = Self { disks, councils, copies, newest_saves, logs, newest_recorded, split_off };
         let mut found = BTreeMap::<u16, Vec<_>>::new();
@@ -120,7 +145,7 @@ impl OfflineArchive {
             }
         }
         for council in 0..councils {
-            let files = CouncilFiles::read(&archive.disks, council).await?;
+            let files = CouncilFiles::read(&archive.disks, keys, council).await?;
             let mut confirmed = BTreeMap::<PartId, Version>::new();
             for FoundCopy { part, label, last_save, disk, file } in found.remove(&council).unwrap_or_default()
             {
@@ -162,6 +187,11 @@ impl OfflineArchive {
         };
         let is_confirmed = |council: &u16| self.logs.get(council).is_some_and(is_sure);
         (0..self.councils).filter(|council| !is_confirmed(council)).collect()
+    }
+
+    /// The parts whose last saves were logged, but are not shown by these disks to have been confirmed.
+    pub fn unsure_parts(&self) -> Vec<PartId> {
+        self.logs.values().filter(|log| log.is_complete).flat_map(|log| log.unsure.clone()).collect()
     }
 
     /// The parts that a rollback had not yet reached when the nodes stopped, though it had reached others.
@@ -264,7 +294,7 @@ impl ReplayedLog {
         })
     }
 
-    /// The log that would win an election among these, as it would be once its leader had committed it.
+    /// The log that would win an election among these, as far as it can have been confirmed.
     fn best_of(images: Vec<PersistentState<CouncilState>>, signed: &[WitnessRecord]) -> Option<Self> {
         let generation = images.iter().map(|persistent_state| persistent_state.generation).max()?;
         let peers = images.into_iter().filter(|persistent_state| persistent_state.generation == generation);
@@ -276,8 +306,50 @@ impl ReplayedLog {
         let is_complete = 2 * read > configuration.voters().count()
             && signed.iter().all(|record| record.place() <= Place::new(generation, best.end()))
             && (council_state.witnesses.is_empty() || is_of_the_last_era(best, signed));
-        Some(Self { council_state, is_complete })
+        if !is_complete || council_state.witnesses.is_empty() {
+            return Some(Self { council_state, is_complete, unsure: Vec::new() });
+        }
+        let (least, most) = confirmed_between(best, signed)?;
+        let (sure, logged) = (best.replay(least)?.machine.records, council_state.records);
+        let mut council_state = best.replay(most)?.machine;
+        // A rollback is the organiser's order, which a restarted run would obey even if its entry was never confirmed.
+        for (record, logged) in council_state.records.values_mut().zip(logged.into_values()) {
+            if logged.rollback > record.rollback {
+                *record = logged;
+            }
+        }
+        let is_sure = |part, record: &PartRecord| {
+            record.is_just_rolled_back()
+                || sure.get(part).and_then(PartRecord::saved_digest) == record.saved_digest()
+        };
+        let unsure = council_state.records.iter().filter(|&(part, record)| !is_sure(part, record));
+        Some(Self { unsure: unsure.map(|(&part, _)| part).collect(), council_state, is_complete })
     }
+}
+
+/// The last entry that is known to be confirmed, and the last that can be.
+fn confirmed_between(
+    log: &PersistentState<CouncilState>,
+    signed: &[WitnessRecord],
+) -> Option<(LogId, LogId)> {
+    let list_at = |place: &Place| {
+        Some(log.replay(place.log_id()).filter(|_| place.generation == log.generation)?.machine.witnesses)
+    };
+    let named = signed.iter().filter_map(|record| Some(record.mark.as_ref()?.mark.confirmed));
+    let known = named
+        .filter(|place| list_at(place).is_some())
+        .fold(Place::new(log.generation, log.base_at), Place::max);
+    // Nothing later is confirmed without a majority of this list. A node that signed last for another counts as unread.
+    let list = list_at(&known)?;
+    let is_for_it = |place: &Place| list.next().is_none() && list_at(place).as_ref() == Some(&list);
+    let mut places = Vec::from_iter(signed.iter().map(WitnessRecord::place).filter(is_for_it));
+    places.sort();
+    let signed_by = |count: usize| places.iter().nth_back(count.checked_sub(1)?).copied();
+    let (needed, unread) =
+        (majority(list.present().len()), list.present().len().saturating_sub(places.len()));
+    let least = signed_by(needed).map_or(known, |place| place.max(known));
+    let most = signed_by(needed.saturating_sub(unread)).unwrap_or(Place::new(log.generation, log.end()));
+    Some((least.log_id(), most.max(least).log_id()))
 }
 
 /// A council can restart without most of its voters. It has not, if the witnesses that have promised nothing later than this log

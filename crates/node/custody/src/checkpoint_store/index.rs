@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
@@ -11,6 +11,9 @@ use super::tombstones::Tombstones;
 use crate::checkpoint::{Checkpoint, Digest, Label};
 use crate::receipt::Voucher;
 use crate::wire::{PartCopy, SaveStatus};
+
+/// A receipt promises its copy for at least this long, even if the disk is full and the save is not recorded.
+pub const ATTEMPT_KEPT_MIN: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct CopyIndex {
@@ -27,7 +30,7 @@ pub struct CopyIndex {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StoreMark(u64);
 
-/// A copy that the council has no use for, because a later one is saved.
+/// A copy that the council has no use for, because a later one is saved or it was never recorded.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ObsoleteCopy {
     pub part: PartId,
@@ -45,6 +48,7 @@ struct IndexedCopy {
     sender: PeerId,
     file: Arc<str>,
     added: StoreMark,
+    added_at: Instant,
 }
 
 impl IndexedCopy {
@@ -86,6 +90,7 @@ impl CopyIndex {
                 sender,
                 file: file.clone(),
                 added: self.mark(),
+                added_at: now,
             };
             let copies = self.copies.entry(checkpoint.part).or_default();
             // A repair or a second attempt sends the same checkpoint again.
@@ -143,6 +148,27 @@ impl CopyIndex {
         })
     }
 
+    /// The attempts from before `mark` that followed the last save, and have not been recorded in a long time.
+    pub fn spent_attempts(
+        &self,
+        status: &SaveStatus,
+        mark: StoreMark,
+        now: Instant,
+    ) -> impl Iterator<Item = ObsoleteCopy> {
+        let is_spent = move |held: &&IndexedCopy| {
+            let (version, saved) = (held.label.version, status.saved.map(|saved| saved.version));
+            held.added <= mark
+                && now >= held.added_at + ATTEMPT_KEPT_MIN
+                && held.serial > 0
+                && held.last_save == saved
+                && Some(version) > saved
+                && (version.generation, version.epoch) <= status.current
+                && held.is_left_by_restarts(status)
+        };
+        let spent = self.copies.get(&status.part).into_iter().flatten().filter(is_spent);
+        spent.map(|held| ObsoleteCopy { part: status.part, label: held.label, is_ancestor: false })
+    }
+
     /// The newest copy that the part may have gone on without, or that is of a history which its council has forgotten.
     pub fn abandoned(&self, status: &SaveStatus) -> Option<Version> {
         let is_abandoned = |held: &&IndexedCopy| {
@@ -156,7 +182,9 @@ impl CopyIndex {
     pub fn remove(&mut self, ObsoleteCopy { part, label, is_ancestor }: ObsoleteCopy, mark: StoreMark) {
         let copies = self.copies.entry(part).or_default();
         for held in copies.extract_if(.., |held| held.added <= mark && held.label == label) {
-            self.tombstones.add(held.sender, label);
+            if is_ancestor {
+                self.tombstones.add(held.sender, label);
+            }
             self.files.entry(held.file).and_modify(|file| file.has_unconfirmed |= !is_ancestor);
         }
     }
@@ -309,4 +337,23 @@ impl CopyIndex {
         let unreadable = self.unreadable.values().filter(|_| sender.is_none());
         sent.map(|(_, file)| &file.bytes).chain(unreadable).sum()
     }
+}
+
+#[test]
+fn a_copy_that_was_dropped_and_stored_again_is_reported_when_it_rots() {
+    let (part, version) = (PartId(0), Version { generation: 0, epoch: 1, step: 5 });
+    let checkpoint =
+        Checkpoint::new(part, crate::PartState { version, weights: Default::default(), bytes: "".into() }, 0);
+    let label = checkpoint.label;
+    let copies = vec![PartCopy { checkpoint, serial: 1, last_save: None, since: Version::default() }];
+    let bundle = Bundle { sender: PeerId([1; 32]), copies, vouchers: Vec::new() };
+    let now = hivemesh_testbed::run(0, async |bed| bed.machine().boot().0.now());
+
+    let mut index = CopyIndex::default();
+    index.add("first", &bundle, 1, now);
+    index.remove(ObsoleteCopy { part, label, is_ancestor: true }, index.mark());
+    assert!(!index.has_lost(part, label.digest, 0));
+    index.add("second", &bundle, 1, now);
+    index.verify("second", None, now);
+    assert!(index.has_lost(part, label.digest, 0));
 }

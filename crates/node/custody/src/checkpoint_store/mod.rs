@@ -29,7 +29,7 @@ use crate::limits::{BUNDLE_BYTES_MAX, COPIES_PER_SENDER_AND_PART_MAX, SCRUB_AFTE
 use crate::receipt::Voucher;
 use crate::wire::{PartCopy, SaveStatus};
 use index::CopyIndex;
-pub use index::{ObsoleteCopy, StoreMark};
+pub use index::{ATTEMPT_KEPT_MIN, ObsoleteCopy, StoreMark};
 pub use read_failures::{READ_RETRY, ReadFailures};
 use unconfirmed::UnconfirmedFiles;
 
@@ -259,9 +259,14 @@ impl CheckpointStore {
     }
 
     /// The copies from before `mark` that these statuses show to be obsolete.
+    ///
+    /// A full store is sent no further save, so nothing else would ever rid it of attempts that have failed.
     pub fn obsolete(&self, statuses: &[SaveStatus], mark: StoreMark) -> BTreeSet<ObsoleteCopy> {
+        let (is_full, now) = (!self.has_room(), self.world.now());
         let index = &self.state.lock().index;
-        statuses.iter().flat_map(|status| index.obsolete(status, mark)).collect()
+        let spent =
+            statuses.iter().filter(|_| is_full).flat_map(|status| index.spent_attempts(status, mark, now));
+        statuses.iter().flat_map(|status| index.obsolete(status, mark)).chain(spent).collect()
     }
 
     /// The newest copy of each part that the part has gone on without.

@@ -23,7 +23,7 @@ impl CopyHolder {
         labels.filter(|(part, _)| parts.contains(part)).map(|(part, label)| (part, label.version)).collect()
     }
 
-    /// Those of the `copies` whose part's last save is on this disk or on two other members'.
+    /// Those of the `copies` whose part's last save, if it has one, is on this disk or on two other members'.
     /// A still later save will do, since the holders may have moved on by the time that they are asked.
     pub(super) async fn with_successors(
         &self,
@@ -33,7 +33,7 @@ impl CopyHolder {
         let (directory, held) = (&self.context.directory, self.context.store.readable_labels());
         let status_of = |part| statuses.iter().find(|status| status.part == part);
         let is_here = |part| {
-            status_of(part).and_then(|one| one.saved).is_some_and(|saved| held.contains(&(part, saved)))
+            status_of(part).is_some_and(|one| one.saved.is_none_or(|saved| held.contains(&(part, saved))))
         };
         let mut questions = BTreeMap::<PeerId, BTreeSet<PartId>>::new();
         for &ObsoleteCopy { part, .. } in copies.iter().filter(|copy| !is_here(copy.part)) {
@@ -51,7 +51,7 @@ impl CopyHolder {
         let is_elsewhere = |copy: &ObsoleteCopy| {
             let Some(saved) = status_of(copy.part).and_then(|status| status.saved) else { return false };
             let succeeds = |&(part, version): &(PartId, Version)| {
-                part == copy.part && version >= saved.version && version > copy.label.version
+                part == copy.part && version >= saved.version && version != copy.label.version
             };
             answers.iter().flatten().filter(|versions| versions.iter().any(succeeds)).count() >= WITNESSES
         };

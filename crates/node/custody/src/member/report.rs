@@ -27,7 +27,8 @@ impl Member {
             .filter(|other| leads(other) && !(leads(membership) && other.council > council));
         let others = self.memberships.iter().filter(|other| other.council != council);
         let parts_elsewhere: usize = others.map(|other| self.owner.parts(other.council).len()).sum();
-        let super::Preferences { parts_max, councils, .. } = *self.preferences.lock();
+        let super::Preferences { parts_max, councils, is_leaving, .. } = *self.preferences.lock();
+        let parts_max = if is_leaving { Some(0) } else { parts_max };
         let address = net.contact().address().map(|address| network_of(address.ip()));
         MemberReport {
             life: context.life,

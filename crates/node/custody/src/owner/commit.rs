@@ -9,6 +9,7 @@ use super::draft::Draft;
 use super::due::{SaveJob, SizeClass};
 use super::ignored_save::IgnoredSave;
 use super::roll_call::{RECEIPTS_BELIEVED, Shortfall};
+use crate::checkpoint_store::ATTEMPT_KEPT_MIN;
 use crate::limits::{MEMBER_TICK, SAVE_RETRY};
 use crate::receipt::{CLOCK_SLACK, CREDIT_MAX, RECEIPTS_MIN, StorageReceipt};
 use crate::state_machine::{Command, Owner};
@@ -44,7 +45,13 @@ impl PartOwner {
         }
         let claimed = drafts.iter().map(Draft::claimed).max().unwrap_or_default();
         let (mut rank, mut led_before) = (directory.rank(council), self.led_for(council));
-        let (mut refusals, mut lacks_peers, mut proven) = (0, false, self.world().now());
+        let (mut refusals, mut lacks_peers) = (0, false);
+        // The first receipts are as old as the batch, if the last were slow to come.
+        let long_ago = drafts
+            .iter()
+            .map(|draft| draft.taken)
+            .find(|&taken| self.world().since(taken) >= ATTEMPT_KEPT_MIN);
+        let mut proven = long_ago.unwrap_or(self.world().now());
         self.council(council).ignored_saves[size as usize].begin_save();
         while jobs.iter().any(|job| self.owns(job.part, job.epoch_start))
             && directory.generation(council) == generation

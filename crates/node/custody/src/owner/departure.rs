@@ -52,7 +52,7 @@ impl PartOwner {
         }
     }
 
-    /// It asks at once, since a council remembers only a part's last two saves.
+    /// It asks at once, since a replica that restarts remembers only a part's last two saves.
     fn count_recorded(&self, question: CheckSaves) -> oneshot::Receiver<usize> {
         let (directory, (sender, recorded)) = (self.context.directory.clone(), oneshot::channel());
         self.world().spawn(async move {

@@ -12,6 +12,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId};
 
@@ -21,6 +22,9 @@ use crate::receipt::StorageReceipt;
 use crate::scheduler::Scheduler;
 use crate::state_machine::{Command, CouncilState, Owner, PartRecord, SignedCommand};
 use crate::wire::{Commit, CommitReply, SaveBatch};
+
+/// By then a node has read the requests that waited while it slept. Their receipts may be of any age.
+const AWAKE_MIN: Duration = Duration::from_secs(2);
 
 impl Replica {
     /// `None` tells the owner to ask again.
@@ -41,6 +45,9 @@ impl Replica {
         if self.has_confirmed(&batch, &released) {
             return Some(CommitReply { refused: Vec::new(), strangers: Vec::new() });
         }
+        let is_awake =
+            self.directory.net.online_since().is_some_and(|since| self.world().since(since) >= AWAKE_MIN);
+        (is_awake || batch.saves.is_empty()).then_some(())?;
         let strangers = self.strangers(by, &batch)?;
         let has_receipts = strangers.is_empty() && self.check_receipts(by, &batch, &receipts)?;
         // A batch that fails is left out of the entry, but still waits for it. So every answer is read from the

@@ -2,6 +2,7 @@
 //!
 //! It answers from the last state that it knows to be confirmed. That may be behind, but no restart undoes it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -58,8 +59,19 @@ impl Replica {
     }
 
     pub async fn check_saves(&self, CheckSaves { saves, .. }: CheckSaves) -> Opinion {
+        // An owner asks whether its save was ever recorded. A reader, which names no serial, needs it to be the last.
+        let seen: BTreeSet<_> = {
+            let last_saves = &self.state.lock().last_saves;
+            let was_seen = |save: &&SaveToCheck| {
+                save.version.is_none() && save.reached.1 > 0 && last_saves.has_seen(save.part, save.digest)
+            };
+            saves.iter().filter(was_seen).map(|save| save.digest).collect()
+        };
         let has = |record: &PartRecord, &SaveToCheck { digest, reached, version, .. }: &SaveToCheck| {
-            (record.saved_digest() == digest || (digest.is_some() && record.previous == digest))
+            let ended_with_it = record.epoch > reached.0 && seen.contains(&digest);
+            (record.saved_digest() == digest
+                || (digest.is_some() && record.previous == digest)
+                || ended_with_it)
                 && (record.epoch, record.serial) >= reached
                 && version <= record.saved.as_ref().map(|saved| saved.label.version)
                 && version.is_none_or(|it| (it.generation, it.epoch) <= (self.generation, record.epoch))

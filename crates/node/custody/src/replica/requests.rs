@@ -180,8 +180,21 @@ impl Replica {
                     let restored_in = (is_restored && !record.in_census).then_some(record.epoch);
                     let (salvaged, rewound) =
                         (record.salvaged || record.in_census, is_restored || record.in_census);
-                    let (since, rollback) = (record.lineage.since, record.rollback);
-                    (part, PartLocation { owner, copies, restored_in, salvaged, rewound, since, rollback })
+                    let (since, is_given_up, rollback) =
+                        (record.lineage.since, record.given_up, record.rollback);
+                    (
+                        part,
+                        PartLocation {
+                            owner,
+                            copies,
+                            restored_in,
+                            salvaged,
+                            rewound,
+                            since,
+                            is_given_up,
+                            rollback,
+                        },
+                    )
                 })
                 .collect();
             // "Nothing is saved" would be a wrong answer while a census lasts. But a part that waits

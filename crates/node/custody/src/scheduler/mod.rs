@@ -81,6 +81,8 @@ pub struct Scheduler {
     voters_settled: bool,
     /// The leader has no part, and has used up its quota, so it can host again only if another leads.
     is_barred_from_hosting: bool,
+    /// The same quota keeps parts waiting for which it has room.
+    is_needed_as_host: bool,
     /// The council has stopped gathering. The next leader learns that from the council's state.
     started: bool,
     councils_each: Option<u16>,
@@ -122,6 +124,7 @@ impl Scheduler {
             voter_planner: VoterPlanner::new(salt, layout.voters_wanted(), me),
             voters_settled: false,
             is_barred_from_hosting: false,
+            is_needed_as_host: false,
             started: false,
             councils_each: None,
             revisions: 0,
@@ -270,6 +273,8 @@ impl Scheduler {
         self.owners.observe(council_state, &self.members);
         self.is_barred_from_hosting =
             self.owners.is_settled() && self.owners.has_nothing_for_itself(council_state);
+        self.is_needed_as_host = self.time_as_leader() >= STRANGERS_AWAITED
+            && self.owners.has_room_beyond_its_quota(council_state, &self.members);
         self.size_up_swarm();
         if self.lacks_company(council_state) {
             self.census_from = self.time_as_leader();
@@ -320,13 +325,11 @@ impl Scheduler {
         let next = next.or_else(|| {
             let may_lead = |&(replica, peer): &(ReplicaId, PeerId)| {
                 let is_fit = |report: &MemberReport| {
-                    report.open
-                        && report.writable
-                        && !report.leaving
-                        && report.councils_led == 0
-                        && report.running.len() > 1
+                    let is_as_good = report.open && report.councils_led == 0 && report.running.len() > 1;
+                    report.writable && !report.leaving && (is_as_good || self.is_needed_as_host)
                 };
-                self.is_barred_from_hosting
+                (self.is_barred_from_hosting || self.is_needed_as_host)
+                    && peer != self.owners.me
                     && !self.voter_planner.unseated.contains(&peer)
                     && is_caught_up(replica)
                     && self.members.live(peer).is_some_and(is_fit)

@@ -50,7 +50,7 @@ const MOVE_FOR_SPEED_EVERY: Duration = Duration::from_secs(10);
 
 pub struct OwnerPlanner {
     layout: Layout,
-    me: PeerId,
+    pub me: PeerId,
     pub shard_weights: ShardWeights,
     /// The handovers that are under way, with their heirs. A part that its owner has no room for may have no heir.
     handovers: BTreeMap<PartId, Wait<Option<PeerId>>>,
@@ -366,7 +366,9 @@ impl OwnerPlanner {
             let planned = next.and_then(|(place, heir)| {
                 let (part, record) = parts.remove(place);
                 let Some(heir) = heir else {
-                    return hosts.is_overfull(from, is_shard).then_some((part, record, None, false));
+                    let must_release = hosts.is_overfull(from, is_shard)
+                        || (is_leaving_the_run(from, members) && !hosts.all.is_empty());
+                    return must_release.then_some((part, record, None, false));
                 };
                 let is_rationed = is_shard && record.saved.is_some() && hosts.is_for_speed(from, heir);
                 let must_wait = is_rationed && members.now < self.next_move_for_speed;
@@ -479,9 +481,25 @@ impl OwnerPlanner {
         self.self_grant_quota(council_state) == 0 && owners.all(|owner| owner.peer != self.me)
     }
 
+    /// Whether parts wait that only its quota keeps the leader from running.
+    pub fn has_room_beyond_its_quota(&self, council_state: &CouncilState, members: &MemberTable) -> bool {
+        if self.unplaced == 0 || self.self_grant_quota(council_state) > 0 {
+            return false;
+        }
+        let mut hosts = self.hosts(council_state, members);
+        let parts_max = members.live(self.me).and_then(|report| report.parts_max).unwrap_or(u32::MAX);
+        hosts.all.iter_mut().filter(|host| host.peer == self.me).for_each(|own| own.parts_max = parts_max);
+        hosts.has_room(self.me, false)
+    }
+
     fn self_grant_quota(&self, council_state: &CouncilState) -> u32 {
         council_state.authority.self_grant_quota(self.me, council_state.records.len())
     }
+}
+
+/// One that leaves only this council can keep its parts until there is room for them.
+fn is_leaving_the_run(peer: PeerId, members: &MemberTable) -> bool {
+    members.live(peer).is_some_and(|report| report.leaving && report.parts_max == Some(0))
 }
 
 /// How many holders of the part's save are not known to be dead, if it has a save.

@@ -218,6 +218,8 @@ pub struct PartLocation {
     pub restored_in: Option<u32>,
     /// The part's [`Lineage::since`].
     pub since: Version,
+    /// The organiser has given its save up, and it has yet to go on in a new branch.
+    pub is_given_up: bool,
     /// The number of the last rollback that the part has been through, or zero.
     pub rollback: u64,
 }

@@ -123,3 +123,32 @@ fn a_rollback_that_has_reached_only_one_council_is_noticed() {
         assert_eq!(open(&swarm, 0..10).await.awaiting_rollback().len(), 12);
     });
 }
+
+#[test]
+fn a_save_that_was_logged_and_never_confirmed_is_not_taken() {
+    run(77, async |bed| {
+        let swarm = Swarm::training(bed, 24, 26).await;
+        swarm.rest().await;
+        swarm.kill(&Vec::from_iter((0..24).filter(|node| !swarm.voters().contains(node))));
+        swarm.train(true);
+        swarm.wait(60).await;
+        swarm.kill(&swarm.up());
+        let archive = open(&swarm, 0..24).await;
+        assert!(archive.unconfirmed_councils().is_empty());
+        for part in swarm.parts() {
+            assert_eq!(archive.find(part), FoundOnDisk::Saved(swarm.saved(part).unwrap()));
+        }
+    });
+}
+
+#[test]
+fn two_folders_of_one_node_count_as_one_witness() {
+    run(78, async |bed| {
+        let swarm = Swarm::training(bed, 14, 18).await;
+        swarm.rest().await;
+        let dead = swarm.voters()[..5].to_vec();
+        swarm.kill(&dead);
+        assert_eq!(open(&swarm, dead.clone()).await.unconfirmed_councils(), [0]);
+        assert_eq!(open(&swarm, [&dead[..], &dead[..]].concat()).await.unconfirmed_councils(), [0]);
+    });
+}

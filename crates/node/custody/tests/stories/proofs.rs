@@ -272,58 +272,61 @@ fn a_holder_that_never_heard_of_a_saves_confirmation_keeps_it_when_all_the_other
 
 #[test]
 fn a_save_that_has_waited_for_its_council_is_on_three_disks_although_two_holders_were_wiped() {
+    wipe_two_holders_while_a_save_waits(Swarm::isolate, 20, |swarm| swarm.bed.heal());
+}
+
+#[test]
+fn a_leader_that_wakes_records_no_save_on_the_receipts_that_came_while_it_slept() {
+    wipe_two_holders_while_a_save_waits(
+        |swarm, holders| {
+            swarm
+                .up()
+                .into_iter()
+                .filter(|node| !holders.contains(node))
+                .for_each(|node| swarm.machine(node).pause(false))
+        },
+        4,
+        |swarm| {
+            swarm.nodes.iter().filter(|node| node.machine.is_paused()).for_each(|node| node.machine.resume())
+        },
+    );
+}
+
+fn wipe_two_holders_while_a_save_waits(stop_all_but: fn(&Swarm, &[usize]), for_s: u64, mend: fn(&Swarm)) {
     run(908, async |bed| {
         let mut swarm = Swarm::training(bed, 9, 18).await;
         swarm.rest().await;
         let part = swarm.parts().find(|&part| !swarm.holders(part).contains(&swarm.voters()[0])).unwrap();
         let (old, mut holders) = (swarm.saved(part), swarm.holders(part));
         holders.sort_by_key(|&holder| holder == swarm.owner(part));
-        swarm.isolate(&holders);
+        stop_all_but(&swarm, &holders);
         await_attempt(&swarm, part, &holders).await;
         swarm.wait(3).await;
         swarm.kill(&holders[..2]);
         holders[..2].iter().for_each(|&node| swarm.machine(node).disk().wipe());
         restart_all(&mut swarm, &holders[..2]).await;
-        swarm.wait(20).await;
-        swarm.bed.heal();
+        swarm.wait(for_s).await;
+        mend(&swarm);
         swarm.until("it is saved", 180, |swarm| swarm.saved(part) > old).await;
         assert!(disks_with(&swarm, part, swarm.saved(part).unwrap()).await.len() >= 3);
     });
 }
 
-/// Three members, of which the last has a disk of 1.4 times the model.
-async fn with_a_small_disk(bed: Testbed) -> Swarm {
-    let mut swarm = Swarm::new(bed, 8);
-    swarm.config.checkpoint_bytes = (600_000, 600_000);
-    let swarm = swarm.trained_by(3).await;
-    swarm.rest().await;
-    swarm.wait(70).await;
-    swarm.life(2).custody.set_disk_limit(Some(6_720_000));
-    swarm
-}
-
 #[test]
-fn a_snapshot_leaves_room_for_the_next_save() {
-    run(909, async |bed| {
-        let mut swarm = with_a_small_disk(bed).await;
-        swarm.order_snapshot().await;
-        swarm.wait(60).await;
-        assert!(!swarm.machine(0).disk().names("snapshot-").is_empty());
-        swarm.train(true);
-        swarm.save_all(400).await;
-    });
-}
-
-#[test]
-fn attempts_that_were_never_saved_do_not_fill_a_disk_for_good() {
-    run(910, async |bed| {
-        let mut swarm = with_a_small_disk(bed).await;
-        swarm.train(true);
-        swarm.wait(1).await;
-        swarm.kill(&[1]);
-        swarm.wait(20).await;
-        assert!(swarm.life(2).custody.status().disk_bytes > 6_120_000, "no attempts have filled it");
-        swarm.restart(1).await;
-        swarm.save_all(400).await;
+fn a_save_can_be_discarded_just_after_it_is_given_up() {
+    run(914, async |bed| {
+        let (mut swarm, ..) = resting(bed).await;
+        let part = swarm.parts().find(|&part| swarm.owner(part) == swarm.voters()[0]).unwrap();
+        let (lost, holders) = (swarm.saved(part).unwrap(), swarm.holders(part));
+        swarm.kill(&holders);
+        swarm.until("it waits", 60, |swarm| is_said_to_wait(swarm, part)).await;
+        let (parts, node) = (give_up(&swarm, part).await, swarm.up()[0]);
+        let order = swarm.life(node).archive.discard(&swarm.organiser, &parts);
+        assert_eq!(swarm.machine(node).run(order).await, Some(Ok(())));
+        swarm.until("it has gone on", 60, |swarm| swarm.losses() == 1).await;
+        restart_all(&mut swarm, &holders).await;
+        swarm.wait(120).await;
+        assert_eq!(swarm.life(node).custody.status().lost, []);
+        assert_eq!(disks_with(&swarm, part, lost).await, [0; 0]);
     });
 }

@@ -2,6 +2,8 @@
 
 #[path = "proofs.rs"]
 mod proofs;
+#[path = "room.rs"]
+mod room;
 
 use std::collections::BTreeSet;
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hivemesh_corpus::{Digest, Manifest, Mix};
 use hivemesh_custody::{FoundOnDisk, OfflineArchive};
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, PeerId};
 use hivemesh_node::{Credit, stored_curve, stored_manifests, stored_run_file};
 use hivemesh_run::{RunFile, SignedRunFile};
 use hivemesh_world::Disk;
@@ -44,7 +44,12 @@ impl FolderSource {
             disks.push(disk);
         }
         let run = first.context("give at least one folder")?.1.open_unverified()?;
-        let archive = OfflineArchive::open(disks.clone(), run.councils()).await;
+        let archive = OfflineArchive::open_with_keys(
+            disks.clone(),
+            &Vec::from_iter(dirs.iter().map(|dir| key_of(dir))),
+            run.councils(),
+        )
+        .await;
         let folders =
             Self { run, disks, archive: archive.context("can't read the folders")?, reading: Mutex::new(()) };
 
@@ -71,6 +76,16 @@ impl FolderSource {
                 "Warning: too few voters or witnesses of council {} are among these folders, or it had yet to finish a recovery, \
                  so the newest copies are taken. A later save or a rollback may be unknown here.",
                 words::list(&unconfirmed)
+            );
+        }
+        let unsure = Vec::from_iter(
+            folders.archive.unsure_parts().into_iter().map(|part| folders.run.model.part_name(part)),
+        );
+        if !unsure.is_empty() {
+            eprintln!(
+                "Warning: these folders don't show whether the last saves of {} were confirmed. They are taken, though a \
+                 restarted run may go on from the ones before. More nodes' folders would tell.",
+                words::list(&unsure)
             );
         }
         Ok(folders)
@@ -102,6 +117,13 @@ async fn open_one(dir: &Path) -> Result<(Arc<dyn Disk>, SignedRunFile)> {
     let disk: Arc<dyn Disk> = Arc::new(Folder::open(store)?);
     let signed = stored_run_file(&*disk).await.with_context(not_a_node)?;
     Ok((disk, signed))
+}
+
+/// Whose folder it is, if it shows that.
+fn key_of(dir: &Path) -> Option<PeerId> {
+    let home = Home { dir: dir.into() };
+    let personal = || Some(home.settings().ok()?.invite()?.personal()?.identity().id());
+    personal().or_else(|| Some(dir.join("node.key").exists().then(|| home.identity())?.ok()?.id()))
 }
 
 impl ExportSource for FolderSource {

@@ -1,0 +1,16 @@
+# A holder deleted the copies on a disk that had been away
+
+The tester of councils and saves found it at the start of the round. A holder's mount point was empty for 15 s, while the save's other
+holders died. It then deleted the files that had come back.
+
+**The cause.** A missing file was read as an empty one, and an empty file is removed. The holder also reported its copies lost, and nothing
+undid that.
+
+**The fix.** A folder that is missing as a whole is a read error. A single file that vanishes is forgotten, never removed, and looked for
+every 10 s, for snapshots too. Any last save that a holder has and the record doesn't list is reported as a spare, from which an heir can
+start.
+
+**The test.** `a_part_goes_on_from_a_copy_whose_file_was_away_for_a_while`, which failed before the fix.
+
+**The cost.** The copies on a disk that stays away are replaced after ten minutes, or when an owner's challenge fails, and no longer at the
+next scrub.
