@@ -1,6 +1,7 @@
 //! Reading what a swarm has saved, without joining it.
 
 mod copies;
+mod reclaim;
 mod restored;
 mod seen;
 mod snapshots;

@@ -87,7 +87,8 @@ impl Abandoned {
             grouped(copies.iter().map(|copy| ((&copy.part, &copy.version), format!("{:.8}", copy.holder))));
         let sentence = |((part, version), holders): (_, Vec<String>)| {
             format!(
-                "{part} may have gone on without its version {version}, which has turned up and is kept by {}",
+                "{part} may have gone on without its version {version}, which has turned up and is kept by {}; the organiser's \
+                 `hivemesh order reclaim {part}` goes back to it",
                 holders.join(", ")
             )
         };

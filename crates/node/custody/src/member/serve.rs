@@ -14,8 +14,8 @@ use crate::wire::{
     AskContents, AskDate, AskGiven, AskHeld, AskRecorded, AskSaveStatus, AskStance, Audit, BeginEra, Certify,
     CheckItems, CheckListing, CheckReplica, CheckSaves, Commit, Complain, Confirm, ConfirmOwner, Cosign,
     Countersign, CreateReplica, Discard, DiskInventory, Enrol, FetchState, FindLeader, GiveUp, Held, List,
-    ListWaiting, Opinion, Ping, Promise, RaftCall, RaftCallReply, Search, Second, SignManifest, Survey,
-    Unseat, Witness,
+    ListWaiting, Opinion, Ping, Promise, RaftCall, RaftCallReply, Reclaim, Search, Second, SignManifest,
+    Survey, Unseat, Witness,
 };
 
 impl Member {
@@ -188,6 +188,9 @@ impl Member {
         );
         self.on(
             |member, _, order: Discard| async move { member.replica(order.council)?.discard(order).await },
+        );
+        self.on(
+            |member, _, order: Reclaim| async move { member.replica(order.council)?.reclaim(order).await },
         );
         self.on(|member, _, list: List| async move {
             let orders = *member.context.orders.lock();
