@@ -87,15 +87,17 @@ impl<'a> Rules<'a> {
 
     /// Whether the model that was last at its best came from it, and no later such one is full in every council.
     fn may_be_best(&self, id: SnapshotId, elsewhere: Option<&Elsewhere>) -> bool {
-        let is_in_time = |one: &Entry| self.orders.led_to_best(one.header.id, one.header.stamps);
         let is_full =
             |one: &Entry| self.is_full(one) && elsewhere.is_none_or(|all| all.full.contains(&one.header.id));
-        // Of one that is yet to be inherited, only the date is known.
-        let may_be_in_time = match self.catalog().snapshots.contains_key(&id) {
-            true => self.catalog().entries_of(id).any(is_in_time),
-            false => Some(id.0) <= self.orders.best_until_s,
-        };
-        may_be_in_time && !self.later(id).any(|later| is_in_time(later) && is_full(later))
+        self.orders.bests().into_iter().flatten().any(|best| {
+            let is_in_time = |one: &Entry| best.came_from(one.header.id, one.header.stamps);
+            // Of one that is yet to be inherited, only the date is known.
+            let may_be_in_time = match self.catalog().snapshots.contains_key(&id) {
+                true => self.catalog().entries_of(id).any(is_in_time),
+                false => id.0 <= best.until_s,
+            };
+            may_be_in_time && !self.later(id).any(|later| is_in_time(later) && is_full(later))
+        })
     }
 
     /// The best snapshot stays until there is a better one.

@@ -3,7 +3,7 @@
 //! Each rollback begins a **side** of the run, which is known by the rollback's number, and the run begins on side zero.
 //! A side goes on from a snapshot of some earlier side, so the sides form a tree. Dates are compared only within a side.
 
-use super::SnapshotId;
+use super::{SnapshotId, Stamps};
 
 /// An ancestry is followed through this many sides. All that is older counts as part of it.
 const SIDES_MAX: usize = 16;
@@ -44,6 +44,20 @@ impl Ancestry {
         let Some(oldest) = stretches().next_back() else { return true };
         let stretch = stretches().find(|one| one.side == side).or((side < oldest.side).then_some(oldest));
         stretch.is_some_and(|stretch| unix_s <= stretch.until_s)
+    }
+}
+
+/// The last model whose held-out loss was as good as any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Best {
+    /// When it was scored, in Unix seconds.
+    pub until_s: u64,
+    pub ancestry: Ancestry,
+}
+
+impl Best {
+    pub fn came_from(&self, id: SnapshotId, stamps: Option<Stamps>) -> bool {
+        id.0 <= self.until_s && self.ancestry.includes(stamps.map(|stamps| stamps.rollback), id.0)
     }
 }
 

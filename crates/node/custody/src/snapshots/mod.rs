@@ -19,7 +19,7 @@ use std::fmt;
 use hivemesh_ids::{PartId, PeerId};
 use serde::{Deserialize, Serialize};
 
-pub use ancestry::{Ancestry, Origin};
+pub use ancestry::{Ancestry, Best, Origin};
 pub use change::{Change, KeptOrder, Target, statement};
 pub use header::{Header, Stamps};
 pub use manifest::{Manifest, ManifestId, Seal, Sealed};
@@ -63,6 +63,8 @@ pub struct SnapshotOrders {
     pub best_until_s: Option<u64>,
     /// That of the model which was then scored.
     pub best_ancestry: Ancestry,
+    /// The same if members that scored alone are believed. One may be lying, so this only keeps a further snapshot.
+    pub lone_best: Option<Best>,
     pub rollback: Option<Rollback>,
     /// The factor on the learning rate, which a snapshot records.
     pub rate_scale: f32,
@@ -77,6 +79,7 @@ impl Default for SnapshotOrders {
             last: None,
             best_until_s: None,
             best_ancestry: Ancestry::default(),
+            lone_best: None,
             rollback: None,
             rate_scale: 1.0,
             mix_stamp: 0,
@@ -90,10 +93,9 @@ impl SnapshotOrders {
         self.rollback.map_or(0, |rollback| rollback.number)
     }
 
-    /// Whether the model that was last at its best came from this snapshot.
-    pub fn led_to_best(&self, id: SnapshotId, stamps: Option<Stamps>) -> bool {
-        Some(id.0) <= self.best_until_s
-            && self.best_ancestry.includes(stamps.map(|stamps| stamps.rollback), id.0)
+    /// The best model by scores that two members agree on, and by any.
+    pub fn bests(&self) -> [Option<Best>; 2] {
+        [self.best_until_s.map(|until_s| Best { until_s, ancestry: self.best_ancestry }), self.lone_best]
     }
 
     /// The last rollback's snapshot outlives its time, since a council may have yet to hear of the order.

@@ -25,7 +25,7 @@ pub struct Reading {
 }
 
 /// It is not smoothed: the text is always the same, so chance can only raise a reading.
-fn best<'a>(readings: impl Iterator<Item = &'a Reading>) -> Option<&'a Reading> {
+pub fn best<'a>(readings: impl Iterator<Item = &'a Reading>) -> Option<&'a Reading> {
     readings.min_by(|one, other| one.at_most.total_cmp(&other.at_most))
 }
 
@@ -88,6 +88,10 @@ mod tests {
 
         fn readings(&self, baseline: Option<u64>) -> Vec<Reading> {
             self.0.readings(1, Identity::from_seed([0; 32]).id(), baseline, &[])
+        }
+
+        fn bests(&self) -> [Option<u64>; 2] {
+            self.0.readings_for_best(1).map(|readings| best_until_s(&readings))
         }
 
         /// The best loss and the latest, if the run has diverged since the order with that stamp.
@@ -189,7 +193,20 @@ mod tests {
     #[test]
     fn a_member_that_is_left_to_score_alone_cannot_date_the_best_after_a_ruin() {
         let curve = Curve::of_two(&RUINED, |_| {}).with(9, &[2.0; 200]);
-        assert_eq!((curve.0.only_trainer(), best_until_s(&curve.readings(None))), (None, Some(3)));
+        assert_eq!(curve.bests(), [Some(3), Some(200)]);
+    }
+
+    #[test]
+    fn a_lone_trainers_best_is_kept_when_a_second_scores_the_ruin() {
+        let curve = Curve::default().with(1, &RUINED).with_edited(2, &[6.0], |score| score.interval = 8);
+        assert_eq!(curve.bests(), [Some(8), Some(3)]);
+    }
+
+    #[test]
+    fn faster_training_after_a_ruin_does_not_thin_the_best_away() {
+        let losses = [&RUINED[..], &[6.0; 300]].concat();
+        let curve = Curve::of_two(&losses, |score| score.tokens += 1000 * score.interval.saturating_sub(8));
+        assert_eq!(curve.bests(), [Some(3); 2]);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Spreads scores by anti-entropy, and keeps them across restarts.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use hivemesh_custody::Ancestry;
@@ -31,6 +31,8 @@ const PULL_GAP_MAX: Duration = Duration::from_secs(30);
 const RECENT_INTERVALS: u64 = 5;
 /// The first pull, and one in this many, ask for all 220 KB (or 500) and so fill any gap.
 const WHOLE_PULL_EVERY: u64 = 256;
+/// So does every pull until this many have brought some, since the member that is asked may be a newcomer too.
+const HISTORIES_WANTED: u64 = 2;
 /// Time for all of it to cross a busy link.
 const PULL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Checking their signatures takes a few milliseconds, and a whole history would hold up the node's calls.
@@ -87,6 +89,8 @@ pub(crate) struct ScoreGossip {
     pub validation: Validation,
     scores: Mutex<Scores>,
     has_caught_up: AtomicBool,
+    /// How many pulls of all scores have brought any.
+    histories: AtomicU64,
     /// How far this machine's calendar was last found to be behind the swarm's.
     behind_s: AtomicI64,
 }
@@ -99,6 +103,7 @@ impl ScoreGossip {
             validation,
             scores: Mutex::default(),
             has_caught_up: false.into(),
+            histories: 0.into(),
             behind_s: 0.into(),
         })
     }
@@ -163,23 +168,20 @@ impl ScoreGossip {
         }
     }
 
+    /// The later of the times of [`Self::bests`].
     pub fn best_until_s(&self, schedule: Schedule) -> Option<u64> {
-        Some(self.best(schedule)?.0)
+        self.bests(schedule).into_iter().flatten().map(|(until_s, _)| until_s).max()
     }
 
-    /// When the model was last at its best, and the last rollback before that. A swarm's only trainer is believed, since
-    /// that can only keep a snapshot longer.
-    pub fn best(&self, schedule: Schedule) -> Option<(u64, Option<u64>)> {
-        let scores = self.scores.lock();
-        let believed = scores.only_trainer().unwrap_or(self.net.id());
-        let readings = scores.readings(self.validation.every_s, believed, None, &[]);
-        let (until_s, last) = (divergence::best_until_s(&readings)?, readings.last()?.point);
-        let rollback = readings.iter().find(|reading| reading.point.unix_s == until_s)?.point.rollback;
-        // A run that has ended at its best stays there, though it is no longer scored.
-        Some((
-            if until_s == last.unix_s && schedule.has_ended(last.tokens) { u64::MAX } else { until_s },
-            rollback,
-        ))
+    /// When the model was last at its best, and the last rollback before that: by scores that two members agree on, and by any.
+    pub fn bests(&self, schedule: Schedule) -> [Option<(u64, Option<u64>)>; 2] {
+        self.scores.lock().readings_for_best(self.validation.every_s).map(|readings| {
+            let (until_s, last) = (divergence::best_until_s(&readings)?, readings.last()?.point);
+            let rollback = readings.iter().find(|reading| reading.point.unix_s == until_s)?.point.rollback;
+            // A run that has ended at its best stays there, though it is no longer scored.
+            let is_final = until_s == last.unix_s && schedule.has_ended(last.tokens);
+            Some((if is_final { u64::MAX } else { until_s }, rollback))
+        })
     }
 
     pub fn last_sure_point(&self) -> Option<Point> {
@@ -222,7 +224,8 @@ impl ScoreGossip {
         }
         loop {
             world.sleep(gap.clamp(PULL_GAP_MIN, PULL_GAP_MAX)).await;
-            pulls += u64::from(self.pull(pulls.is_multiple_of(WHOLE_PULL_EVERY)).await);
+            let is_new = self.histories.load(Ordering::Relaxed) < HISTORIES_WANTED;
+            pulls += u64::from(self.pull(is_new || pulls.is_multiple_of(WHOLE_PULL_EVERY)).await);
             if stored.0 != self.interval() {
                 let digest = self.scores.lock().digest(0);
                 if std::mem::replace(&mut stored, (self.interval(), digest)).1 != digest {
@@ -245,6 +248,7 @@ impl ScoreGossip {
         let since = if whole { 0 } else { latest.saturating_sub(RECENT_INTERVALS) };
         let ask = PullScores { since, digest: self.scores.lock().digest(since) };
         let Ok(scores) = self.net.call(peer, &ask, world.now() + PULL_TIMEOUT).await else { return false };
+        self.histories.fetch_add((whole && !scores.is_empty()).into(), Ordering::Relaxed);
         self.merge(scores).await;
         true
     }

@@ -11,7 +11,7 @@ use hivemesh_net::{Certificate, Identity, Signature, verify};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::divergence::Reading;
+use super::divergence::{Reading, best, best_until_s};
 use super::{Figures, Point};
 
 const DOMAIN: &str = "hivemesh score";
@@ -204,7 +204,7 @@ impl Scores {
     }
 
     /// Drops the interval that leaves the smallest gap in tokens, so that a long stop costs no history. Those without a
-    /// quorum go first, so that one member's scores can't crowd out the rest.
+    /// quorum go first, so that one member's scores can't crowd out the rest. Those that keep a best snapshot stay.
     fn thin(&mut self) {
         let tokens =
             |scores: &BTreeMap<u64, SignedScore>| median(scores.values().map(|signed| signed.score.tokens));
@@ -214,7 +214,13 @@ impl Scores {
             let gap_tokens = three[0].1.abs_diff(three[1].1).saturating_add(three[1].1.abs_diff(three[2].1));
             (self.0[&three[1].0].len().min(QUORUM), gap_tokens, three[2].0 - three[0].0)
         };
-        if let Some(three) = older.windows(3).min_by_key(worth) {
+        let dates = |readings: Vec<Reading>| {
+            [best(readings.iter()).map(|best| best.point.unix_s), best_until_s(&readings)]
+        };
+        let needed = self.readings_for_best(1).map(dates).concat();
+        if let Some(three) =
+            older.windows(3).filter(|three| !needed.contains(&Some(three[1].0))).min_by_key(worth)
+        {
             self.0.remove(&three[1].0);
         }
     }
@@ -263,13 +269,28 @@ impl Scores {
         baseline: Option<u64>,
         left_out: &[usize],
     ) -> Vec<Reading> {
+        self.readings_believing(every_s, |scorer| scorer == own, baseline, left_out)
+    }
+
+    /// Those that two members have scored, and all. Neither depends on who asks, or on who else has trained.
+    pub fn readings_for_best(&self, every_s: u64) -> [Vec<Reading>; 2] {
+        [false, true].map(|is_believed| self.readings_believing(every_s, |_| is_believed, None, &[]))
+    }
+
+    fn readings_believing(
+        &self,
+        every_s: u64,
+        is_believed_alone: impl Fn(PeerId) -> bool,
+        baseline: Option<u64>,
+        left_out: &[usize],
+    ) -> Vec<Reading> {
         let counts = |signed: &&SignedScore| {
             let Score { loss, details, .. } = &signed.score;
             loss.is_some() && (baseline.is_none() || details.as_ref().map(|one| one.baseline) == baseline)
         };
         let reading = |(&interval, all): (&u64, &BTreeMap<u64, SignedScore>)| {
             let signed = of_one_side(all.values().filter(counts));
-            if signed.len() == 1 && signed[0].scorer != own {
+            if signed.len() == 1 && !is_believed_alone(signed[0].scorer) {
                 return None;
             }
             let scores = Vec::from_iter(signed.iter().map(|signed| signed.score.without_sources(left_out)));
@@ -290,13 +311,6 @@ impl Scores {
     pub fn figures(&self, interval: u64) -> Option<Figures> {
         let details = self.0.get(&interval)?.values().flat_map(|signed| &signed.score.details);
         Figures::median_of(&Vec::from_iter(details.map(|details| &details.figures)))
-    }
-
-    /// The one member that has ever given a loss, if there is no other.
-    pub fn only_trainer(&self) -> Option<PeerId> {
-        let mut scorers =
-            self.since(0).filter(|signed| signed.score.loss.is_some()).map(|signed| signed.scorer);
-        scorers.next().filter(|&first| scorers.all(|other| other == first))
     }
 
     /// The last point whose count no one other member can have raised. In a small swarm one score makes a point.

@@ -1,6 +1,6 @@
 //! What the run's progress and its orders mean for each other.
 
-use hivemesh_custody::{SnapshotId, SnapshotInfo, SnapshotList, SnapshotOrders};
+use hivemesh_custody::{Best, SnapshotId, SnapshotInfo, SnapshotList, SnapshotOrders};
 use hivemesh_run::{OrderSet, RunFile};
 
 use super::ScoreGossip;
@@ -29,18 +29,26 @@ impl Node {
 }
 
 impl Guest {
-    /// The newest complete snapshot from which the best model came, by one member's scores.
-    pub async fn best_snapshot(&self, list: &SnapshotList) -> Option<SnapshotId> {
-        let (curve, mut orders) = (self.curve.as_ref()?, SnapshotOrders::default());
+    /// The newest complete snapshot from which the best model came: by scores that two members agree on, and by any.
+    pub async fn best_snapshots(&self, list: &SnapshotList) -> [Option<SnapshotId>; 2] {
+        let (Some(curve), mut orders) = (&self.curve, SnapshotOrders::default()) else { return [None; 2] };
         curve.pull(true).await;
         self.orders(|set| add_best(&mut orders, curve, &self.run, set));
-        let led_to_best = |one: &&SnapshotInfo| orders.led_to_best(one.id, one.stamps);
-        list.snapshots.iter().filter(|one| one.is_complete()).filter(led_to_best).map(|one| one.id).max()
+        orders.bests().map(|best| {
+            let led_to_it = |one: &&SnapshotInfo| best.is_some_and(|best| best.came_from(one.id, one.stamps));
+            list.snapshots.iter().filter(|one| one.is_complete()).filter(led_to_it).map(|one| one.id).max()
+        })
     }
 }
 
 fn add_best(orders: &mut SnapshotOrders, curve: &ScoreGossip, run: &RunFile, set: &OrderSet) {
-    let Some((until_s, rollback)) = curve.best(set.schedule(run.schedule)) else { return };
-    orders.best_until_s = Some(until_s);
-    orders.best_ancestry = rollback.map(|rollback| ancestry_of(rollback, set.origins())).unwrap_or_default();
+    let [agreed, lone] = curve.bests(set.schedule(run.schedule)).map(|best| {
+        let (until_s, rollback) = best?;
+        Some(Best {
+            until_s,
+            ancestry: rollback.map(|number| ancestry_of(number, set.origins())).unwrap_or_default(),
+        })
+    });
+    orders.best_until_s = agreed.map(|best| best.until_s);
+    (orders.best_ancestry, orders.lone_best) = (agreed.map(|best| best.ancestry).unwrap_or_default(), lone);
 }

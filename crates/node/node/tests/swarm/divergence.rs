@@ -104,7 +104,7 @@ fn the_curve_and_the_best_snapshot_follow_a_rollback_and_its_undoing() {
         assert!(
             list.get(ruined).is_some() && machine.run(guest.best_until_s()).await.unwrap() > Some(ruined.0)
         );
-        assert_eq!(machine.run(guest.best_snapshot(&list)).await.unwrap(), Some(sound));
+        assert_eq!(machine.run(guest.best_snapshots(&list)).await.unwrap(), [Some(sound); 2]);
     });
 }
 
@@ -167,5 +167,24 @@ fn a_member_with_a_slow_clock_knows_that_the_run_has_diverged() {
             (swarm.members[2].tokens(), swarm.members[2].node.progress().divergence.is_some()),
             (0, true)
         );
+    });
+}
+
+#[test]
+fn a_lone_trainers_best_snapshot_stays_when_a_second_trainer_comes() {
+    run(1, |bed| async move {
+        let swarm = Swarm::of_run(&bed, 5, easily_ruined, TrainConfig { step_tokens_max: Some(64) }).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(0.1)).await;
+        swarm.members[4].node.set_training(true);
+        bed.sleep(seconds(70)).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(10.0)).await;
+        let (machine, guest) = swarm.guest().await;
+        let oldest_after = async |wait_s| {
+            bed.sleep(seconds(wait_s)).await;
+            machine.run(guest.archive.snapshots()).await.unwrap().unwrap().snapshots[0].id
+        };
+        let best = oldest_after(200).await;
+        swarm.members[3].node.set_training(true);
+        assert_eq!(oldest_after(200).await, best);
     });
 }

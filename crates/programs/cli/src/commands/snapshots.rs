@@ -23,10 +23,10 @@ pub struct Args {
 pub fn list(args: Args) -> Result<()> {
     let invite =
         args.target.invite()?.context("no node has run here; give the run's invite with --invite")?;
-    let (list, retention, best) = guest::block_on(async {
+    let (list, retention, [agreed, lone]) = guest::block_on(async {
         let guest = guest::connect(&invite).await?;
         let list = guest.archive.checked_snapshots().await;
-        let best = if let Ok(list) = &list { guest.best_snapshot(list).await } else { None };
+        let best = if let Ok(list) = &list { guest.best_snapshots(list).await } else { [None; 2] };
         guest.net.close();
         Ok((list?, guest.run.snapshots, best))
     })?;
@@ -40,7 +40,7 @@ pub fn list(args: Args) -> Result<()> {
                 "copies": snapshot.copies,
                 "rate": snapshot.rate_scale,
                 "ordered": retention.is_ordered(snapshot.id),
-                "best": Some(snapshot.id) == best,
+                "best": agreed == Some(snapshot.id) || lone == Some(snapshot.id),
                 "expires": retention.expiry_s(snapshot.id),
             })
         };
@@ -60,7 +60,12 @@ pub fn list(args: Args) -> Result<()> {
                 _ => format!("incomplete: {} out of reach", words::plural(missing as usize, "part")),
             };
             let name = name.map_or("-".into(), |name| name.to_string());
-            let mark = if Some(id) == best { "; the best so far, so it stays" } else { "" };
+            let mark = match [agreed.or(lone), lone].map(|best| best == Some(id)) {
+                [true, true] => "; the best so far, so it stays",
+                [true, false] => "; the best that two members have scored, so it stays",
+                [false, true] => "; the best if a member that scored alone is believed, so it stays",
+                [false, false] => "",
+            };
             println!("{id:<12}{age:<10}{left:<10}{kind:<11}{rate_scale:<6}{name:<29}{state}{mark}");
         }
     }
