@@ -3,7 +3,9 @@ use hivemesh_protocol::calls::Refusal;
 /// Why a call failed. After any of these the caller can carry on without the part.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
-    #[error("the part's owner is overloaded; try again shortly, or send fewer rows")]
+    #[error(
+        "the part's owner is overloaded; try again shortly, or send fewer rows (a paused run takes no gradients)"
+    )]
     Busy,
     #[error("this machine's own link can't carry the call in time; send less at once")]
     Congested,

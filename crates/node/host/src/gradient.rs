@@ -13,6 +13,7 @@
 //! A push to a shard takes the same path as a backward call to an expert.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hivemesh_custody::PartState;
@@ -158,7 +159,7 @@ impl Host {
         {
             return Err(Refusal::Stale);
         }
-        if part.summary.lock().is_succeeding {
+        if self.refuses_gradients.load(Ordering::Relaxed) || part.summary.lock().is_succeeding {
             return Err(Refusal::Busy);
         }
         if self.refused_trainers.lock().contains(&member) {

@@ -97,6 +97,7 @@ pub struct Host {
     rates: Mutex<RateSettings>,
     peak_rate: f32,
     is_paused: AtomicBool,
+    refuses_gradients: AtomicBool,
     refused_trainers: Mutex<BTreeSet<PeerId>>,
     parts: Mutex<BTreeMap<PartId, OwnedPart>>,
     /// Parts that were handed over, and answer forward calls until callers have found their heirs.
@@ -140,6 +141,7 @@ impl Host {
             rates: Mutex::new(RateSettings { planned: config.planned, rate_scale: 1.0 }),
             peak_rate: config.peak_rate.unwrap_or(1.0),
             is_paused: AtomicBool::new(false),
+            refuses_gradients: AtomicBool::new(false),
             refused_trainers: Mutex::default(),
             parts: Mutex::default(),
             draining: Mutex::default(),
@@ -178,6 +180,11 @@ impl Host {
     /// since steps that have begun go on.
     pub fn set_paused(&self, is_paused: bool) {
         self.is_paused.store(is_paused, Ordering::Relaxed);
+    }
+
+    /// Meanwhile every gradient is called `Busy`.
+    pub fn refuse_gradients(&self, refuses: bool) {
+        self.refuses_gradients.store(refuses, Ordering::Relaxed);
     }
 
     /// The tokens that the swarm has trained on, as most of the recent callers have it.

@@ -12,9 +12,12 @@ impl Node {
     pub(crate) fn steer(&self, curve: Option<&ScoreGossip>, orders: &mut SnapshotOrders) -> bool {
         self.follow_rollback(orders.rollback_number());
         curve.inspect(|curve| self.orders(|set| add_best(orders, curve, self.run(), set)));
+        // A node's own trainer stops at a pause, and one in Python doesn't.
+        let is_for_python = self.run().model.dense_params.is_some();
+        self.host().refuse_gradients(is_for_python && self.orders(OrderSet::paused));
         // A caller in Python that follows no experts has no count to give its hosts.
         let is_counted = self.counted_tokens().is_some();
-        if !is_counted && self.run().model.dense_params.is_some() && self.host().status().rows_learned > 0 {
+        if !is_counted && is_for_python && self.host().status().rows_learned > 0 {
             self.client().watch_all();
         }
         let has_length = self.orders(|set| set.schedule(self.run().schedule)).tokens.is_some();
