@@ -1,10 +1,9 @@
 //! Evaluates the held-out loss through the swarm, in the intervals for which this member is chosen.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hivemesh_corpus::{CorpusStore, Token};
+use hivemesh_corpus::{Attachment, Token};
 use hivemesh_model::{Batch, ModelSpec};
 use hivemesh_net::Identity;
 use hivemesh_run::OrderSet;
@@ -33,30 +32,50 @@ struct EvalSet {
 
 impl EvalSet {
     /// One for each source whose text ends at one of `ends`, in bytes. They share `tokens` by their lengths.
-    fn of_sources(text: &[Token], ends: &[u32], tokens: usize, spec: &ModelSpec) -> Vec<Option<Self>> {
-        let (mut lengths, mut offset, mut rest) = (vec![0; ends.len().max(1)], 0, text);
+    fn of_sources(
+        mut text: impl Iterator<Item = Token> + Clone,
+        ends: &[u32],
+        tokens: usize,
+        spec: &ModelSpec,
+    ) -> Vec<Option<Self>> {
+        let (mut lengths, mut offset) = (vec![0; ends.len().max(1)], 0);
         let last = lengths.len() - 1;
-        for token in text {
+        for token in text.clone() {
             lengths[ends.partition_point(|&end| end <= offset).min(last)] += 1;
             offset = offset.saturating_add(token.bytes);
         }
-        let texts = Vec::from_iter(lengths.into_iter().filter_map(|length| rest.split_off(..length)));
-        let share = |own: &[Token]| tokens.saturating_mul(own.len()).div_ceil(text.len().max(1));
-        texts.iter().map(|own| Self::of(own, share(own), spec)).collect()
+        let total = lengths.iter().sum::<usize>().max(1);
+        let of_source = |len: usize| {
+            let own = text.clone();
+            text.by_ref().take(len).for_each(drop);
+            Self::of(own, len, tokens.saturating_mul(len).div_ceil(total), spec)
+        };
+        lengths.into_iter().map(of_source).collect()
     }
 
     fn tokens(&self) -> f32 {
         self.batches.iter().map(Batch::tokens).sum::<usize>() as f32
     }
 
-    fn of(text: &[Token], tokens: usize, spec: &ModelSpec) -> Option<Self> {
-        let length = spec.context.min(text.len().checked_sub(1).filter(|&length| length > 0)?);
-        let count = tokens.div_ceil(length).min((text.len() - 1) / length);
-        let sequences: Vec<_> =
-            (0..count).map(|index| &text[index * (text.len() - 1) / count..][..=length]).collect();
+    /// From the first `len` tokens of `text`.
+    fn of(
+        mut text: impl Iterator<Item = Token> + Clone,
+        len: usize,
+        tokens: usize,
+        spec: &ModelSpec,
+    ) -> Option<Self> {
+        let length = spec.context.min(len.checked_sub(1).filter(|&length| length > 0)?);
+        let count = tokens.div_ceil(length).min((len - 1) / length);
+        let start = |index: usize| index * (len - 1) / count;
+        let sequence = |index| {
+            let sequence = Vec::from_iter(text.clone().take(length + 1));
+            text.by_ref().take(start(index + 1) - start(index)).for_each(drop);
+            sequence
+        };
+        let sequences = Vec::from_iter((0..count).map(sequence));
         let predicted: Vec<_> = sequences.iter().flat_map(|sequence| &sequence[1..]).copied().collect();
         let batch =
-            |some: &[&[Token]]| Batch::new(some.concat().iter().map(|token| token.id).collect(), length);
+            |some: &[Vec<Token>]| Batch::new(some.concat().iter().map(|token| token.id).collect(), length);
         Some(Self {
             batches: sequences
                 .chunks((BATCH_TOKENS.min(LOGITS_MAX / spec.vocab) / length).max(1))
@@ -179,10 +198,7 @@ impl Evaluator {
     async fn loss(&self, eval_sets: &mut Vec<Option<EvalSet>>) -> Option<(HeldOutLoss, Vec<Option<f32>>)> {
         let trainer = self.node.trainer().filter(|_| self.node.wants_to_train())?;
         if eval_sets.is_empty() {
-            let (text, spec) = (self.text().await?, &self.node.run().model);
-            let ends = self.node.corpus().filter(|_| self.held_out.is_none()).map(CorpusStore::held_out_ends);
-            *eval_sets =
-                EvalSet::of_sources(&text, &ends.unwrap_or_default(), self.curve.validation.tokens, spec);
+            *eval_sets = self.eval_sets().await?;
         }
         let mut source_bits = vec![None; eval_sets.len()];
         for (set, bits) in eval_sets.iter().zip(&mut source_bits) {
@@ -192,14 +208,36 @@ impl Evaluator {
         pooled(eval_sets, source_bits)
     }
 
-    async fn text(&self) -> Option<Cow<'_, [Token]>> {
+    async fn eval_sets(&self) -> Option<Vec<Option<EvalSet>>> {
+        let (spec, tokens) = (self.node.client().spec().clone(), self.curve.validation.tokens);
         if let Some(own) = &self.held_out {
-            return Some(Cow::Borrowed(own));
+            return Some(EvalSet::of_sources(own.iter().copied(), &[], tokens, &spec));
         }
-        let world = self.node.net().world();
+        let (world, corpus) = (self.node.net().world(), self.node.corpus()?);
         let deadline = world.now() + Duration::from_secs(self.curve.validation.every_s);
-        Some(world.before(deadline, self.node.corpus()?.held_out()).await??.into())
+        let file = world.before(deadline, corpus.attachment(Attachment::HeldOutTokens)).await??;
+        let ends = corpus.held_out_ends();
+        world.compute(move || Some(EvalSet::of_sources(held_out_tokens(&file)?, &ends, tokens, &spec))).await
     }
+}
+
+/// Reads a file of held-out tokens one at a time. All together they may take 128 MB.
+pub fn held_out_tokens(file: &[u8]) -> Option<impl Iterator<Item = Token> + Clone> {
+    let (_, body) = Token::FORMAT.split(file).ok()?;
+    let (count, mut rest) = postcard::take_from_bytes::<usize>(body).ok()?;
+    let next = move || {
+        let token;
+        (token, rest) = postcard::take_from_bytes(rest).ok()?;
+        Some(token)
+    };
+    Some(std::iter::from_fn(next).take(count))
+}
+
+#[test]
+fn tokens_that_are_read_one_at_a_time_give_the_sequences_of_the_whole_text() {
+    let file = Token::FORMAT.encode(&(0..1001).map(|id| Token { id, bytes: 1 }).collect());
+    let sets = EvalSet::of_sources(held_out_tokens(&file).unwrap(), &[], 4, &with_context(2));
+    assert_eq!(sets[0].as_ref().unwrap().batches, [Batch::new(vec![0, 1, 2, 500, 501, 502], 2)]);
 }
 
 #[cfg(test)]
@@ -210,7 +248,8 @@ fn with_context(context: usize) -> ModelSpec {
 #[test]
 fn a_large_vocabulary_is_scored_a_sequence_at_a_time() {
     let eval_set = EvalSet::of(
-        &[Token { id: 1, bytes: 1 }; 999],
+        std::iter::repeat(Token { id: 1, bytes: 1 }),
+        999,
         192,
         &ModelSpec { vocab: 100_000, ..with_context(64) },
     );
@@ -220,19 +259,20 @@ fn a_large_vocabulary_is_scored_a_sequence_at_a_time() {
 #[test]
 fn the_eval_set_spans_the_text_in_batches_of_a_steps_size() {
     let text: Vec<_> = (0..100_000).map(|id| Token { id, bytes: 4 }).collect();
-    let eval_set = EvalSet::of(&text, 4000, &with_context(64)).unwrap();
+    let eval_set = EvalSet::of(text.iter().copied(), text.len(), 4000, &with_context(64)).unwrap();
     assert_eq!(Vec::from_iter(eval_set.batches.iter().map(Batch::tokens)), [1024, 1024, 1024, 960]);
     assert_eq!(eval_set.bytes_per_token, 4.0);
     assert_eq!(
-        EvalSet::of(&text[..3], 4000, &with_context(64)).unwrap().batches,
+        EvalSet::of(text.iter().copied(), 3, 4000, &with_context(64)).unwrap().batches,
         [Batch::new(vec![0, 1, 2], 2)]
     );
-    assert!(EvalSet::of(&text[..1], 4000, &with_context(64)).is_none());
+    assert!(EvalSet::of(text.iter().copied(), 1, 4000, &with_context(64)).is_none());
 }
 
 #[test]
 fn a_loss_that_is_not_a_number_is_scored_as_the_worst() {
-    let sets = EvalSet::of_sources(&[Token { id: 1, bytes: 2 }; 10], &[10, 20], 4, &with_context(2));
+    let sets =
+        EvalSet::of_sources([Token { id: 1, bytes: 2 }; 10].into_iter(), &[10, 20], 4, &with_context(2));
     for bits in [f32::NAN, f32::INFINITY, 1e9] {
         let worst = HeldOutLoss { bits_per_token: 999.0, bits_per_byte: 499.5 };
         assert_eq!(pooled(&sets, vec![Some(3.0), Some(bits)]), Some((worst, vec![Some(3.0), Some(999.0)])));
@@ -242,7 +282,7 @@ fn a_loss_that_is_not_a_number_is_scored_as_the_worst() {
 #[test]
 fn each_source_is_scored_on_its_own_text() {
     let text = [[Token { id: 1, bytes: 2 }; 5], [Token { id: 2, bytes: 3 }; 5]].concat();
-    let sets = EvalSet::of_sources(&text, &[10, 10, 25], 4, &with_context(2))
+    let sets = EvalSet::of_sources(text.into_iter(), &[10, 10, 25], 4, &with_context(2))
         .into_iter()
         .map(|set| Some(set?.batches));
     let batch_of = |id| Some(vec![Batch::new(vec![id; 3], 2)]);

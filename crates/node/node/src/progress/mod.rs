@@ -14,6 +14,7 @@ use hivemesh_run::Schedule;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use evaluator::Evaluator;
+pub use evaluator::held_out_tokens;
 pub use figures::Figures;
 pub(crate) use gossip::ScoreGossip;
 pub use gossip::stored_curve;
