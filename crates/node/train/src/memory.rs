@@ -12,7 +12,7 @@ const SPARE_EXPERTS: u64 = 2;
 pub struct TrainerMemory {
     memory: Memory,
     footprint: Footprint,
-    /// Those of one sequence. The trainer's own footprint has room for as many.
+    /// For each sequence of a step after the first: its logits, and as much again for the products that read them.
     logits_bytes: u64,
     first_sequence: Arc<Semaphore>,
     /// A step's memory peaks while it computes its loss.
@@ -29,7 +29,7 @@ pub struct StepMemory {
 impl TrainerMemory {
     pub async fn reserve(memory: &Memory, spec: &ModelSpec) -> Self {
         let (footprint, logits_bytes) =
-            (Footprint::of(spec), (spec.vocab * spec.context * size_of::<f32>()) as u64);
+            (Footprint::of(spec), (2 * spec.vocab * spec.context * size_of::<f32>()) as u64);
         let _reserved = memory.reserve(footprint.trainer + footprint.sequence).await;
         let (first_sequence, loss) = (Arc::new(Semaphore::new(1)), Semaphore::new(1));
         Self { memory: memory.clone(), footprint, logits_bytes, first_sequence, loss, _reserved }
