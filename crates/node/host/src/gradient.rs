@@ -122,6 +122,7 @@ impl Host {
             let Accumulated { input_gradient, visits, learned } =
                 accumulated.inspect_err(|_| self.tickets_for(part.id).lock().note_refused(number))?;
             self.world.saw_work(Work::Training, member, visits);
+            self.rows_taken.fetch_add(visits, Ordering::Relaxed);
             *self.rows_learned.lock() += learned;
             if is_reversing {
                 self.report_reversing(member, part.id);

@@ -74,6 +74,9 @@ pub struct HostStatus {
     pub rows_sent: u64,
     #[serde(default)]
     pub rows_learned: u64,
+    /// Those whose gradients it took, with what the bound on a member's influence then discarded.
+    #[serde(default)]
+    pub rows_taken: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,6 +122,7 @@ pub struct Host {
     rollbacks: Mutex<BTreeMap<PartId, (Version, u64)>>,
     dropped_rows: Mutex<DroppedRows>,
     rows_sent: AtomicU64,
+    rows_taken: AtomicU64,
     rows_learned: Mutex<f64>,
 }
 
@@ -159,6 +163,7 @@ impl Host {
             rollbacks: Mutex::default(),
             dropped_rows: Mutex::default(),
             rows_sent: AtomicU64::new(0),
+            rows_taken: AtomicU64::new(0),
             rows_learned: Mutex::default(),
             world,
             net,
@@ -222,7 +227,13 @@ impl Host {
         let parts = self.parts.lock().values().map(describe).collect();
         let (rows_sent, rows_learned) =
             (self.rows_sent.load(Ordering::Relaxed), *self.rows_learned.lock() as u64);
-        HostStatus { parts, pressure: self.pressure(), rows_sent, rows_learned }
+        HostStatus {
+            parts,
+            pressure: self.pressure(),
+            rows_sent,
+            rows_learned,
+            rows_taken: self.rows_taken.load(Ordering::Relaxed),
+        }
     }
 
     /// Whether the council has confirmed the part's epoch. Until then that may never come to count.

@@ -37,13 +37,21 @@ impl Swarm {
         self.plan().members.iter().filter_map(|member| rows(member.host)).collect()
     }
 
+    /// The same, with the rows that the bound on a member's influence discarded, which are not the host's fault.
+    pub fn rows_sent_and_taken(&self) -> BTreeMap<Host, (u64, u64)> {
+        let rows = |host| {
+            self.node(host).map(|node| node.host().status()).map(|it| (host, (it.rows_sent, it.rows_taken)))
+        };
+        self.plan().members.iter().filter_map(|member| rows(member.host)).collect()
+    }
+
     /// An export makes every visit that its gate chooses, so steps under their real load must soon make most of them
     /// too, at every host. At rest a slow host is in time, and no comparison of losses would show it.
     pub async fn judge_steps(&self) -> Result<(), String> {
         let neglected_host = async || {
-            let before = self.rows_sent_and_learned();
+            let before = self.rows_sent_and_taken();
             self.bed().sleep(ROWS_COUNTED_FOR).await;
-            self.rows_sent_and_learned().into_iter().find_map(|(host, (sent, learned))| {
+            self.rows_sent_and_taken().into_iter().find_map(|(host, (sent, learned))| {
                 let (sent_before, learned_before) = before.get(&host)?;
                 let (sent, learned) = (sent.checked_sub(*sent_before)?, learned.checked_sub(*learned_before)?);
                 (sent >= ROWS_JUDGED_MIN && (learned as f64) < LEARNED_SHARE_MIN * sent as f64)

@@ -1,5 +1,6 @@
 //! Hosts whose answers would come too late for the trainers' rounds.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hivemesh_links::Host;
@@ -12,6 +13,15 @@ const HALF_RELAYED: &str = "links.nat={ open = 0.5, port_restricted = 0.0, symme
 
 /// Returns each host's rows, sent and learned from, in the minute after training has had so long to settle.
 fn rows_by_host(scenario: &str, sets: &[&str], settling_s: u64) -> Vec<(u64, u64)> {
+    rows_counted_by(Swarm::rows_sent_and_learned, scenario, sets, settling_s)
+}
+
+fn rows_counted_by(
+    count: fn(&Swarm) -> BTreeMap<Host, (u64, u64)>,
+    scenario: &str,
+    sets: &[&str],
+    settling_s: u64,
+) -> Vec<(u64, u64)> {
     let sets = sets.iter().map(|&set| set.into()).collect();
     let scenario = Scenario::parse(scenario, &Overrides { sets, ..Overrides::default() }).unwrap();
     hivemesh_testbed::run(scenario.seed, async |bed| {
@@ -20,9 +30,9 @@ fn rows_by_host(scenario: &str, sets: &[&str], settling_s: u64) -> Vec<(u64, u64
         swarm.form(&mut Nemesis::new(&plan)).await.unwrap();
         swarm.begin();
         bed.sleep(Duration::from_secs(settling_s)).await;
-        let before = swarm.rows_sent_and_learned();
+        let before = count(&swarm);
         bed.sleep(Duration::from_secs(60)).await;
-        let after = swarm.rows_sent_and_learned();
+        let after = count(&swarm);
         let outcome = Outcome::of(&swarm);
         assert!(outcome.passed(), "{outcome}");
         let rows =
@@ -54,13 +64,21 @@ fn known_bug_a_slow_hosts_experts_learn_from_their_rows_from_the_start() {
     rows_by_host(SLOW, &[], 0);
 }
 
+const THREE_OF_FIVE_SLOW: &str = r#"links.classes=[
+    { name = "fast", share = 0.4, up_mbps = [50, 50], down_mbps = [50, 50] },
+    { name = "slow", share = 0.6, up_mbps = [0.5, 0.5], down_mbps = [50, 50] },
+]"#;
+
 #[test]
 fn slow_hosts_give_up_their_experts_though_most_hosts_are_slow() {
-    let three_of_five = r#"links.classes=[
-        { name = "fast", share = 0.4, up_mbps = [50, 50], down_mbps = [50, 50] },
-        { name = "slow", share = 0.6, up_mbps = [0.5, 0.5], down_mbps = [50, 50] },
-    ]"#;
-    rows_by_host(SLOW, &[three_of_five], 150);
+    rows_counted_by(Swarm::rows_sent_and_taken, SLOW, &[THREE_OF_FIVE_SLOW], 150);
+}
+
+/// See `journal/bug-rows-learned-counted-discarded-rows.md`.
+#[test]
+#[should_panic(expected = "learn from too few of their rows")]
+fn known_bug_experts_learn_from_most_of_their_rows_though_most_trainers_are_slow() {
+    rows_by_host(SLOW, &[THREE_OF_FIVE_SLOW], 150);
 }
 
 /// Half of the nodes are behind relays. No one relay can carry all their calls.
