@@ -128,6 +128,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a healthy run is stopped")]
+    fn known_bug_two_liars_stop_no_run_whose_own_scores_are_healthy() {
+        let curve = Curve::default().with(0, &HEALTHY).with(8, &RUINED);
+        assert_eq!(curve.verdict(0), None);
+        assert_eq!(curve.with(9, &RUINED).verdict(0), None, "a healthy run is stopped");
+    }
+
+    #[test]
     fn the_only_trainer_believes_itself() {
         assert_eq!(Curve::default().with(0, &RUINED).verdict(0), Some((3.0, 6.0)));
     }

@@ -388,3 +388,10 @@ fn a_newcomer_doubts_a_shard_whose_save_has_negated(is_negated: fn(PartId, usize
         assert!(newcomer.take_jumped_shard().is_some(), "it trains on weights that are unlike the save");
     });
 }
+
+/// Two loans need only be alike, and the later is used. See `journal/bug-shard-owners.md`.
+#[test]
+#[should_panic(expected = "it has chosen between two that disagree")]
+fn known_bug_a_loan_whose_weights_are_all_a_third_too_large_does_not_pass_for_the_true_one() {
+    assert!(!trains_on_loans(&[1.0, 1.33]), "it has chosen between two that disagree");
+}
