@@ -1,0 +1,16 @@
+# Large calls, logits and held-out text passed the memory limit
+
+**Found by** the tester of hosts, trainers and progress, and by the tester who followed the others' leads, at the start of the round.
+
+| how it showed | the cause | the fix |
+| --- | --- | --- |
+| A call of 15,000 rows took hosts with a limit of 300 MB to 1,080. | It was computed whole, with buffers of its rows times the hidden units. | It is computed in pieces of a million activations. |
+| With a vocabulary of 100,000, a trainer with a limit of 600 MB reached 780. | Memory was planned for one sequence's logits, and a step or a score has many. | A step reserves room for them, and a score takes fewer sequences at a time. |
+| With 15 MB held out, a trainer with a limit of 300 MB reached 450. | It held all of the tokens several times over, to pick a few thousand. | They are read one at a time. |
+
+**Tests.** `a_step_has_no_more_sequences_than_there_is_room_for_the_logits_of`, `a_large_vocabulary_is_scored_a_sequence_at_a_time` and
+`tokens_that_are_read_one_at_a_time_give_the_sequences_of_the_whole_text`. No test measures the memory itself.
+
+**The cost.** Smaller steps under a limit, where the vocabulary is large.
+
+**What is left.** The second trainer still reached 599 MB, and stopped training to stay under its limit. We haven't traced what else it takes.
