@@ -203,15 +203,83 @@ fn each_mistake_is_named() {
     assert!(loom.for_real_nodes().is_err_and(|why| why.to_string().contains("lab sim")));
 }
 
+fn run_with_fast_processors(sets: &[&str]) -> Outcome {
+    let scenario = scenario(sets).unwrap();
+    StandIn::new(&scenario, &costs(scenario.model_spec(), 1e-5)).unwrap().run()
+}
+
+/// With the published measurements of `loom`.
+fn run_as_measured(sets: &[&str]) -> Outcome {
+    let bench: serde_json::Value =
+        serde_json::from_str(include_str!("../../../../docs/results/stand-in-bench.json")).unwrap();
+    let costs = serde_json::from_value(bench["costs"].clone()).unwrap();
+    StandIn::new(&scenario(sets).unwrap(), &costs).unwrap().run()
+}
+
 /// Nobody relays here (journal/bug-slow-relays.md).
+fn with_a_narrow_downlink(length: &str) -> [&str; 5] {
+    let classes = "links.classes=[{ name = 'wide', share = 0.83, up_mbps = 50, down_mbps = 50 }, \
+                   { name = 'narrow', share = 0.17, up_mbps = 25, down_mbps = 11 }]";
+    [length, "swarm.nodes=48", "model.grid=[8, 8, 16]", "links.nat={ open = 1.0 }", classes]
+}
+
 #[test]
 #[should_panic(expected = "on a narrow downlink")]
 fn known_bug_experts_on_a_narrow_downlink_learn_from_three_quarters_of_their_rows() {
-    let classes = "links.classes=[{ name = 'wide', share = 0.83, up_mbps = 50, down_mbps = 50 }, \
-                   { name = 'narrow', share = 0.17, up_mbps = 25, down_mbps = 11 }]";
-    let sets = ["train_s=60", "swarm.nodes=48", "model.grid=[8, 8, 16]", "links.nat={ open = 1.0 }", classes];
-    let scenario = scenario(&sets).unwrap();
-    let outcome = StandIn::new(&scenario, &costs(scenario.model_spec(), 1e-5)).unwrap().run();
+    let outcome = run_with_fast_processors(&with_a_narrow_downlink("train_s=60"));
     let least = figures(&outcome).least_learned_share.unwrap();
     assert!(least >= 0.75, "experts learned from {least} of their rows on a narrow downlink");
+}
+
+/// See `journal/a-shorter-step.md`.
+#[test]
+#[should_panic(expected = "a shard went without a trainer's gradients")]
+fn known_bug_each_trainers_gradients_keep_reaching_every_shard_beside_a_narrow_downlink() {
+    let gap_s = figures(&run_as_measured(&with_a_narrow_downlink("train_s=130"))).trunk_gap_s.max.unwrap();
+    assert!(gap_s < 75.0, "a shard went without a trainer's gradients for {gap_s} s");
+}
+
+/// It has no faults. A thousand members fare as badly, and take minutes. See `journal/bug-needless-moves.md`.
+const HUNDREDS: [&str; 4] = ["train_s=50", "swarm.nodes=320", "model.ballast=16", "swarm.disk_mb=1500"];
+
+#[test]
+#[should_panic(expected = "the worst host learned from")]
+fn known_bug_every_host_among_hundreds_learns_from_three_quarters_of_its_rows() {
+    let least = figures(&run_as_measured(&HUNDREDS)).least_learned_share.unwrap();
+    assert!(least >= 0.75, "the worst host learned from {least} of its rows");
+}
+
+#[test]
+#[should_panic(expected = "parts have moved")]
+fn known_bug_no_part_moves_in_a_calm_run_on_home_links() {
+    for seed in ["seed=2", "seed=3", "seed=4"] {
+        let outcome = run_as_measured(&[&HUNDREDS[..], &[seed]].concat());
+        assert_eq!(figures(&outcome).calls.get("moved").unwrap_or(&0), &0, "parts have moved");
+    }
+}
+
+/// Each member has 26 of `loom`'s experts, and no fault.
+const FULL_SIZE_EXPERTS: [&str; 5] = [
+    "train_s=110",
+    "swarm.nodes=80",
+    "model.ballast=16",
+    "model.grid=[8, 16, 16]",
+    "links.nat={ open = 1.0 }",
+];
+
+/// See `journal/cheap-saves.md`.
+#[test]
+#[should_panic(expected = "stayed unsaved")]
+fn known_bug_full_size_experts_are_saved_within_85_s() {
+    let outcome = run_as_measured(&FULL_SIZE_EXPERTS);
+    let stalls = &figures(&outcome).stalls;
+    assert!(stalls.is_empty(), "{} parts stalled. {}", stalls.len(), stalls[0]);
+}
+
+#[test]
+#[should_panic(expected = "it passes with stalled parts")]
+fn known_bug_a_stall_fails_a_stand_in() {
+    let outcome = run_as_measured(&FULL_SIZE_EXPERTS);
+    let is_reported = outcome.failures.iter().any(|failure| failure.contains("stayed unsaved"));
+    assert!(is_reported || figures(&outcome).stalls.is_empty(), "it passes with stalled parts");
 }
