@@ -10,7 +10,8 @@ counted.
 **Fix.** The count is then written over the old ledger, without the curve, which needs no room. If that fails too, a node with a
 cap rests, and the write is repeated until it succeeds.
 
-**Test.** `a_node_with_a_cap_rests_until_its_count_can_be_written`. On a full tmpfs, 30 MB are now moved, and 31 counted.
+**Test.** `the_count_is_kept_on_a_full_disk` and
+`a_node_with_a_cap_rests_until_its_count_can_be_written`. On a full tmpfs, 30 MB are now moved, and 31 counted.
 
 **Cost.** A power cut during the write in place may damage the ledger, and the node then rests until it is given its limit again.
 A restart on a full disk loses the node's own loss curve.

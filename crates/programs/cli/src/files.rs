@@ -20,8 +20,9 @@ pub fn unwritable(path: &Path, error: io::Error) -> anyhow::Error {
     }
 }
 
-/// Leaves the old file or the new one, whole, and readable only by its owner.
+/// Leaves the old file or the new one, whole, and readable only by its owner. A link stays, and leads to it.
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    let path = &fs::canonicalize(path).ok().filter(|_| path.is_symlink()).unwrap_or(path.into());
     let write = || {
         let mut draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
         draft.write_all(bytes)?;
@@ -85,7 +86,10 @@ pub fn encode_json<T: Json>(value: &T) -> serde_json::Result<Vec<u8>> {
     serde_json::to_vec_pretty(&Tagged { format: Some(T::FORMAT.tag()), fields: value })
 }
 
+/// Editors and PowerShell on Windows add a byte order mark, and may write UTF-16.
 pub fn decode_json<T: Json>(file: &[u8]) -> Result<T, Unreadable> {
+    let (text, _, false) = encoding_rs::UTF_8.decode(file) else { return Err(Unreadable::Damaged) };
+    let file = text.as_bytes();
     let Tagged::<serde_json::Map<_, _>> { format, .. } =
         serde_json::from_slice(file).map_err(|_| Unreadable::Damaged)?;
     let version = T::FORMAT.version_of(&format.ok_or(Unreadable::Older)?)?;
@@ -101,6 +105,21 @@ pub fn fields_of<T: DeserializeOwned>(file: &[u8]) -> Option<T> {
 pub fn check_golden<T: Json>() {
     let files = hivemesh_testbed::golden::samples::<T>().into_iter().flat_map(|sample| encode_json(&sample));
     hivemesh_testbed::golden::files_of(&T::FORMAT, files, |file| decode_json::<T>(file).is_ok());
+}
+
+/// Makes a file that can be written over, but not replaced, as on a full disk. It lies so deep that no draft's name fits
+/// beside it. Unlike a mount, that needs no privilege.
+#[cfg(all(test, target_os = "linux"))]
+pub fn make_irreplaceable(path: &Path, contents: &str) {
+    const FOLDER_BYTES: usize = 4090;
+    let mut folder = path.parent().unwrap().canonicalize().unwrap();
+    while let Some(left @ 1..) = FOLDER_BYTES.checked_sub(folder.as_os_str().len()) {
+        folder.push("x".repeat(left.min(200)));
+    }
+    fs::create_dir_all(&folder).unwrap();
+    fs::write(folder.join("f"), contents).unwrap();
+    std::os::unix::fs::symlink(folder.join("f"), path).unwrap();
+    assert!(replace(path, b"").is_err());
 }
 
 pub fn unreadable(path: &Path, why: Unreadable) -> anyhow::Error {
@@ -153,4 +172,30 @@ pub fn lock(path: &Path) -> Result<File> {
 
 fn open_lock(path: &Path) -> Result<File> {
     File::options().create(true).read(true).append(true).open(path).map_err(|error| unwritable(path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::control::Control;
+
+    #[test]
+    fn a_byte_order_mark_is_no_damage() {
+        let json = encode_json(&Control { port: 7, token: String::new() }).unwrap();
+        let marked = format!("\u{feff}{}", String::from_utf8(json).unwrap());
+        for file in [marked.encode_utf16().flat_map(u16::to_le_bytes).collect(), marked.into_bytes()] {
+            assert_eq!(decode_json::<Control>(&file).unwrap().port, 7);
+        }
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn a_link_is_written_through() {
+        let folder = tempfile::tempdir().unwrap();
+        let (stick, link) = (folder.path().join("stick"), folder.path().join("link"));
+        fs::write(&stick, "old").unwrap();
+        std::os::unix::fs::symlink(&stick, &link).unwrap();
+        replace(&link, b"new").unwrap();
+        assert!(link.is_symlink() && fs::read(stick).unwrap() == b"new");
+    }
 }

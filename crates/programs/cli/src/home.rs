@@ -184,9 +184,11 @@ impl Home {
                 self.dir.display()
             )
         })?;
-        // A node must start even if its disk is full.
-        if std::fs::read(self.dir.join(MARK)).ok() != Some(files::encode_json(&FolderMarker {})?) {
-            files::write_json(&self.dir.join(MARK), &FolderMarker {})?;
+        // A node must start even if its disk is full. A new mark differs from the old within one sector, so it can't be torn.
+        let (mark, wanted) = (self.dir.join(MARK), files::encode_json(&FolderMarker {})?);
+        if !std::fs::read(&mark).is_ok_and(|found| found == wanted) {
+            files::replace(&mark, &wanted)
+                .or_else(|error| files::overwrite_json(&mark, &wanted).or(Err(error)))?;
         }
         let _if_it_had_left = std::fs::remove_file(self.dir.join(LEAVING));
         Ok(FolderLock { path, file: Arc::new(Handle::from_file(lock)?) })
@@ -309,4 +311,17 @@ fn golden() {
     files::check_golden::<Settings>();
     files::check_golden::<PendingInvite>();
     files::check_golden::<FolderMarker>();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn an_earlier_releases_folder_is_opened_on_a_full_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mark, wanted) = (folder.path().join(MARK), files::encode_json(&FolderMarker {}).unwrap());
+    files::make_irreplaceable(
+        &mark,
+        &str::from_utf8(&wanted).unwrap().replace(&DISK_VERSION.to_string(), "2"),
+    );
+    Home { dir: folder.path().into() }.lock().unwrap();
+    assert_eq!(std::fs::read(mark).unwrap(), wanted);
 }

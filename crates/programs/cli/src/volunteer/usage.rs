@@ -369,6 +369,19 @@ mod tests {
 
     use super::*;
 
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn the_count_is_kept_on_a_full_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, calendar) = (folder.path().join("ledger"), Calendar { billing_day: 1, day_begins_s: 0 });
+        files::make_irreplaceable(&path, &"a longer ledger".repeat(100));
+        let mut usage = UsageTracker::open(path.clone(), calendar);
+        usage.record((OffsetDateTime::now_utc(), calendar), Duration::ZERO, &Readings::default(), 31);
+        usage.save();
+        usage.unwritten().unwrap().write().unwrap();
+        assert_eq!(UsageTracker::open(path, calendar).traffic().bytes, 31);
+    }
+
     #[test]
     fn credit_and_the_curve_outlive_a_restart_and_only_traffic_starts_afresh_each_month() {
         let folder = tempfile::tempdir().unwrap();
