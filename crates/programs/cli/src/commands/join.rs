@@ -232,7 +232,8 @@ fn choose_invite(
         JoinError::OtherFounding
     );
     folder.map_or(Ok(()), |folder| folder.check(&invite))?;
-    let invite = invite.or_personal(settings.invite().as_ref());
+    let pending = home.pending_invite().filter(|pending| pending.organiser() == invite.organiser());
+    let invite = invite.or_personal(settings.invite().or(pending).as_ref());
     let member = |invite: &Invite| invite.personal().map(|key| key.identity().id());
     ensure!(
         settings.invite().is_none_or(|known| member(&known) == member(&invite)),

@@ -144,7 +144,7 @@ pub struct LimitFlags {
     monthly_gb: Option<Flag>,
     /// The day on which your provider's month begins [without it: 1]
     #[arg(long, value_name = "DAY")]
-    billing_day: Option<u8>,
+    billing_day: Option<Flag<u8>>,
     /// Work only once nobody has touched the keyboard or the mouse for this long
     #[arg(long, value_name = "N")]
     idle_minutes: Option<Flag>,
@@ -187,7 +187,7 @@ impl LimitFlags {
             ("disk_mb", number(self.disk_mb)),
             ("flows", number(self.flows)),
             ("monthly_gb", number(self.monthly_gb)),
-            ("billing_day", self.billing_day.map(Value::from)),
+            ("billing_day", self.billing_day.map(|Flag(day)| json!(day))),
             ("idle_minutes", number(self.idle_minutes)),
             ("hours", self.hours.map(|Flag(hours)| json!(hours))),
             ("gpu", self.gpu.as_ref().map(|switch| json!((switch != "none").then_some(switch == "on")))),

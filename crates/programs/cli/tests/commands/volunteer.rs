@@ -248,3 +248,18 @@ fn a_sources_name_is_shown_only_as_text() {
     let said = workspace.run("status --dir founder");
     assert!(said.contains("odd[2Jname"), "{said:?}");
 }
+
+#[test]
+fn via_keeps_a_personal_invite_that_has_not_let_the_node_in_yet() {
+    let workspace = Workspace::new();
+    workspace.init("--invite-only");
+    let founder = workspace.join("founder", "--key run --found");
+    let personal = workspace.run("invite --key run --dir founder");
+    let personal = personal.split_whitespace().find(|word| word.starts_with("hivemesh1")).unwrap();
+    let ada = workspace.start("ada", &format!("{personal} --port 0 --idle-minutes 600 --billing-day 9"));
+    ada.until("it rests", |status| status["state"] != "joining");
+    drop(ada);
+    let public = fs::read_to_string(founder.workspace.path("run/invite.txt")).unwrap();
+    let ada = workspace.join("ada", &format!("--via {public} --port 0 --idle-minutes none"));
+    assert_eq!(ada.json("limits --billing-day none")["billing_day"], Value::Null);
+}
