@@ -20,6 +20,7 @@ use hivemesh_custody::{Outage, RecoverError};
 use hivemesh_ids::PartId;
 use hivemesh_trust::FoundingKey;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 pub use guard::TOKEN_HEADER;
@@ -123,7 +124,7 @@ pub async fn serve(listener: &TcpListener, control: Control, volunteer: Arc<Volu
         .route("/api/name", post(rename))
         .route("/api/fresh-invite", post(try_invite))
         .route("/api/limits", post(change_limits))
-        .route("/api/at-login", get(async |State(volunteer): Shared| Json(autostart::is_on(&volunteer.home))))
+        .route("/api/at-login", get(is_at_login))
         .route("/api/at-login/{on}", post(set_at_login))
         .route("/api/remove", post(remove))
         .route("/api/confirm-alone", post(confirm_alone))
@@ -218,8 +219,12 @@ async fn try_invite(
     Ok(Json(volunteer.try_invite(&text).await?))
 }
 
+async fn is_at_login(State(volunteer): Shared) -> Json<bool> {
+    Json(spawn_blocking(move || autostart::is_on(&volunteer.home)).await.unwrap_or(false))
+}
+
 async fn set_at_login(State(volunteer): Shared, Path(on): Path<bool>) -> Result<Json<()>, ApiError> {
-    Ok(Json(autostart::set(&volunteer.home, on)?))
+    Ok(Json(spawn_blocking(move || autostart::set(&volunteer.home, on)).await.map_err(anyhow::Error::from)??))
 }
 
 async fn invite(State(volunteer): Shared) -> Result<Json<Invites>, ApiError> {

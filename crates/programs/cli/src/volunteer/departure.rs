@@ -166,6 +166,8 @@ impl Volunteer {
         }
         if is_leaving {
             self.state.lock().usage.save();
+        } else {
+            jobs.finish().await;
         }
         self.save_records().await;
         let (home, settings) = (self.home.clone(), self.state.lock().settings.clone());
@@ -183,7 +185,6 @@ impl Volunteer {
             state.wants_confirmation = false;
         }
         if departure.is_removed {
-            jobs.finish().await;
             let volunteer = self.clone();
             spawn_blocking(move || volunteer.remove_own_files()).await??;
         }
