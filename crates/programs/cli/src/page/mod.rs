@@ -245,7 +245,10 @@ async fn generation(State(volunteer): Shared, Path(council): Path<u16>) -> Resul
     // Parts are dealt to councils in turn, so this is its first.
     let (archive, part) = (node.archive(), PartId(council.into()));
     let check = async move { timeout(COUNCIL_CHECK_TIMEOUT, archive.saved(part)).await };
-    let is_split = node.custody().is_split(council);
+    let custody = node.custody().clone();
+    let is_split = volunteer::within(node.net().world(), async move { custody.finds_split(council).await })
+        .await
+        == Some(true);
     if !is_split && let Some(Ok(Ok(_))) = volunteer::within(node.net().world(), check).await {
         return Err(anyhow!("council {council} is working, and needs no order").into());
     }
