@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 /// A few words of held-out text, and a line or two after them.
 const PROMPT_BYTES: f64 = 32.0;
 const WRITTEN_BYTES: f64 = 120.0;
+/// The prompt is drawn from so much of the held-out text, since all its tokens would take too much memory.
+const EXCERPT_TOKENS: usize = 4096;
 /// Each token takes a forward pass over this many before it.
 const WINDOW_TOKENS: usize = 48;
 /// A large model's sample is cut short then.
@@ -37,7 +39,14 @@ impl Writing {
         trainer.status().bits_per_token?;
         let file = world.within(WRITING_TIME_MAX, corpus.attachment(Attachment::Tokenizer)).await?;
         let file = file.filter(|file| file.len() <= TOKENIZER_BYTES_MAX)?;
-        let held_out = world.within(WRITING_TIME_MAX, corpus.held_out()).await??;
+        let text = world.within(WRITING_TIME_MAX, corpus.attachment(Attachment::HeldOutTokens)).await??;
+        let draw: u32 = world.rng().random();
+        let excerpt = move || {
+            let all = hivemesh_node::held_out_tokens(&text)?;
+            let start = draw as usize % (all.clone().count().saturating_sub(EXCERPT_TOKENS) + 1);
+            Some(Vec::from_iter(all.skip(start).take(EXCERPT_TOKENS)))
+        };
+        let held_out = world.compute(excerpt).await?;
         let bytes_per_token = hivemesh_corpus::Token::mean_bytes(&held_out).max(1.0);
         let [given, wanted] =
             [PROMPT_BYTES, WRITTEN_BYTES].map(|bytes| (bytes / bytes_per_token).ceil() as usize);
