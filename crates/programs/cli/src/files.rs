@@ -109,7 +109,8 @@ pub fn check_golden<T: Json>() {
 
 /// Makes a file that can be written over, but not replaced, as on a full disk. It lies so deep that no draft's name fits
 /// beside it. Unlike a mount, that needs no privilege.
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
+#[cfg(target_os = "linux")]
 pub fn make_irreplaceable(path: &Path, contents: &str) {
     const FOLDER_BYTES: usize = 4090;
     let mut folder = path.parent().unwrap().canonicalize().unwrap();
