@@ -157,6 +157,11 @@ impl Availability {
         self.machine.is_some() && self.peers.values().any(is_here)
     }
 
+    /// The piece's holders that are not handing over. The organiser may be among them.
+    pub fn stayers(&self, piece: usize) -> impl Iterator<Item = PeerId> {
+        self.holders(piece).filter(|holder| !self.peers[holder].bitfield.is_leaving)
+    }
+
     pub fn has_any_copy(&self) -> bool {
         self.peers.values().any(|peer| peer.is_replica && !peer.bitfield.bits.is_empty())
     }

@@ -23,7 +23,9 @@ impl Guest {
             Some(Ok(list)) => KnownSnapshots {
                 listed: list.snapshots.iter().map(|snapshot| snapshot.id).collect(),
                 whole_since_s: list.since_s,
-                stamps: Some(Vec::new()),
+                stamps: Some(
+                    list.snapshots.iter().filter_map(|snapshot| Some(snapshot.stamps?.mix)).collect(),
+                ),
             },
             _ => KnownSnapshots {
                 listed: Vec::new(),

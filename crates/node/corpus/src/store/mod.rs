@@ -146,6 +146,8 @@ struct Corpus {
     disputed: Mutex<BTreeSet<usize>>,
     /// A piece that this node lacks, of which nobody has shown anything for minutes.
     falsely_claimed: Mutex<Option<usize>>,
+    /// Pieces that this node is about to give up. It shows them to nobody, so no two can each leave one to the other.
+    going: Mutex<BTreeSet<Digest>>,
 }
 
 impl CorpusStore {
@@ -425,6 +427,7 @@ impl StoreInner {
             disputed,
             falsely_claimed: Mutex::default(),
             mirror_check: Mutex::default(),
+            going: Mutex::default(),
         }))
     }
 

@@ -77,7 +77,8 @@ impl StoreInner {
     pub(super) async fn prove(&self, AskProof { nonce, pieces }: AskProof) -> Vec<Option<[u8; 32]>> {
         let mut proofs = Vec::new();
         for digest in pieces.into_iter().take(PROOFS_AT_ONCE) {
-            let piece = self.read(digest).await;
+            let stays = |_: &_| self.corpus().is_none_or(|corpus| !corpus.going.lock().contains(&digest));
+            let piece = self.read(digest).await.filter(stays);
             proofs.push(piece.as_ref().map(|piece| proof(&nonce, self.net.id(), piece)));
             self.net.world().sleep(PAUSE_PER_BYTE * piece.map_or(0, |piece| piece.len() as u32)).await;
         }

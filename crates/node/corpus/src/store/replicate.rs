@@ -1,5 +1,7 @@
 //! Replication: which pieces a node copies for the swarm, rarest first, and which it evicts.
 
+use std::cmp::Reverse;
+
 use futures::future::{join, join_all};
 use hivemesh_ids::PeerId;
 use rand::seq::IteratorRandom;
@@ -14,10 +16,14 @@ use crate::limits::{COPIES_WANTED, SAMPLE_PEERS_MAX, SURVEY_EVERY_URGENT, WRITE_
 pub(super) const NEAREST_HOLDERS: usize = 8;
 /// Fetching a piece takes a round trip or two, in which the slowest link could carry about this many.
 const COPIES_AT_ONCE: usize = 4;
+/// A volunteer's limit gives way only to keep a piece from depending on one disk.
+const COPIES_TO_SHRINK: usize = 2;
+/// Each takes a question or two.
+const REMOVALS_AT_ONCE: usize = 4;
 
 impl StoreInner {
     pub(super) async fn replicate_forever(&self, corpus: &Corpus) {
-        let (world, manifest) = (self.net.world(), &corpus.manifest);
+        let world = self.net.world();
         let copy = async |lane: u32| {
             // A newcomer knows only its first peer for a moment, and a whole crowd may have the same one.
             world.sleep(SURVEY_EVERY_URGENT * lane).await;
@@ -29,17 +35,50 @@ impl StoreInner {
         };
         let shrink = async {
             loop {
-                while self.replica_bytes(manifest) > self.replica_bytes_max(manifest)
-                    && let Some((_, piece)) = self.most_spare(corpus)
-                {
-                    self.cache.remove(manifest.pieces[piece]).await;
-                }
+                self.shrink(corpus).await;
                 // The disk may have been full when it came.
                 self.cache.write(corpus.digest, corpus.file.clone()).await;
                 world.sleep(SURVEY_EVERY_URGENT).await;
             }
         };
         join(join_all((0..COPIES_AT_ONCE as u32).map(copy)), shrink).await;
+    }
+
+    /// A cache that is over its limit gives up the pieces that others show, and keeps the rest until they do.
+    async fn shrink(&self, corpus: &Corpus) {
+        let (manifest, pieces) = (&corpus.manifest, &corpus.manifest.pieces);
+        let excess = self.replica_bytes(manifest).saturating_sub(self.replica_bytes_max(manifest));
+        let mut surplus = excess.div_ceil(manifest.piece_bytes.into()) as usize;
+        if surplus == 0 {
+            return;
+        }
+        let mut cached = Vec::from_iter((0..pieces.len()).filter(|&piece| self.cache.holds(pieces[piece])));
+        cached.sort_by_cached_key(|&piece| self.nearer_replicas(corpus, piece));
+        while surplus > 0 && !cached.is_empty() {
+            let some = cached.split_off(cached.len().saturating_sub(surplus.min(REMOVALS_AT_ONCE)));
+            *corpus.going.lock() = some.iter().map(|&piece| pieces[piece]).collect();
+            let removals = join_all(some.into_iter().map(|piece| self.remove_if_shown(corpus, piece)));
+            surplus -= removals.await.into_iter().flatten().count();
+            corpus.going.lock().clear();
+        }
+    }
+
+    async fn remove_if_shown(&self, corpus: &Corpus, piece: usize) -> Option<()> {
+        let digest = corpus.manifest.pieces[piece];
+        self.proofs.lock().forget_piece(digest);
+        let mut holders = Vec::from_iter(corpus.availability.lock().stayers(piece));
+        // The nearest are the last to give it up.
+        holders.sort_by_key(|&holder| Reverse(digest.distance_to(holder)));
+        let has_original = self.originals.as_ref().is_some_and(|originals| originals.holds(digest));
+        let mut missing = if has_original { 0 } else { self.dht.peers().len().clamp(1, COPIES_TO_SHRINK) };
+        while missing > 0 {
+            (holders.len() >= missing).then_some(())?;
+            let holder = holders.pop()?;
+            self.challenge(holder, vec![digest]).await;
+            missing -= usize::from(self.is_shown(holder, digest));
+        }
+        self.cache.remove(digest).await;
+        Some(())
     }
 
     /// `None` if nothing needed copying, or it couldn't be fetched now.

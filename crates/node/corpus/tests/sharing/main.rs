@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod drawing;
+mod limits;
 mod mirrors;
 
 use std::collections::{BTreeMap, BTreeSet};
