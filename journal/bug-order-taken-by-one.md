@@ -24,7 +24,9 @@ the orders that an organiser gives before anybody joins. Committing each order i
 The command then looks all over the DHT, since near its own id it found only two of three members with room. If it finds too few in its 15 s, it fails, and says that the order is obeyed but may not outlast a power cut. Snapshots and rollbacks go on after that wait, since their councils' logs confirm them.
 
 **Members with no replica.** A restarted member that has no replica knows only its address book, so four of 23 that were cut off together confirmed an order. A reading of
-this journal found that still open at the start of the round. A majority of those that members knew now counts only if one of them has a council's list. Otherwise a council must answer.
-`an_order_is_no_success_among_restarted_members_with_no_replica_that_are_cut_off` had been expected to fail. The cost is that such an order is called unconfirmed, though obeyed, when every replica is off.
+this journal found that still open at the start of the round. Members now pass the size of a council's list on as they compare orders, and keep it in a file. A majority
+must be one of that size too, and counts only if some member has heard of one. Otherwise a council must answer. `an_order_is_no_success_among_restarted_members_with_no_replica_that_are_cut_off` had been
+expected to fail. Wanting a member that has the list itself was tried first, and refused three members of four whose founder had died before they got replicas. Members that all return with disks from when
+they were the whole swarm still can't know better.
 
 "Give it again" was also bad advice for `extend`, since an unconfirmed extension may stand and the next adds to it. Its error now names the length to look for in `status`.

@@ -49,6 +49,18 @@ const FILE: StateFile<Vec<SignedOrder>> = StateFile {
     format: Format::new("orders", 4).reading_older(|_, body| postcard::from_bytes(body).ok()),
 };
 
+/// The last [`SwarmSize::others`].
+const SIZE_FILE: StateFile<u8> = StateFile::new("swarm-size", 1);
+
+/// How large the swarm is, by a council's list. Whom a node has met, or has in its address book, may be a small corner of it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct SwarmSize {
+    /// Up to [`MET_MAX`].
+    others: u8,
+    /// The node has that list itself.
+    is_first_hand: bool,
+}
+
 /// A stopped node's orders. Their signatures are not checked again.
 pub(crate) async fn stored_orders(disk: &dyn Disk) -> Vec<SignedOrder> {
     FILE.format.decode(&disk.read(FILE.name).await.ok().flatten().unwrap_or_default()).unwrap_or_default()
@@ -63,12 +75,12 @@ pub async fn stored_manifests(disk: &dyn Disk) -> Vec<Digest> {
     stored_orders(disk).await.into_iter().filter_map(named).collect()
 }
 
-/// The caller's digest. The reply is the peer's whole set, if it differs.
+/// The caller's digest. The reply is the peer's whole set, if it differs, and the size that it knows.
 #[derive(Serialize, Deserialize)]
 struct CompareOrders([u8; 16]);
 
 impl Rpc for CompareOrders {
-    type Reply = Option<Vec<SignedOrder>>;
+    type Reply = (Option<Vec<SignedOrder>>, Option<SwarmSize>);
     const METHOD: u8 = 89;
     const CLASS: Class = Class::Control;
     const PURPOSE: Purpose = Purpose::Dht;
@@ -99,8 +111,8 @@ pub(crate) struct Checked {
     pub is_unwritten: bool,
     /// How many other members it has known, in touch or not, up to [`MET_MAX`]. Zero only if it is sure to be alone.
     pub others: u8,
-    /// That count includes a council's list of its witnesses.
-    pub has_list: bool,
+    /// See [`SwarmSize`]. `None` if it has never heard of one.
+    pub listed_others: Option<u8>,
 }
 
 impl Rpc for CheckOrder {
@@ -123,6 +135,7 @@ pub(crate) struct OrderGossip {
     custody: OnceLock<Custody>,
     /// A few of the members that this node has been in touch with.
     met: Mutex<BTreeSet<PeerId>>,
+    listed_others: Mutex<Option<u8>>,
     /// When it last compared its orders with a member's.
     compared: Mutex<Option<Instant>>,
     ignores_bans: AtomicBool,
@@ -140,6 +153,7 @@ impl OrderGossip {
             has_write_failed: AtomicBool::new(false),
             custody: OnceLock::new(),
             met,
+            listed_others: Mutex::default(),
             compared,
             ignores_bans: AtomicBool::new(false),
         })
@@ -182,6 +196,7 @@ impl OrderGossip {
     /// Loads the orders from disk, and answers peers from now on.
     pub async fn start(self: &Arc<Self>) {
         self.merge(FILE.read(self.net.world()).await.unwrap_or_default());
+        *self.listed_others.lock() = SIZE_FILE.read(self.net.world()).await;
         let (gossip, mut proofs) = (self.clone(), self.net.ban_proofs());
         self.net.world().spawn(async move {
             // Members who are banned together would otherwise go on among themselves, and never learn why.
@@ -191,7 +206,10 @@ impl OrderGossip {
         });
         let gossip = self.clone();
         self.net.serve::<CompareOrders, _, _>(move |_, CompareOrders(theirs)| {
-            std::future::ready(gossip.read(|set| (set.digest() != theirs).then(|| set.signed())))
+            std::future::ready((
+                gossip.read(|set| (set.digest() != theirs).then(|| set.signed())),
+                gossip.size(),
+            ))
         });
         let gossip = self.clone();
         self.net.serve::<PushOrders, _, _>(move |_, PushOrders(orders)| {
@@ -206,12 +224,11 @@ impl OrderGossip {
                 if order.is_some() {
                     _ = gossip.awaits_write.subscribe().wait_for(|awaits| !awaits).await;
                 }
-                let (others, has_list) = gossip.count_others();
                 Checked {
                     stands,
-                    has_list,
+                    listed_others: gossip.size().map(|size| size.others),
                     is_unwritten: gossip.has_write_failed.load(Ordering::Relaxed),
-                    others: others.max(remembered).min(MET_MAX) as u8,
+                    others: gossip.count_others().0.max(remembered).min(MET_MAX) as u8,
                 }
             }
         });
@@ -225,6 +242,12 @@ impl OrderGossip {
         let has_list = status.replicas.iter().any(|one| one.votes || !one.witnesses.is_empty());
         let on_record = status.replicas.into_iter().flat_map(|one| [one.voters, one.witnesses]).flatten();
         (self.note_met(on_record).max(usize::from(may_have_forgotten)), has_list)
+    }
+
+    fn size(&self) -> Option<SwarmSize> {
+        let (counted, is_first_hand) = self.count_others();
+        let heard = if is_first_hand { 0 } else { (*self.listed_others.lock())? };
+        Some(SwarmSize { others: heard.max(counted as u8), is_first_hand })
     }
 
     /// Adds these and the DHT's members, and returns how many there are now. One that has fallen silent counts too: it may
@@ -243,11 +266,17 @@ impl OrderGossip {
     /// Calls `apply_orders` whenever the set has changed.
     pub async fn gossip(&self, apply_orders: impl Fn()) {
         let world = self.net.world();
-        let mut fanout = 1;
+        let (mut fanout, mut stored_size) = (1, *self.listed_others.lock());
         loop {
             let exchange = async {
                 self.note_met([]);
                 self.exchange(fanout).await;
+                if let Some(SwarmSize { others, .. }) =
+                    self.size().filter(|size| Some(size.others) != stored_size)
+                {
+                    *self.listed_others.lock() = Some(others);
+                    stored_size = SIZE_FILE.write(world, &others).await.ok().map(|()| others);
+                }
                 world.sleep(ORDERS_COMPARE_EVERY).await;
             };
             fanout = tokio::select! {
@@ -308,7 +337,7 @@ impl OrderGossip {
     /// Returns the peer if it answered.
     async fn fetch_from(&self, peer: PeerId) -> Option<PeerId> {
         let question = CompareOrders(self.read(OrderSet::digest));
-        let theirs = self.net.call(peer, &question, self.net.world().now() + ASK_TIMEOUT).await.ok()?;
+        let (theirs, _) = self.net.call(peer, &question, self.net.world().now() + ASK_TIMEOUT).await.ok()?;
         theirs.into_iter().for_each(|theirs| self.merge(theirs));
         Some(peer)
     }
@@ -355,8 +384,12 @@ impl OrderGossip {
 
     pub async fn exchange_with(&self, peer: PeerId) -> Option<()> {
         let deadline = self.net.world().now() + ASK_TIMEOUT;
-        let theirs = self.net.call(peer, &CompareOrders(self.read(OrderSet::digest)), deadline).await.ok()?;
+        let (theirs, size) =
+            self.net.call(peer, &CompareOrders(self.read(OrderSet::digest)), deadline).await.ok()?;
         *self.compared.lock() = Some(self.net.world().now());
+        if let Some(size) = size.filter(|size| size.is_first_hand || self.listed_others.lock().is_none()) {
+            *self.listed_others.lock() = Some(size.others);
+        }
         let Some(theirs) = theirs else { return Some(()) };
         self.merge(theirs);
         self.push(peer, self.read(OrderSet::signed)).await
@@ -366,6 +399,7 @@ impl OrderGossip {
 #[test]
 fn golden() {
     hivemesh_testbed::golden::file(&FILE.format);
+    hivemesh_testbed::golden::file(&SIZE_FILE.format);
     hivemesh_testbed::golden::call::<CompareOrders>();
     hivemesh_testbed::golden::call::<PushOrders>();
     hivemesh_testbed::golden::call::<CheckOrder>();

@@ -75,7 +75,7 @@ impl Guest {
     }
 
     /// Whether the members in touch are the run, and not a few that are cut off together. They are if they are most of
-    /// those that they have known, and one has a council's list. The others forget whom they knew when they restart.
+    /// those that they have known, and of those on a council's list, of which one must have heard.
     /// A swarm may also have shrunk, and then a council that can commit shows it.
     pub async fn reaches_the_run(&self) -> bool {
         let most_answer = async {
@@ -88,8 +88,10 @@ impl Guest {
                 while let Some(answer) = answers.next().await {
                     let Some((peer, checked)) = answer else { continue };
                     answered.insert(peer);
-                    known = known.max(usize::from(checked.others).min(MET_MAX) + 1);
-                    is_on_record |= checked.has_list;
+                    known = known.max(
+                        usize::from(checked.others.max(checked.listed_others.unwrap_or(0))).min(MET_MAX) + 1,
+                    );
+                    is_on_record |= checked.listed_others.is_some();
                     // One that has just come knows few, so the first answer can't decide.
                     if is_on_record && 2 * answered.len() > known && answered.len() >= known.min(WITNESSES) {
                         return;
