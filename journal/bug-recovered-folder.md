@@ -7,7 +7,7 @@ refused.
 
 **Cause.** The folder had neither `corpus/` nor `run.toml`, and `join` looks for both once.
 
-**Fix.** `replace-key` makes both.
+**Fix.** `replace-key` writes the run file, and `join --key` makes `corpus/`.
 
 **Test.** `a_folder_that_a_replacement_made_gets_its_node_in_and_its_text_out`.
 

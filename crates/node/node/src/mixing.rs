@@ -49,11 +49,6 @@ impl Guest {
         self.orders.merge(notes.map(|note| organiser.order(Order::NoteMix(note), stamp)).collect());
     }
 
-    /// `None` if the mix is the snapshot's already.
-    pub async fn order_for_mix_of(&self, organiser: &Organiser, snapshot: SnapshotId) -> Option<Order> {
-        self.order_for_mix_under(organiser, snapshot, None).await
-    }
-
     /// `stamp` is that of the snapshot's mix, if it has one. `None` if the mix is the snapshot's already.
     pub(crate) async fn order_for_mix_under(
         &self,

@@ -223,9 +223,8 @@ impl Node {
         }
         self.0.net.world().spawn(async move { node.0.orders.gossip(|| node.apply_orders()).await });
         let Inner { net, custody, orders, .. } = &*self.0;
+        net.world().spawn(orders.clone().catch_up());
         if self.0.trainer.is_some() {
-            let node = self.clone();
-            net.world().spawn(async move { node.0.orders.catch_up_to_train(|| node.wants_to_train()).await });
             net.world().spawn(self.clone().rest_during_standstills());
         }
         net.world().spawn(crate::rollback::recall_orders(

@@ -298,12 +298,10 @@ impl OrderGossip {
         }
     }
 
-    /// A node that has been off has no peers as it starts, and gossip's next round is late for one that trains.
-    pub async fn catch_up_to_train(&self, wants_to_train: impl Fn() -> bool) {
+    /// A node that has been off has no peers as it starts, and gossip's next round is late for one that trains or steps parts.
+    pub async fn catch_up(self: Arc<Self>) {
         while self.compared.lock().is_none() {
-            if wants_to_train() {
-                self.exchange(GOSSIP_FANOUT).await;
-            }
+            self.exchange(GOSSIP_FANOUT).await;
             self.net.world().sleep(PEERS_AWAITED_EVERY).await;
         }
     }

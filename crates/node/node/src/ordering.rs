@@ -142,6 +142,11 @@ impl Guest {
         is_missing
     }
 
+    /// Takes orders that were kept elsewhere. They go out with the next order.
+    pub fn recall_orders(&self, orders: Vec<SignedOrder>) {
+        self.orders.merge(orders);
+    }
+
     /// From now on this guest talks to banned members too. A thief may have banned them all.
     pub fn ignore_bans(&self) {
         self.orders.ignore_bans();

@@ -138,11 +138,8 @@ impl OrganiserFolder {
         files::write_json(&self.dir.join(KEY), &key)
     }
 
-    /// Adds what `join --key` looks for, to a new folder or one that has only keys.
-    pub fn complete(&self, run: &RunFile, in_toml: &str) -> Result<()> {
-        if run.data.is_some() {
-            fs::create_dir_all(self.dir.join(CORPUS)).map_err(|error| files::unwritable(&self.dir, error))?;
-        }
+    /// For a new folder, or one that has only keys. It tells `join --key` whether the node needs a personal invite.
+    pub fn restore_run_file(&self, in_toml: &str) -> Result<()> {
         if !self.dir.join(RUN_FILE).exists() {
             files::replace(&self.dir.join(RUN_FILE), in_toml.as_bytes())?;
         }
@@ -237,7 +234,9 @@ impl OrganiserFolder {
     }
 
     pub fn invite(&self) -> Option<Invite> {
-        fs::read_to_string(self.dir.join(INVITE)).ok()?.parse().ok()
+        // An invite is ASCII, so this reads UTF-16 too.
+        let file = fs::read(self.dir.join(INVITE)).ok()?.into_iter().filter(|byte| (1..128).contains(byte));
+        String::from_iter(file.map(char::from)).parse().ok()
     }
 
     pub fn check(&self, invite: &Invite) -> Result<()> {

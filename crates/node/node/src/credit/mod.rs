@@ -230,9 +230,10 @@ impl Credit {
     pub async fn stored(disks: &[Arc<dyn Disk>]) -> Self {
         let mut statements = Vec::new();
         for disk in disks {
-            let Ok(Some((voter, credit))) = disk.load(FILE.name, &FILE.format).await else { continue };
-            let withheld = disk.load(WITHHELD_FILE.name, &WITHHELD_FILE.format).await;
-            let withheld = withheld.ok().flatten().unwrap_or_default();
+            // `load` would rename a file that it can't read, and these folders are not ours.
+            let read = async |name| disk.read(name).await.ok().flatten().unwrap_or_default();
+            let Ok((voter, credit)) = FILE.format.decode(&read(FILE.name).await) else { continue };
+            let withheld = WITHHELD_FILE.format.decode(&read(WITHHELD_FILE.name).await).unwrap_or_default();
             statements.push((voter, Statement { credit, withheld, is_current: false }));
         }
         statement::summed_up(statements)

@@ -2,13 +2,13 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use hivemesh_corpus::{Attachment, Digest, Manifest, Source, is_lacked_by_all};
+use hivemesh_corpus::{Attachment, Digest, Manifest, SOURCES_MAX, Source, TooLarge, is_lacked_by_all};
 use hivemesh_dataset::{BuildJob, Input, Tokenizer};
 use hivemesh_node::Guest;
 use hivemesh_run::{Order, RunFile};
 
 use super::order::{send_order, visit};
-use super::{data, mix};
+use super::{data, mix, standing};
 use crate::files;
 use crate::guest::{self, Target};
 use crate::organiser_folder::{CORPUS, OrganiserFolder, STAGING};
@@ -39,22 +39,28 @@ struct Current {
 }
 
 pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()> {
+    // Another would clear this one's pieces away, between the build and the order.
+    let _lock = files::try_lock(&folder.dir.join("adding.lock"))?
+        .context("another `add-data` is using this folder; wait for it, or stop it")?;
     let current = visit(folder, target, async |guest| Current::fetch(guest, folder).await)?;
     let urls = current.run.data.as_ref().map_or(&[][..], |data| &data.urls);
     let (staging, corpus) = (folder.dir.join(STAGING), folder.dir.join(CORPUS));
+    // With no room for more sources, this can still be a repeat that puts lost pieces back.
+    let mut base = current.manifest.clone();
+    base.sources.truncate(SOURCES_MAX.saturating_sub(args.data.len()));
     let built = data::build(&BuildJob {
         inputs: &args.data,
         column: &args.flags.column,
         tokenizer: &current.tokenizer,
         context: current.run.model.context,
         held_out: None,
-        base: Some(&current.manifest),
+        base: Some(&base),
         base_held_out: &current.held_out,
         earlier_contributors: &[],
         replicated_bytes: args.flags.replicated_bytes(urls),
         staging: &staging,
     })?;
-    let (old, new) = built.manifest.sources.split_at(current.manifest.sources.len());
+    let (old, new) = (&current.manifest.sources, &built.manifest.sources[base.sources.len()..]);
     let is_repeat = |new: &&Source| {
         old.iter().any(|old| old.name == new.name && built.manifest.has_same_tokens(old, new))
     };
@@ -77,9 +83,13 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
         hivemesh_dataset::discard(&staging);
         return Err(anyhow!("the run already trains on {}, or did; `order mix` sets how often", repeat.name));
     }
+    if old.len() + new.len() > SOURCES_MAX {
+        hivemesh_dataset::discard(&staging);
+        bail!(TooLarge::ForAnyRun);
+    }
     // That may have taken hours. If the swarm can't be reached now, the work waits for the next attempt.
     visit(folder, target, async |guest| {
-        guest.catch_up().await?;
+        standing::learn(guest, folder).await?;
         ensure!(guest.manifest() == Some(current.ordered), "other text was added meanwhile; run this again");
         hivemesh_dataset::publish(&staging, &corpus)?;
         // A backup may lack the manifest that it adds to, and a new key keeps only those that are on record.
@@ -100,7 +110,7 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
 
 impl Current {
     async fn fetch(guest: &Guest, folder: &OrganiserFolder) -> Result<Self> {
-        guest.catch_up().await?;
+        standing::learn(guest, folder).await?;
         let ((digest, manifest), ordered) =
             (current_manifest(guest, folder).await?, guest.manifest().context(NO_CORPUS)?);
         let attachment = |attachment| manifest.attachment(attachment, |digest| piece(guest, folder, digest));

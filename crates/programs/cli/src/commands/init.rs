@@ -98,11 +98,7 @@ pub fn main(mut args: Args) -> Result<()> {
         args.preset = Some(plan::recommended_preset(volunteers, args.tokens)?);
     }
     let dir = std::path::absolute(&args.dir)?;
-    ensure!(
-        !dir.exists() || is_free(&dir),
-        "{} already exists and is not an empty folder; choose a new one",
-        args.dir.display()
-    );
+    let _claim = Claim::new(&args.dir)?;
     if dir.join(KEY_DRAFT).exists() && dir.join(CORPUS).exists() {
         // The build goes on from what it finds there.
         hivemesh_dataset::publish(&dir.join(CORPUS), &dir.join(STAGING))?;
@@ -124,9 +120,7 @@ pub fn main(mut args: Args) -> Result<()> {
         args.tokenizer = tokenizer_file(from, export)?;
         run.model = export.spec().clone();
     }
-    // `remove_dir` removes only an empty folder, so an earlier attempt's work stays.
-    let corpus =
-        build_corpus(&args, &dir, export.as_ref(), &mut run).inspect_err(|_| _ = fs::remove_dir(&dir))?;
+    let corpus = build_corpus(&args, &dir, export.as_ref(), &mut run)?;
     let import = export.map(|export| import::write(&export, &dir.join(WEIGHTS)));
     run.import = import.transpose().inspect_err(|_| undo(&dir))?;
     run.councils =
@@ -167,15 +161,49 @@ fn is_private(address: &SocketAddr) -> bool {
     }
 }
 
+/// Keeps any other `init` out of a free folder. One that is only suspended looks just like one that was cut off.
+struct Claim {
+    dir: PathBuf,
+    is_new: bool,
+    _lock: fs::File,
+}
+
+impl Claim {
+    const LOCK: &str = ".init.lock";
+
+    fn new(dir: &Path) -> Result<Self> {
+        let taken =
+            || anyhow!("{} already exists and is not an empty folder; choose a new one", dir.display());
+        let is_new = !dir.exists();
+        ensure!(is_new || is_free(dir), taken());
+        fs::create_dir_all(dir).map_err(|error| files::unwritable(dir, error))?;
+        let lock = files::try_lock(&dir.join(Self::LOCK))?;
+        let busy = || anyhow!("another `init` is using {}; wait for it, or stop it", dir.display());
+        let claim = Self { dir: dir.into(), is_new, _lock: lock.ok_or_else(busy)? };
+        is_free(dir).then_some(claim).ok_or_else(taken)
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(self.dir.join(Self::LOCK));
+        // It removes only an empty folder, so an earlier attempt's work stays.
+        if self.is_new {
+            let _ = fs::remove_dir(&self.dir);
+        }
+    }
+}
+
 /// Empty, or holding only what an attempt that was cut off left.
 fn is_free(dir: &Path) -> bool {
-    let ours: &[_] = match (dir.join(KEY_DRAFT).exists(), dir.join(STAGING).exists()) {
+    let has_begun = [STAGING, Claim::LOCK].iter().any(|name| dir.join(name).exists());
+    let ours: &[_] = match (dir.join(KEY_DRAFT).exists(), has_begun) {
         (true, _) => &[KEY_DRAFT, STAGING, WEIGHTS, CORPUS, RUN_FILE, INVITE, RECOVERY_KEY],
         (false, true) => &[STAGING, WEIGHTS],
         (false, false) => &[],
     };
     let is_ours = |name: OsString| {
-        ours.iter().any(|&one| name == one)
+        ours.iter().chain([&Claim::LOCK]).any(|&one| name == one)
             || (!ours.is_empty() && name.to_string_lossy().starts_with(".tmp"))
     };
     fs::read_dir(dir)
@@ -280,13 +308,14 @@ fn write(
 
 /// The folder was empty, so these are ours.
 fn undo(dir: &Path) {
-    for name in [CORPUS, STAGING, WEIGHTS] {
+    // Its record of the pieces that are done must go before any of them.
+    hivemesh_dataset::discard(&dir.join(STAGING));
+    for name in [CORPUS, WEIGHTS] {
         let _ = fs::remove_dir_all(dir.join(name));
     }
     for name in [RUN_FILE, INVITE, RECOVERY_KEY, KEY, KEY_DRAFT] {
         let _ = fs::remove_file(dir.join(name));
     }
-    let _ = fs::remove_dir(dir);
 }
 
 fn explain(dir: &Path, run: &RunFile, invite: &Invite) {

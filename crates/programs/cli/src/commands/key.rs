@@ -12,7 +12,7 @@ use hivemesh_run::{Carry, ORDERS_MAX, Order, Organiser, SignedOrder};
 
 use super::add_data::manifest_of;
 use super::manifests::manifests_in;
-use super::{order, run_template};
+use super::{order, run_template, standing};
 use crate::guest::Target;
 use crate::organiser_folder::{CORPUS, KEY, NextKeyFile, OrganiserFolder, RECOVERY_KEY, RecoveryFile};
 use crate::passphrase::Secret;
@@ -48,6 +48,9 @@ pub struct ReplaceArgs {
     /// Void the other invites, and drop the added text, that this folder has no record of
     #[arg(long)]
     void_unknown: bool,
+    /// Even if the members in touch may have missed orders or a council's recovery, which are then void
+    #[arg(long)]
+    force: bool,
 }
 
 pub fn set_passphrase(args: PassphraseArgs) -> Result<()> {
@@ -85,6 +88,11 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
         // A council that doesn't answer must not stop this: a thief may have seen to that.
         let parts = guest.archive.survey().await.unwrap_or_default();
         guest.catch_up().await?;
+        ensure!(
+            standing::recall(guest, &folder) && guest.reaches_the_run().await || args.force,
+            "nothing was changed, because the members in touch may have missed orders, which a new key would void; try \
+             again when more are on, or add --force if a thief keeps the others away"
+        );
         let saves = || parts.iter().flat_map(|part| &part.saved);
         let known = [if is_lost { Vec::new() } else { folder.issuers()? }, args.keep_issuer.clone()].concat();
         let mut outcasts = Ok(Vec::new());
@@ -127,7 +135,7 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
             let invite = invite.or(folder.invite()).context("give the run's invite with --invite")?;
             folder.restore(&new, &passphrase, &invite)?;
         }
-        folder.complete(&guest.run, &run_template::write(&guest.run, "tiny")?)?;
+        folder.restore_run_file(&run_template::write(&guest.run, "tiny")?)?;
         // This folder may be a backup from before a council was recovered.
         let generations = [guest.archive.generation(), guest.orders(|book| book.replaced_generation())];
         let generation = saves().map(|saved| saved.version.generation).chain(generations).max();
@@ -217,6 +225,7 @@ fn spread(next: &NextKeyFile, folder: &OrganiserFolder, target: &Target) -> Resu
             if guest.orders(|book| book.key().1) == new.id() {
                 return Ok(true);
             }
+            ensure!(guest.reaches_the_run().await, OrderError::OutOfTouch);
             let later = guest.orders(|book| book.given_since(next_stamp));
             if later.iter().any(|&(order, _)| needs_a_choice(order, &signed, guest)) {
                 return Ok(false);

@@ -5,12 +5,12 @@ use hivemesh_node::Guest;
 use hivemesh_run::Order;
 
 use super::order::send_order;
+use super::standing;
 use crate::organiser_folder::OrganiserFolder;
 use crate::words;
 
 pub async fn extend(guest: &Guest, folder: &OrganiserFolder, tokens: u64) -> Result<()> {
-    // The member who let this guest in may have missed an earlier extension.
-    guest.catch_up().await?;
+    standing::learn(guest, folder).await?;
     let length = guest.schedule().tokens.context("this run has no planned end, so it needs no extending")?;
     let extended = length.saturating_add(tokens);
     let [was, is] = [length, extended].map(|tokens| words::count(tokens as f64));
@@ -26,7 +26,7 @@ pub async fn finish(guest: &Guest, folder: &OrganiserFolder, more: u64) -> Resul
         guest.run.validation().is_some(),
         "a run without [validation] can't end by itself; use `order rate`, `order pause` and `order snapshot`"
     );
-    guest.catch_up().await?;
+    standing::learn(guest, folder).await?;
     let done = guest
         .swarm_tokens()
         .await

@@ -11,6 +11,7 @@ use hivemesh_node::Guest;
 use super::add_data::{current_manifest, manifest_of};
 use super::manifests::{StoredManifest, manifests_in};
 use super::order::send_order;
+use super::standing;
 use crate::organiser_folder::{CORPUS, OrganiserFolder};
 use crate::words;
 
@@ -38,7 +39,7 @@ impl FromStr for Weight {
 }
 
 pub async fn main(guest: &Guest, folder: &OrganiserFolder, args: &Args) -> Result<()> {
-    guest.catch_up().await?;
+    standing::learn(guest, folder).await?;
     let (_, manifest) = current_manifest(guest, folder).await?;
     let mix = reweighted(&manifest, guest.mix(), &args.weights)?;
     date_earlier_additions(guest, folder).await?;

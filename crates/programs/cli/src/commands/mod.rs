@@ -23,3 +23,4 @@ mod recover;
 mod run_template;
 pub mod sample;
 pub mod snapshots;
+mod standing;

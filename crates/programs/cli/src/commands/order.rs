@@ -11,7 +11,7 @@ use hivemesh_node::{Guest, JoinError, OrderError};
 use hivemesh_run::RATE_SCALE_MAX;
 use hivemesh_run::{Invite, Notice, Order, Organiser};
 
-use super::{add_data, give_up, key, length, mix, recover, snapshots};
+use super::{add_data, give_up, key, length, mix, recover, snapshots, standing};
 use crate::control::Control;
 use crate::guest::{self, Target};
 use crate::organiser_folder::OrganiserFolder;
@@ -243,6 +243,12 @@ pub(super) fn visit_as<T>(
     guest::block_on(async {
         let guest = guest::connect(&invite).await?;
         let outcome = act(&guest).await;
+        // The folder may be one that can't be written.
+        if outcome.is_ok()
+            && let Err(error) = standing::record(&guest, folder)
+        {
+            tracing::info!("{error:#}");
+        }
         guest.net.close();
         outcome
     })

@@ -102,4 +102,9 @@ fn a_run_without_text_carries_an_exports_contributors_and_tokenizer_on() {
     assert_eq!(read("model/config.json")["eos_token_id"], 2);
     assert_eq!(nodes[1].json("status")["state"], "hosting");
     workspace.refuses("order --key again add-data text", "no corpus");
+
+    let held_out = || fs::read(workspace.path("earlier/held-out.txt")).unwrap();
+    let before = held_out();
+    workspace.run("export earlier --dir a");
+    assert_eq!(held_out(), before);
 }

@@ -1,5 +1,7 @@
 #[path = "replaced_keys.rs"]
 mod replaced_keys;
+#[path = "standing_orders.rs"]
+mod standing_orders;
 
 use super::*;
 

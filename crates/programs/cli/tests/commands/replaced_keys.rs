@@ -13,6 +13,7 @@ fn cut_a_replacement_off(workspace: &Workspace) -> Option<Vec<Node<'_>>> {
     let old = fs::read(workspace.path("run/organiser.key")).unwrap();
     let next = replace_and_catch_next_key(workspace)?;
     drop(nodes);
+    let _ = fs::remove_file(workspace.path("run/standing-orders"));
     fs::write(workspace.path("run/organiser.key"), old).unwrap();
     fs::write(workspace.path("run/next-organiser.key"), next).unwrap();
     let nodes = ["founder", "v0", "v1", "v2"].map(|name| {

@@ -103,7 +103,9 @@ impl Attachments {
             (HELD_OUT_FILE, self.lacks_held_out),
             (CONTRIBUTORS_FILE, self.lacks_earlier_contributors),
         ];
-        let mut kept = Vec::new();
+        // A run without text has none to put in the place of the folder's.
+        let mut kept =
+            Vec::from_iter((self.held_out.is_empty() && !self.lacks_held_out).then_some(HELD_OUT_FILE));
         for (name, _) in lacking.into_iter().filter(|&(name, lacks)| lacks && out.join(name).exists()) {
             ensure!(
                 partial,

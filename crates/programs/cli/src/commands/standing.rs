@@ -1,0 +1,59 @@
+//! The orders that the organiser's folder has seen stand.
+//!
+//! Some commands build on the standing orders, and would undo any that they don't know. The members in touch may all
+//! have been off when those were given.
+
+use anyhow::{Result, ensure};
+use hivemesh_ids::FoundingId;
+use hivemesh_node::{Guest, OrderError};
+use hivemesh_run::{Order, OrderSet, SignedOrder};
+use hivemesh_world::format::Format;
+
+use crate::files;
+use crate::organiser_folder::OrganiserFolder;
+
+const FILE: &str = "standing-orders";
+const FORMAT: Format<(Option<FoundingId>, Vec<SignedOrder>)> = Format::new("standing orders", 1);
+
+fn on_record(guest: &Guest, folder: &OrganiserFolder) -> Vec<SignedOrder> {
+    let record = FORMAT.decode(&std::fs::read(folder.dir.join(FILE)).unwrap_or_default()).ok();
+    record.filter(|(founding, _)| *founding == guest.net.founding()).unwrap_or_default().1
+}
+
+/// For when a command has succeeded.
+pub fn record(guest: &Guest, folder: &OrganiserFolder) -> Result<()> {
+    let _lock = files::lock(&folder.dir.join(format!("{FILE}.lock")))?;
+    let mut all = guest.orders(OrderSet::clone);
+    all.merge(on_record(guest, folder));
+    files::replace(&folder.dir.join(FILE), &FORMAT.encode(&(guest.net.founding(), all.signed())))
+}
+
+/// Takes up the orders on record that the members lack, and returns whether that leaves none out. It never repeats a
+/// rollback, since the swarm may have been restored from backups to undo that.
+pub fn recall(guest: &Guest, folder: &OrganiserFolder) -> bool {
+    let recorded = on_record(guest, folder);
+    let is_weighty = |order: &Order| {
+        matches!(
+            order,
+            Order::Rollback { .. }
+                | Order::RollbackTo { .. }
+                | Order::NoteOrigin { .. }
+                | Order::ReplaceKey(_)
+        )
+    };
+    guest.recall_orders(recorded.iter().filter(|signed| !is_weighty(&signed.order())).cloned().collect());
+    !guest.orders(OrderSet::clone).merge(recorded).iter().any(is_weighty)
+}
+
+/// Learns the standing orders, for a command that builds on them.
+pub async fn learn(guest: &Guest, folder: &OrganiserFolder) -> Result<()> {
+    guest.catch_up().await?;
+    ensure!(guest.reaches_the_run().await, OrderError::OutOfTouch);
+    recall(guest, folder);
+    Ok(())
+}
+
+#[test]
+fn golden() {
+    hivemesh_testbed::golden::file(&FORMAT);
+}

@@ -1,0 +1,105 @@
+//! No command undoes what an earlier one has done, or another is doing.
+
+use super::*;
+
+fn sources(status: &Value) -> usize {
+    status["node"]["corpus"]["sources"].as_array().map_or(0, Vec::len)
+}
+
+fn add(workspace: &Workspace, names: &str) -> String {
+    for name in names.split(' ') {
+        fs::write(workspace.path(name), format!("the owl saw {name}\n").repeat(3000)).unwrap();
+    }
+    workspace.run(&format!("order --key run add-data {names}"))
+}
+
+/// They are then as members who were off while the orders were given.
+fn restart_without_orders<'a>(workspace: &'a Workspace, nodes: Vec<Node<'a>>) -> Vec<Node<'a>> {
+    drop(nodes);
+    let nodes = ["founder", "v0", "v1"].map(|name| {
+        let _ = fs::remove_file(workspace.path(name).join("store/orders"));
+        workspace.join(name, "")
+    });
+    nodes.iter().for_each(|node| has_peers(node, 2));
+    until("they take orders", || workspace.output("order --key run resume").status.success());
+    nodes.into()
+}
+
+#[test]
+fn commands_build_on_orders_that_every_member_in_touch_has_missed() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("--data text --tokens 100M");
+    let mut nodes = vec![workspace.join("founder", "--key run --found --host-only")];
+    nodes.extend(["v0", "v1"].map(|name| workspace.join(name, &format!("{invite} --port 0 --host-only"))));
+    workspace.run("order --key run extend --tokens 800M");
+    workspace.run("order --key run rate 0.5");
+    add(&workspace, "second");
+
+    nodes = restart_without_orders(&workspace, nodes);
+    let said = workspace.run("order --key run extend --tokens 10M");
+    assert!(said.contains("ends at 910.0M"), "{said}");
+    nodes = restart_without_orders(&workspace, nodes);
+    add(&workspace, "third");
+    nodes[1].until("it has all the text", |status| sources(status) == 3);
+    nodes = restart_without_orders(&workspace, nodes);
+    workspace.run("order --key run replace-key");
+    all_obey(&nodes, 0.5);
+}
+
+#[test]
+fn a_few_members_that_are_cut_off_are_given_no_new_key() {
+    let workspace = Workspace::new();
+    let mut nodes = workspace.swarm(5);
+    nodes.iter().for_each(|node| has_peers(node, 5));
+    let is_full = |status: &Value| status["node"]["custody"]["replicas"][0]["witnesses"][4].is_array();
+    nodes[0].until("the council has grown", is_full);
+    nodes.drain(..4);
+    let key = fs::read(workspace.path("run/organiser.key")).unwrap();
+    workspace.refuses("order --key run --dir v4 replace-key", "nothing was changed");
+    assert_eq!(fs::read(workspace.path("run/organiser.key")).unwrap(), key);
+}
+
+#[test]
+fn lost_pieces_are_put_back_in_a_run_that_has_no_room_for_another_source() {
+    let workspace = Workspace::new();
+    let _founder = workspace.swarm(0);
+    let pieces =
+        || Vec::from_iter(fs::read_dir(workspace.path("run/corpus")).unwrap().map(|one| one.unwrap().path()));
+    add(&workspace, &Vec::from_iter((2..16).map(|number| format!("text{number}"))).join(" "));
+    let before = pieces();
+    add(&workspace, "last");
+    let added = pieces().into_iter().filter(|piece| !before.contains(piece));
+    let lost = added.max_by_key(|piece| piece.metadata().unwrap().len()).unwrap();
+    fs::remove_file(&lost).unwrap();
+    assert!(add(&workspace, "last").contains("now back") && lost.exists());
+    fs::write(workspace.path("more"), "a few more words. ".repeat(2000)).unwrap();
+    workspace.refuses("order --key run add-data more", "16 sources");
+}
+
+/// The first waits for its tokenizer, which is a named pipe.
+#[cfg(unix)]
+#[test]
+fn a_second_init_is_refused_while_the_first_waits() {
+    let workspace = Workspace::new();
+    assert!(Command::new("mkfifo").arg(workspace.path("words.json")).status().unwrap().success());
+    let line = format!("init run --address 127.0.0.1 {SMALL_MODEL} --data text");
+    let mut first = workspace.command(&format!("{line} --tokenizer words.json")).spawn().unwrap();
+    let _pipe = File::create(workspace.path("words.json")).unwrap();
+    let second = workspace.output(&line);
+    first.kill().unwrap();
+    first.wait().unwrap();
+    assert!(String::from_utf8_lossy(&second.stderr).contains("another `init`"));
+    // As an import that was killed leaves it.
+    fs::create_dir(workspace.path("run/weights")).unwrap();
+    workspace.run(&line);
+}
+
+#[test]
+fn a_second_addition_is_refused_until_the_first_has_been_ordered() {
+    let workspace = Workspace::new();
+    let _founder = workspace.swarm(0);
+    let first = File::create(workspace.path("run/adding.lock")).unwrap();
+    first.lock().unwrap();
+    fs::write(workspace.path("more"), "a few more words. ".repeat(2000)).unwrap();
+    workspace.refuses("order --key run add-data more", "another `add-data`");
+}
