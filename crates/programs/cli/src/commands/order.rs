@@ -1,5 +1,7 @@
 //! `hivemesh order`: what only the organiser's key can do.
 
+mod reclaim;
+
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -86,6 +88,15 @@ enum OrderCommand {
         #[arg(long, conflicts_with = "parts")]
         all: bool,
     },
+    /// Go back to the saves that these parts went on without. What they have saved since is kept in turn
+    Reclaim {
+        /// As `hivemesh status` names them: 3.0.15 or trunk.7
+        #[arg(value_name = "PART", required_unless_present = "all")]
+        parts: Vec<String>,
+        /// Every part of which such a save has turned up
+        #[arg(long, conflicts_with = "parts")]
+        all: bool,
+    },
     /// Let holders delete the saves that these parts went on without, for good, and end the warning about them
     Discard {
         /// As `hivemesh status` names them: 3.0.15 or trunk.7
@@ -164,6 +175,11 @@ pub fn main(args: Args) -> Result<()> {
                     return Ok(());
                 }
                 give_up::give_up(guest, folder.organiser()?, parts, all).await
+            });
+        }
+        OrderCommand::Reclaim { ref parts, all } => {
+            return visit(&folder, &args.target, async |guest| {
+                reclaim::reclaim(guest, folder.organiser()?, parts, all).await
             });
         }
         OrderCommand::Discard { ref parts, all } => {
