@@ -138,6 +138,7 @@ impl Node {
             spec.clone(),
             HostConfig { planned: run.planned(), peak_rate: Some(run.schedule.rate as f32) },
         );
+        host.heed_heirs(config.invite.organiser());
         let corpus = start_corpus_store(&net, &dht, &run, &config);
         let text = corpus.clone().filter(|_| run.data.is_some());
         let batches = config.batches.clone().or_else(|| Some(text? as Arc<dyn Batches>));
