@@ -213,3 +213,32 @@ fn hosts_count_the_rows_of_a_caller_that_follows_no_experts() {
         swarm.until("counted", |node| node.progress().tokens == Some(tokens)).await;
     });
 }
+
+/// See `journal/bug-python-trained-a-paused-run.md`.
+#[test]
+#[should_panic(expected = "it trains a run that has ended")]
+fn known_bug_a_run_for_python_takes_no_gradient_past_its_length() {
+    run(4, |bed| async move {
+        let for_python = |run: RunFile| RunFile {
+            model: ModelSpec { dense_params: Some(1000), ..run.model },
+            schedule: Schedule { tokens: Some(5), ..Schedule::default() },
+            ..run
+        };
+        let swarm = Swarm::of_run(&bed, 4, for_python, TrainConfig::default()).await;
+        let ((machine, guest), rows) = (swarm.guest().await, [0.5; 10 * 16]);
+        let teach = async |expert| {
+            let answer = machine
+                .run(guest.client.forward(hivemesh_ids::PartId(expert), &rows))
+                .await
+                .unwrap()
+                .unwrap();
+            machine.run(guest.client.backward(&answer.ticket, &rows)).await.unwrap()
+        };
+        for expert in 0..8 {
+            teach(expert).await.unwrap();
+        }
+        swarm.until("ended", |node| node.progress().has_ended).await;
+        bed.sleep(seconds(60)).await;
+        assert!(teach(0).await.is_err(), "it trains a run that has ended");
+    });
+}
