@@ -7,11 +7,23 @@ use hivemesh_custody::{Archive, ArchiveError};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::PartId;
 use hivemesh_net::{Identity, Net, NetConfig};
-use hivemesh_testbed::{Testbed, run};
+use hivemesh_testbed::{Machine, Testbed, run};
 
 use crate::swarm::{Swarm, seconds};
 
 const EXPERT_BYTES: usize = 3_000_000;
+
+/// Of a client that is no member, in a swarm with eight parts.
+async fn archive_on(reader: &Machine, swarm: &Swarm) -> Archive {
+    let (world, socket) = reader.boot();
+    let config =
+        NetConfig { listens: false, ..NetConfig::new(Identity::generate(&mut world.rng()), [7; 32]) };
+    let net = Net::start(world.clone(), socket, config).unwrap();
+    let dht = Dht::start(net.clone(), DhtConfig { keeps_records: false });
+    let door = [swarm.machine(swarm.voters()[0]).address()];
+    reader.run(dht.join(&door, world.now() + seconds(10))).await.unwrap().unwrap();
+    Archive::new(net, dht, 8, 1, swarm.config.organiser)
+}
 
 /// Eight nodes with a saved expert each, and a client that reads them all at once.
 async fn read_all(
@@ -32,14 +44,7 @@ async fn read_all(
 
     let reader = swarm.bed.machine();
     reader.set_mbps(10.0, down_mbps);
-    let (world, socket) = reader.boot();
-    let config =
-        NetConfig { listens: false, ..NetConfig::new(Identity::generate(&mut world.rng()), [7; 32]) };
-    let net = Net::start(world.clone(), socket, config).unwrap();
-    let dht = Dht::start(net.clone(), DhtConfig { keeps_records: false });
-    let door = [swarm.machine(swarm.voters()[0]).address()];
-    reader.run(dht.join(&door, world.now() + seconds(10))).await.unwrap().unwrap();
-    let (archive, began) = (Archive::new(net, dht, 8, 1, swarm.config.organiser), swarm.bed.now());
+    let (archive, began) = (archive_on(&reader, &swarm).await, swarm.bed.now());
     let read = async |part: PartId| {
         let saved = swarm.saved(part).unwrap();
         assert!(archive.fetch(part, EXPERT_BYTES).await?.unwrap().version >= saved);
@@ -79,4 +84,26 @@ fn a_reader_whose_link_is_too_slow_is_told_so_and_not_that_the_holders_are_away(
     for (part, outcome) in (0..).map(PartId).zip(outcomes) {
         assert!([Ok(()), Err(ArchiveError::TooSlow(part))].contains(&outcome), "{outcome:?}");
     }
+}
+
+/// It waits a second time for any leader that is new to it, even one from before the download began.
+#[test]
+#[should_panic(expected = "the download waited")]
+fn known_bug_a_download_fails_after_40_s_though_the_leader_had_changed_before_the_council_stopped() {
+    run(5, async |bed| {
+        let swarm = Swarm::training(bed, 7, 8).await;
+        let (reader, part) = (swarm.bed.machine(), PartId(0));
+        let archive = archive_on(&reader, &swarm).await;
+        reader.run(archive.fetch(part, 2000)).await.unwrap().unwrap();
+        swarm.kill(&swarm.voters()[..1]);
+        swarm.settle(90).await;
+        swarm.kill(&swarm.voters()[..4]);
+        let began = swarm.bed.now();
+        assert_eq!(
+            reader.run(archive.fetch(part, 2000)).await.unwrap().err(),
+            Some(ArchiveError::NoCouncil(0))
+        );
+        let took = swarm.bed.now() - began;
+        assert!(took < seconds(41), "the download waited {took:?}");
+    });
 }

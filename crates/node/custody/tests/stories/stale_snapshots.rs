@@ -388,8 +388,8 @@ fn no_restart_passes_over_a_save_after_a_give_up_and_a_leap_of_which_only_newcom
 }
 
 /// Every member works its id out from the curve, so a council can't move it to another.
-#[test]
-fn the_last_snapshots_name_gives_no_other_weights_when_the_last_saves_are_forgotten_with_it() {
+/// Returns whether the bare id gives other weights afterwards. The name never does.
+fn forget_the_last_snapshot() -> bool {
     run(238, async |bed| {
         let mut swarm = Swarm::training(bed, 7, 8).await;
         swarm.rest().await;
@@ -406,8 +406,20 @@ fn the_last_snapshots_name_gives_no_other_weights_when_the_last_saves_are_forgot
         go_back(&mut swarm, &disks).await;
         swarm.wait(150).await;
         assert_eq!(swarm.try_reading(name).await, Err(ArchiveError::NoSuchSnapshot(name)));
-        assert!(swarm.read_snapshot(id).await != before, "the date has not come twice");
-    });
+        swarm.try_reading(id.into()).await.is_ok_and(|after| after != before)
+    })
+}
+
+#[test]
+fn the_last_snapshots_name_gives_no_other_weights_when_the_last_saves_are_forgotten_with_it() {
+    assert!(forget_the_last_snapshot(), "the date has not come twice");
+}
+
+/// See `journal/snapshots-by-hash.md`.
+#[test]
+#[should_panic(expected = "the id gives other weights")]
+fn known_bug_a_snapshots_bare_id_never_gives_other_weights() {
+    assert!(!forget_the_last_snapshot(), "the id gives other weights");
 }
 
 /// The council is founded anew while the calendars are behind and the snapshot's copies are away, and takes its date again.

@@ -116,18 +116,3 @@ fn a_newcomer_that_loses_power_in_its_first_seconds_comes_back_without_the_invit
         assert!(swarm.members[4].node.status().peers >= 3);
     });
 }
-
-/// The invite is made before either founding, so it names neither.
-#[test]
-#[should_panic(expected = "one invite leads to two swarms")]
-fn known_bug_an_invite_from_before_the_founding_leads_to_one_swarm_only() {
-    run(8, |bed| async move {
-        let mut swarm = Swarm::of(&bed, 1).await;
-        let (_, first) = swarm.guest().await;
-        swarm.members[0].machine.power_loss();
-        swarm.members[0].machine.disk().wipe();
-        swarm.members[0].restart().await;
-        let (_, second) = swarm.guest().await;
-        assert!(first.net.founding() == second.net.founding(), "one invite leads to two swarms");
-    });
-}

@@ -148,3 +148,28 @@ fn known_bug_an_invite_that_is_given_as_an_argument_is_never_public() {
         assert!(!was_public, "the invite was in the list of processes");
     }
 }
+
+#[test]
+#[should_panic(expected = "admits only personal invites")]
+fn known_bug_via_keeps_a_personal_invite_that_has_not_yet_let_the_node_in() {
+    let workspace = Workspace::new();
+    workspace.init("--invite-only");
+    let founder = workspace.join("founder", "--key run --found");
+    let [for_ada, for_bob] = [(); 2].map(|()| workspace.run("invite --key run"));
+    let bob = workspace.join("bob", &format!("{for_bob} --port 0"));
+    let mut via = String::new();
+    until("its invite leads to both", || {
+        via = bob.invite();
+        via.parse::<hivemesh_run::Invite>().unwrap().addresses().len() > 1
+    });
+    drop(founder);
+    let ada = workspace.start("ada", &format!("{for_ada} --port 0"));
+    until("it has noted its invite", || workspace.path("ada/pending-invite.json").exists());
+    drop(ada);
+    let ada = workspace.start("ada", &format!("--via {via} --port 0"));
+    until("it has joined", || {
+        assert!(!ada.log().contains("admits only personal invites"), "{}", ada.log());
+        let status = workspace.output("status --json --dir ada").stdout;
+        serde_json::from_slice::<Value>(&status).is_ok_and(|status| status["node"].is_object())
+    });
+}
