@@ -13,12 +13,15 @@
 
 **Cause.** The planner kept the absent for as long as the others were a majority, but a restart needs up to two more. A member with a full disk answers polls, so its time never ran out.
 
-**Fix.** One rule replaces two timers: an absent witness stays only while those who run could restart without it. A list that has had ten also counts on those who went in the last 45 s,
-which keeps [the floor](witnesses.md#the-floor) for a swarm that goes to bed quickly. The lowest floor is eight, and not ten. Three voters drop a dead fourth at once.
+**Fix.** One rule replaces two timers: an absent witness stays only while those who run could restart without it. A list that has had nine also counts on those who went in the last 45 s,
+which keeps [the floor](witnesses.md#the-floor) for a swarm that goes to bed quickly. However slowly they go, it keeps eight, where it kept 10 to 18. Three voters drop a dead fourth at once.
 A node whose disk fails keeps rewriting its record, or it would pass for sound 15 s later and be listed again.
 
-**Cost.** A swarm that goes to bed slowly looks just like one whose members go for good. It now saves to the end, and in the morning needs its last three or so, where any eleven of eighteen did.
+**Cost.** A swarm that goes to bed slowly looks just like one whose members go for good. A club of 24 now saves until five are left, and in the morning needs six of its last eight, where any eleven of eighteen did.
 Four members with one away are a list of three after 8 s, and not after 120 s, and three allow for one old disk and not two.
+
+**What failed.** At first the rule had no exception for eight. A swarm that went to bed slowly then shrank to its last three, and needed all of them in the morning, though we promise that any two may stay away.
+The tester of these fixes raised that. `twelve_members_wake_without_the_last_two_however_slowly_they_went_to_bed` holds it.
 
 ## One quorum for saves and restarts
 
@@ -27,6 +30,8 @@ So one death among three or four members, or two at once among five, would stop 
 
 ## What is left
 
+- For six hours, five that are left of ten or more can save but not restart, and four can't save: `known_bug_four_members_that_are_left_of_twelve_go_on_saving`.
+  A list on which four can save has at most seven, and so can't restart without two of them.
 - Four of five can't restart after a blackout. If three can confirm, those may be the absent one and two whose disks have gone back, and the four see nothing amiss.
   No rule has all three of: two deaths at once, two old disks, and a restart by four. `known_bug_five_members_can_spare_one_after_a_blackout`.
 - The last member can't go on with newcomers: `known_bug_the_last_member_that_has_run_all_along_goes_on_with_newcomers`. No fix was tried.

@@ -16,7 +16,7 @@ use crate::witness::list::{WITNESSES_MAX, WITNESSES_MIN, majority, restart_quoru
 /// 24 wakes by its 17th member, and a swarm of 40 still saves with a quarter of them (journal/witnesses.md).
 const FLOOR_MIN: usize = 8;
 const FLOOR_MAX: usize = 18;
-/// A list that has had this many is long. A short one follows its members down, however fast they go.
+/// A list that has had this many is long.
 const LONG_FROM: usize = 10;
 /// A witness that is away for this long, while the others go on saving, is dropped even below the floor. A guess at more than
 /// the last members stay up after the rest.
@@ -52,18 +52,19 @@ pub fn plan(list: &WitnessList, members: &MemberTable, voters: &[PeerId], salt: 
         wanted.extend(leaving.into_iter().take(count));
     }
 
-    // Whoever can save must also be able to restart. Only a long list counts on those who have just gone, so that it stops
-    // when its swarm goes to bed.
+    // Whoever can save must also be able to restart. But a swarm of nine or more may be going to bed, and must wake
+    // without any two. So its list counts on those who have just gone, and keeps eight even if only five run.
     let has_just_gone = |&&peer: &&PeerId| members.is_dead(peer) && members.silence(peer) < WITNESS_AWAITED;
-    let is_long = list.most() >= LONG_FROM && running >= majority(FLOOR_MIN);
-    let counted_on = running + absent.iter().filter(|peer| is_long && has_just_gone(peer)).count();
+    let can_spare_two = list.most() > FLOOR_MIN && running >= majority(FLOOR_MIN);
+    let counted_on = running + absent.iter().filter(|peer| can_spare_two && has_just_gone(peer)).count();
     absent.sort_by_key(|&peer| members.silence(peer));
     for peer in absent {
         let length = wanted.len() + 1;
         // Eight need the same majority as nine, so to drop one would only give up its signature.
         let is_wanted = length <= floor(list.most(), members.silence(peer)) || [7, 9].contains(&length);
         let can_restart = restart_quorum(length) <= counted_on.max(COPIES_MIN);
-        if is_wanted && can_restart && majority(length) <= running {
+        if is_wanted && (can_restart || (can_spare_two && length <= FLOOR_MIN)) && majority(length) <= running
+        {
             wanted.push(peer);
         }
     }

@@ -24,7 +24,7 @@ fn the_third_of_three_members_may_come_back_with_a_new_key_again_and_again() {
 
 #[test]
 fn saving_goes_on_when_most_members_go_for_good_one_at_a_time() {
-    for (members, left, apart_s) in [(10, 5, 25), (24, 4, 60)] {
+    for (members, left, apart_s) in [(10, 5, 25), (24, 5, 60)] {
         run(661, async |bed| {
             let swarm = Swarm::training(bed, members, 26).await;
             for node in left..members {
@@ -48,6 +48,39 @@ fn ten_members_that_are_left_of_24_restart_after_a_blackout() {
         swarm.wait(47).await;
         black_out(&mut swarm).await;
         swarm.save_all(150).await;
+    });
+}
+
+async fn go_one_by_one(swarm: &Swarm, count: usize, apart_s: u64) {
+    for node in swarm.up().into_iter().rev().take(count) {
+        swarm.kill(&[node]);
+        swarm.wait(apart_s).await;
+    }
+}
+
+#[test]
+fn twelve_members_wake_without_the_last_two_however_slowly_they_went_to_bed() {
+    for apart_s in [25, 60, 300] {
+        run(674, async |bed| {
+            let mut swarm = Swarm::training(bed, 12, 14).await;
+            go_one_by_one(&swarm, 12, apart_s).await;
+            for node in 2..12 {
+                swarm.restart(node).await;
+            }
+            swarm.save_all(150).await;
+            assert_eq!(swarm.losses(), 0);
+        });
+    }
+}
+
+/// They can't tell that from an evening, so for six hours their list has eight.
+#[test]
+#[should_panic(expected = "until every part is saved again")]
+fn known_bug_four_members_that_are_left_of_twelve_go_on_saving() {
+    run(674, async |bed| {
+        let swarm = Swarm::training(bed, 12, 14).await;
+        go_one_by_one(&swarm, 8, 60).await;
+        swarm.save_all(120).await;
     });
 }
 
