@@ -38,7 +38,6 @@ mod marking;
 mod neglect;
 mod polling;
 mod receipt_check;
-#[allow(dead_code)]
 mod reclaim;
 mod reconfiguration;
 mod requests;

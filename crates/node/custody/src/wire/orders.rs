@@ -69,7 +69,6 @@ pub struct Reclaim {
     signature: Signature,
 }
 
-#[allow(dead_code)]
 impl Reclaim {
     const DOMAIN: &str = "hivemesh reclaim";
 

@@ -7,7 +7,7 @@ use hivemesh_testbed::{Testbed, run};
 use hivemesh_trust::FoundingKey;
 
 use crate::lone_founder::saves_at;
-use crate::stale::{copy_disks, go_back, last_saves};
+use crate::stale::{copy_disks, forget_all_since, go_back, last_saves};
 use crate::swarm::Swarm;
 
 /// Four of nine miss some saves. After a blackout three of the others have old disks, and two are 45 s late.
@@ -71,6 +71,48 @@ fn the_census_of_a_council_of_4096_parts_ends() {
         let go_on =
             |swarm: &Swarm| swarm.served().values().filter(|one| one.0.generation == 1).count() == 4096;
         swarm.until("all go on", 120, go_on).await;
+    });
+}
+
+/// Seven of nine go back, and the two that know better return when the parts have gone on.
+#[test]
+fn the_organiser_goes_back_to_saves_that_turn_up_and_can_undo_that() {
+    run(205, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        swarm.rest().await;
+        let (voters, older) = (swarm.voters(), last_saves(&swarm));
+        let (fresh, disks) = (&voters[..2], copy_disks(&swarm, &voters[2..]));
+        swarm.train(true);
+        swarm.save_all(40).await;
+        swarm.rest().await;
+        let is_held = |&part: &_| swarm.holders(part).iter().any(|holder| fresh.contains(holder));
+        let (held, forgotten) = (Vec::from_iter(swarm.parts().filter(is_held)), last_saves(&swarm));
+        swarm.kill(&voters);
+        forget_all_since(&swarm, &older);
+        go_back(&mut swarm, &disks).await;
+        swarm.train(true);
+        swarm.wait(200).await;
+        for &node in fresh {
+            swarm.restart(node).await;
+        }
+        swarm.settle(180).await;
+        swarm.rest().await;
+
+        let all = Vec::from_iter(swarm.parts());
+        let reclaim =
+            async |key| swarm.machine(0).run(swarm.life(0).archive.reclaim(key, &all)).await.unwrap();
+        let stranger = hivemesh_net::Identity::from_seed([9; 32]);
+        assert!(!held.is_empty() && reclaim(&stranger).await.is_err());
+        swarm.wait(60).await;
+        for wanted in [forgotten, last_saves(&swarm)] {
+            let reclaimed = reclaim(&swarm.organiser).await.unwrap();
+            swarm.wait(120).await;
+            for &part in &held {
+                let (now, wanted) = (swarm.saved(part), wanted[part.0 as usize].unwrap());
+                assert!(reclaimed.contains(&part) && swarm.history(part).descends(now, wanted), "{part:?}");
+                assert_eq!(now.unwrap().step, wanted.step);
+            }
+        }
     });
 }
 
