@@ -244,9 +244,9 @@ fn build_corpus(
     let contributors = args.from.as_deref().map(contributors::of_export).transpose()?.unwrap_or_default();
     if args.data.is_empty() {
         run.validate()?;
-        if !contributors.is_empty() || args.tokenizer.is_some() {
-            let (tokenizer, end) =
-                (Tokenizer::read(args.tokenizer.as_deref())?, export.and_then(Export::end_of_text));
+        let end = export.and_then(Export::end_of_text);
+        if !contributors.is_empty() || args.tokenizer.is_some() || end.is_some() {
+            let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?;
             let manifest = build_attachments(&tokenizer, end, &contributors, &dir.join(STAGING))?;
             run.attachments = Some(Data { manifest, vocab: tokenizer.vocab(), urls: Vec::new() });
         }

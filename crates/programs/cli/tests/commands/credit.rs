@@ -108,3 +108,18 @@ fn a_run_without_text_carries_an_exports_contributors_and_tokenizer_on() {
     workspace.run("export earlier --dir a");
     assert_eq!(held_out(), before);
 }
+
+#[test]
+fn a_run_without_text_or_contributors_carries_a_model_of_bytes_end_of_text_on() {
+    let workspace = Workspace::new();
+    let first = workspace.swarm(0);
+    until("it is exported", || workspace.output("export earlier --dir founder").status.success());
+    drop(first);
+    let _ = fs::remove_file(workspace.path("earlier/contributors.json").canonicalize().unwrap_or_default());
+    workspace.run(&format!("init again --from earlier --address 127.0.0.1:{}", free_port()));
+    let _second = workspace.join("second", "--key again --found");
+    until("it is exported", || workspace.output("export model --dir second").status.success());
+    let config: Value =
+        serde_json::from_slice(&fs::read(workspace.path("model/config.json")).unwrap()).unwrap();
+    assert_eq!(config["eos_token_id"], 3);
+}
