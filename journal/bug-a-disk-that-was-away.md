@@ -14,3 +14,7 @@ start.
 
 **The cost.** The copies on a disk that stays away are replaced after ten minutes, or when an owner's challenge fails, and no longer at the
 next scrub.
+
+A tester of that fix then took only the files away, while the other holders came back empty. The holder still reported them lost, and the
+part began again from step 0. A file that vanishes while its node runs now counts as [unreadable](bug-unreadable-copies-written-off.md)
+(`a_copy_whose_file_has_vanished_is_not_written_off`). So a part whose last copy was really deleted waits for an order, or for its holder's restart.

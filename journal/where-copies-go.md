@@ -12,7 +12,7 @@ The rule is that only fresh proof ends a duty to keep something. An error, a tim
 | A copy that is sent again | `add` | The new file is synced. |
 | A file, or a part of one | `remove_empty_files`, `compact_one` | Each of its copies went as above. One that was damaged or [missing](bug-a-disk-that-was-away.md) stays. |
 | Drafts, and a file whose write failed | `open`, `put` | No receipt was signed. |
-| A holder, from the record | `ReportLostCopies` | It read the file and found it corrupt, or found its folder without it. [Not a failed read](bug-unreadable-copies-written-off.md). A copy that returns counts as a spare. |
+| A holder, from the record | `ReportLostCopies` | It read the file and found it corrupt, or started without it. [Not a failed read](bug-unreadable-copies-written-off.md). A copy that returns counts as a spare. |
 | A save | `may_resume` | Every holder's report, or [an order for this absence](bug-an-old-give-up.md). Copies that turn up are kept. |
 | A leaver's copies | `OtherCopies::cover` | Three others have just read the same, or a save that [descends from it](bug-a-census-forgot-abandoned-saves.md). |
 | An expired snapshot | `keep_expiring_snapshots` | This node's date, the swarm's, and two replicas. |

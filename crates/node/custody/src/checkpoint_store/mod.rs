@@ -148,9 +148,9 @@ impl CheckpointStore {
         self.state.lock().index.labels_outside(&failing).collect()
     }
 
-    /// Whether a file that fails to read may have a copy of the part of which this node knows nothing.
+    /// Whether a file that fails to read, or has vanished, may have a copy of the part of which this node knows nothing.
     pub fn may_hide(&self, part: PartId) -> bool {
-        self.read_failures.uncounted().iter().any(|name| bundle::is_file_of(part, name))
+        self.read_failures.to_retry("").iter().any(|name| bundle::is_file_of(part, name))
     }
 
     /// The last saves that are here, though the council doesn't list this node as their holder.

@@ -85,7 +85,25 @@ fn a_part_goes_on_from_a_copy_whose_file_was_away_for_a_while() {
     });
 }
 
-/// One holder starts with a disk that fails to read, and the others without their copies.
+#[test]
+fn a_copy_whose_file_has_vanished_is_not_written_off() {
+    run(900, async |bed| {
+        let (mut swarm, part, holders) = resting(bed).await;
+        let last = *holders.iter().find(|&&holder| holder != swarm.owner(part)).unwrap();
+        let (saved, away) = (swarm.saved(part), files(&swarm, last, "copies-").await);
+        holders
+            .iter()
+            .for_each(|&node| swarm.machine(node).disk().remove_where(|name| name.starts_with("copies-")));
+        restart_all(&mut swarm, &Vec::from_iter(holders.into_iter().filter(|&node| node != last))).await;
+        swarm.wait(90).await;
+        for (name, file) in away {
+            swarm.machine(last).disk().replace(&name, file).await.unwrap();
+        }
+        assert_goes_on_from(&swarm, part, saved).await;
+    });
+}
+
+/// One holder's disk fails to read, and the others restart without their copies.
 async fn with_only_an_unreadable_copy(bed: Testbed) -> (Swarm, PartId, usize) {
     let (mut swarm, part, holders) = resting(bed).await;
     let last = *holders.iter().find(|&&holder| holder != swarm.owner(part)).unwrap();

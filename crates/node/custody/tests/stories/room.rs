@@ -7,6 +7,7 @@ use futures::future::join;
 use hivemesh_custody::LeftBehind;
 use hivemesh_testbed::{Testbed, run};
 
+use crate::stale::last_saves;
 use crate::swarm::Swarm;
 
 /// Three members, of which the last has a disk of 1.4 times the model.
@@ -113,5 +114,67 @@ fn a_leaver_that_sleeps_through_its_heirs_first_saves_reports_no_loss() {
         };
         let (left, ()) = join(swarm.machine(leaver).run(swarm.life(leaver).custody.hand_over()), sleep).await;
         assert_eq!((swarm.history(part).steps_dropped(), left.unwrap().unsaved_parts), (0, 0));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the snapshot keeps the room")]
+fn known_bug_a_snapshot_gives_way_to_saves_when_a_disk_limit_is_lowered() {
+    run(915, async |bed| {
+        let mut swarm = Swarm::training(bed, 3, 8).await;
+        swarm.order_snapshot().await;
+        swarm.rest().await;
+        swarm.wait(70).await;
+        let custody = &swarm.life(2).custody;
+        custody.set_disk_limit(Some(custody.status().disk_bytes));
+        let before = last_saves(&swarm);
+        swarm.train(true);
+        swarm.wait(300).await;
+        assert!(last_saves(&swarm) != before, "the snapshot keeps the room");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it shares the save's fate")]
+fn known_bug_a_snapshot_has_three_copies_that_are_not_with_the_saves_holders() {
+    run(916, async |bed| {
+        let mut swarm = Swarm::training(bed, 16, 18).await;
+        swarm.rest().await;
+        let (id, _) = swarm.take_snapshot().await;
+        swarm.wait(300).await;
+        for part in swarm.parts() {
+            let apart = swarm
+                .snapshot_holders(id, part)
+                .into_iter()
+                .filter(|node| !swarm.holders(part).contains(node));
+            assert!(apart.count() >= 3, "it shares the save's fate");
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "they train on")]
+fn known_bug_two_members_that_can_save_nothing_stop_training() {
+    run(917, async |bed| {
+        let swarm = Swarm::training(bed, 3, 8).await;
+        swarm.kill(&swarm.voters()[2..]);
+        swarm.wait(700).await;
+        assert!(swarm.life(swarm.up()[0]).custody.is_at_standstill(), "they train on");
+    });
+}
+
+#[test]
+#[should_panic(expected = "its room counts for one council")]
+fn known_bug_a_large_members_room_counts_for_every_council_of_a_large_swarm() {
+    run(918, async |bed| {
+        let mut swarm = Swarm::new(bed, 8);
+        (swarm.config.councils, swarm.config.room_bytes) = (2, Some(0));
+        swarm.grow(200).await;
+        swarm.wait(40).await;
+        swarm.config.room_bytes = Some(1 << 20);
+        swarm.grow(1).await;
+        swarm.wait(60).await;
+        assert!(!swarm.served().is_empty());
+        assert!(swarm.served().len() == 8, "its room counts for one council");
     });
 }
