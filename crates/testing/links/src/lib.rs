@@ -9,6 +9,7 @@
 //! time, or in different processes on different machines. Times are durations since any shared origin.
 
 mod address;
+mod cpu_cap;
 mod endpoint;
 mod internet;
 mod limits;
@@ -17,6 +18,7 @@ mod path;
 mod queue;
 
 pub use address::{Families, Host};
+pub use cpu_cap::{CPU_BURST, CpuCap};
 pub use endpoint::{Access, Delivery, Direction, Endpoint, Envelope};
 pub use internet::{Cut, Internet, PathOverride};
 pub use limits::{HEADER_BYTES, MAPPING_LIFE, PACKET_BYTES_MAX, wire_bytes};

@@ -1,6 +1,6 @@
 //! What work costs, and how long it holds up a machine that is capped or slowed.
 //!
-//! The rules are the lab's. Under a cap, heavy jobs wait until the process has paid for all that it has
+//! Under a cap, heavy jobs wait until the process has paid for all that it has
 //! spent, and the tasks' thread runs freely for a period and is then frozen if it has overspent by itself. A slowed
 //! machine stretches every turn and every job. On any other machine work is counted and takes no time.
 //!

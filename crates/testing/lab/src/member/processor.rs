@@ -5,16 +5,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use cpu_time::{ProcessTime, ThreadTime};
+use hivemesh_links::{CPU_BURST, CpuCap};
 use parking_lot::Mutex;
-
-/// A capped node may run this far ahead of its share of the processor, as under a system's scheduler.
-const CPU_BURST: Duration = Duration::from_millis(100);
 
 /// Sleeps shorter than this would be mostly overhead.
 const NAP_MIN: Duration = Duration::from_millis(1);
 
 pub struct LabProcessor {
     cores_max: Option<f64>,
+    /// The origin of the cap's times.
+    started: Instant,
     slowed: AtomicBool,
     account: Mutex<CpuAccount>,
     /// Jobs that are held back wait their turn, or each would spend the same allowance.
@@ -26,18 +26,24 @@ struct CpuAccount {
     /// What the node's thread and its jobs owe for having run too fast.
     task_debt: Duration,
     jobs_resume: Instant,
-    /// When the process's time so far will have been paid for, at its cap.
-    paid_at: Instant,
-    spent: Duration,
+    cap: CpuCap,
+    /// The process's time that the cap has been charged, and when that was read.
+    charged: (Duration, Duration),
     held_up: Duration,
 }
 
 impl LabProcessor {
     pub fn new(cores_max: Option<f64>) -> Arc<Self> {
-        let (now, spent) = (Instant::now(), ProcessTime::now().as_duration());
-        let (task_debt, held_up) = Default::default();
-        let account = CpuAccount { factor: 1.0, task_debt, jobs_resume: now, paid_at: now, spent, held_up };
-        Arc::new(Self { cores_max, slowed: false.into(), account: account.into(), turn: Mutex::new(()) })
+        let (started, charged) = (Instant::now(), (ProcessTime::now().as_duration(), Duration::ZERO));
+        let (task_debt, held_up, cap) = Default::default();
+        let account = CpuAccount { factor: 1.0, task_debt, jobs_resume: started, cap, charged, held_up };
+        Arc::new(Self {
+            cores_max,
+            started,
+            slowed: false.into(),
+            account: account.into(),
+            turn: Mutex::new(()),
+        })
     }
 
     pub fn set_factor(&self, factor: f64) {
@@ -78,22 +84,28 @@ impl LabProcessor {
         }
         let turn = self.turn.lock();
         let resume = self.account.lock().jobs_resume;
-        std::thread::sleep(resume.saturating_duration_since(Instant::now()).max(self.overdraft()));
+        std::thread::sleep(resume.saturating_duration_since(Instant::now()).max(self.charge_process()));
         let _alone_unless_it_has_several_cores =
             self.cores_max.is_none_or(|cores| cores <= 1.0).then_some(turn);
         let ((), owed) = self.timed(job);
         self.account.lock().jobs_resume = Instant::now() + owed;
     }
 
-    /// Holds the node's own thread to the cap. Jobs yield first, as a scheduler would have them do, so this
-    /// sleeps only when that thread overspends by itself. It never returns.
+    /// Holds the node's own thread to the cap. It never returns.
     pub async fn enforce_cap(self: Arc<Self>) {
         let Some(cores_max) = self.cores_max.filter(|&cores| cores < 1.0) else { return };
+        let (mut began, mut charged) = (self.started.elapsed(), ThreadTime::now().as_duration());
         loop {
-            let (began, spent) = (Instant::now(), ThreadTime::now().as_duration());
             tokio::time::sleep(CPU_BURST).await;
-            let spent = ThreadTime::now().as_duration().saturating_sub(spent);
-            self.hold_up(spent.div_f64(cores_max).saturating_sub(began.elapsed() + CPU_BURST));
+            let (now, spent) = (self.started.elapsed(), ThreadTime::now().as_duration());
+            let next_period = {
+                let cap = &mut self.account.lock().cap;
+                cap.charge_thread(began, spent.saturating_sub(charged).div_f64(cores_max));
+                cap.next_period()
+            };
+            (began, charged) = (now, spent);
+            self.charge_process();
+            self.hold_up(next_period.saturating_sub(now));
         }
     }
 
@@ -109,15 +121,14 @@ impl LabProcessor {
         (result, began.elapsed().mul_f64(1.0 / self.account.lock().factor - 1.0))
     }
 
-    /// How long the process must idle to be back within its cap.
-    fn overdraft(&self) -> Duration {
+    /// Returns how long the process must idle to be back within its cap.
+    fn charge_process(&self) -> Duration {
         let Some(cores_max) = self.cores_max else { return Duration::ZERO };
         let (account, now, spent) =
-            (&mut *self.account.lock(), Instant::now(), ProcessTime::now().as_duration());
-        let cost = spent.saturating_sub(std::mem::replace(&mut account.spent, spent)).div_f64(cores_max);
-        // Time left unused can't be saved up.
-        account.paid_at = (account.paid_at + cost).max(now);
-        account.paid_at.saturating_duration_since(now + CPU_BURST)
+            (&mut *self.account.lock(), self.started.elapsed(), ProcessTime::now().as_duration());
+        let (charged, began) = std::mem::replace(&mut account.charged, (spent, now));
+        account.cap.charge_process(began, spent.saturating_sub(charged).div_f64(cores_max));
+        account.cap.next_job().saturating_sub(now)
     }
 }
 
