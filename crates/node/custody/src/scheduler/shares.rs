@@ -153,7 +153,12 @@ impl Standing {
     ) {
         let (kind, share) = (usize::from(is_shard), self.shares.get(is_shard));
         let least = if capacity.is_upper_bound(is_shard) { 0.0 } else { share.min(1.0) };
-        let most = if usual.is_busy { f32::MAX } else { share.max(1.0) };
+        let most = match capacity.dropped_share() {
+            // Whatever its estimates say, it can't serve what it has.
+            Some(dropped) if dropped > usual.loss_allowed(1.0) => share,
+            _ if usual.is_busy => f32::MAX,
+            _ => share.max(1.0),
+        };
         let measured = (capacity.bytes_per_s(is_shard) / usual.bytes_per_s[kind]).clamp(least, most);
 
         let is_ordinary = |ratio: f32| (ORDINARY.0..ORDINARY.1).contains(&ratio);

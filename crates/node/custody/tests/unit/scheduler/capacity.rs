@@ -100,6 +100,20 @@ fn slow_bursts_cost_a_host_its_parts_only_if_its_answers_are_late_too() {
 }
 
 #[test]
+fn a_host_that_loses_rows_gets_no_more_experts_though_its_estimates_rise() {
+    let mut harness = Harness::formed(4, 31, 8, 2000);
+    harness.measure([(20.0, 10.0), (20.0, 10.0), (20.0, 10.0), (20.0, 1.1)]);
+    harness.run(MINUTE);
+    harness.measure([(20.0, 10.0); 4]);
+    let mut experts_after = |percent, time| {
+        harness.drop_percent([0, 0, 0, percent]);
+        harness.run(time);
+        harness.counts(false)[3]
+    };
+    assert_eq!([experts_after(50, MINUTE / 4), experts_after(0, MINUTE)], [1, 7]);
+}
+
+#[test]
 fn shards_follow_a_small_difference_in_the_end_and_an_election_moves_nothing_back() {
     let mut harness = Harness::formed(5, 50, 24, 3_000_000);
     harness.measure([20.0, 20.0, 20.0, 20.0, 38.0].map(|link| (link, UNLIMITED)));
