@@ -20,7 +20,7 @@ each millisecond of arithmetic on the network's thread.
 **Tests.** `a_message_for_many_small_experts_makes_no_call_of_their_starved_host_late` had a call of 3.19 s, and
 `a_node_that_is_suddenly_starved_behind_many_running_tasks_begins_early_to_give_up_its_calls` one of 3.32 s.
 
-**Where the limit lies.** A call is given up at 2.6 s. So it is in time if its thread, from then on, gets through the turn that it is in and the calls that are due
+**Where the limit lies.** ([Longer turns](bug-calls-that-had-not-begun.md) were measured later.) A call is given up at 2.6 s. So it is in time if its thread, from then on, gets through the turn that it is in and the calls that are due
 within 0.4 s. That is about 4 ms of work on a busy node, which is the hundredth of a core above. A node that has had warning gives up as much as 2 s sooner. A Python thread stops waiting by itself at 2.8 s, so it needs
 only to be run, and to get the interpreter, within 0.2 s. `a_call_is_in_time_whenever_its_thread_is_stopped_for_a_third_of_a_second` tests one side of the limit, and a `known_bug_` test the other.
 

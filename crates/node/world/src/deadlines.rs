@@ -2,10 +2,10 @@
 //!
 //! Tasks run in the order in which they woke, so a task whose time is up waits behind all the others, and on a
 //! starved thread that can take seconds. Two rules prevent it. Other tasks yield to a task whose deadline
-//! has come. And deadlines come sooner by twice the scheduling lag that the thread has lately shown,
-//! or by the time for which its cap may be about to stop it.
+//! has come, or that has waited long for the turn in which to name it. And deadlines come sooner by twice the
+//! scheduling lag that the thread has lately shown, or by the time for which its cap may be about to stop it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
@@ -22,6 +22,9 @@ const LAG_USUAL: Duration = Duration::from_millis(50);
 /// On a healthy thread the work's own timers fire within this time, so it ends with its own result.
 const GRACE: Duration = Duration::from_millis(5);
 
+/// A call waits for two turns before it names its deadline, and a caller's thread must have time left to give it up.
+const UNDATED_WAIT_MAX: Duration = Duration::from_millis(800);
+
 /// A deadline, and a serial number that tells equal ones apart.
 pub type DeadlineKey = (Instant, u64);
 
@@ -31,6 +34,8 @@ pub struct Deadlines {
     serial: u64,
     /// Tasks that were woken because their time was up, and have yet to run.
     overdue: usize,
+    /// Since when urgent tasks have waited for a turn before they name a deadline, which is running all the same.
+    undated: BTreeSet<DeadlineKey>,
     /// When each task that has yet to have a turn was spawned. They have it in that order.
     pub unstarted: VecDeque<Instant>,
     /// The highest recent lag, and when it was seen.
@@ -83,6 +88,20 @@ impl Deadlines {
         if self.waiting.remove(&entry).is_none() {
             self.overdue -= 1;
         }
+    }
+
+    pub fn add_undated(&mut self, now: Instant) -> DeadlineKey {
+        self.serial += 1;
+        self.undated.insert((now, self.serial));
+        (now, self.serial)
+    }
+
+    pub fn remove_undated(&mut self, entry: DeadlineKey) {
+        self.undated.remove(&entry);
+    }
+
+    pub fn has_undated_waited_long(&self, now: Instant) -> bool {
+        self.undated.first().is_some_and(|&(since, _)| now >= since + UNDATED_WAIT_MAX)
     }
 
     /// Wakes the tasks whose time is up, and returns whether any such task has yet to run.

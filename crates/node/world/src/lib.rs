@@ -181,7 +181,7 @@ impl World {
 
     /// Lets the tasks whose time is up go first. An urgent task calls this before it takes on a new deadline.
     pub async fn after_overdue(&self) {
-        let mut gate = TaskGate::new(self.clone(), TaskPriority::Normal);
+        let mut gate = TaskGate::for_running_task(self.clone());
         poll_fn(|context| gate.poll(context)).await
     }
 

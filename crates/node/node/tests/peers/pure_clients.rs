@@ -1,5 +1,8 @@
 //! One member's many pure clients against what a node shares out among its peers.
 
+#[path = "late_calls.rs"]
+mod late_calls;
+
 use futures::future::{join, join_all};
 
 use super::wire::*;
@@ -67,5 +70,43 @@ fn they_keep_nobody_else_out_of_a_hosts_queue() {
             bed.sleep(Duration::from_millis(200)).await;
         }
         assert!(answered >= 18, "{answered} of 20 calls were answered");
+    });
+}
+
+/// Unfinished handshakes have one limit for all senders, and an old first packet is as good as a new one.
+#[test]
+#[should_panic(expected = "the member is kept waiting")]
+fn known_bug_replayed_handshakes_keep_no_member_from_connecting() {
+    run(seed(), |bed| async move {
+        bed.set_links(Links::steady(20.0));
+        let swarm = Swarm::of(&bed, 1, 16).await;
+        let (host, invite) = (&swarm.members[0], swarm.personal_invite());
+        host.machine.set_mbps(1000.0, 1000.0);
+        let recorded = Arc::new(Mutex::new(Vec::new()));
+        for count in 0..600 {
+            let ((machine, net, tap), recorded) = (swarm.endpoint(&invite, true), recorded.clone());
+            *tap.on_send.lock() = Box::new(move |_, packet| {
+                recorded.lock().resize(count + 1, packet.to_vec());
+                packet.to_vec()
+            });
+            call(&net, host.id(), &AskDate).await.unwrap();
+            machine.kill();
+        }
+        bed.sleep(seconds(600)).await;
+        let connects = async || {
+            let (_machine, net, _) = swarm.endpoint(&swarm.personal_invite(), false);
+            call(&net, host.id(), &AskDate).await.is_some()
+        };
+        assert!(connects().await);
+
+        // An outsider sends each packet once, and the links are idle again before the member dials.
+        let (_world, outsider) = bed.machine().boot();
+        let packets = std::mem::take(&mut *recorded.lock());
+        for packet in packets {
+            outsider.send(host.machine.address(), &packet);
+            bed.sleep(Duration::from_millis(2)).await;
+        }
+        bed.sleep(seconds(1)).await;
+        assert!(connects().await, "the member is kept waiting");
     });
 }
