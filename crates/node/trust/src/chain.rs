@@ -329,3 +329,22 @@ impl TrustStore {
                 .is_none_or(|newest| newest.number < signers.number || newest.are_met_by(endorsements))
     }
 }
+
+/// The organiser names one first signer, whose one signature can begin another chain at any time.
+#[test]
+#[should_panic(expected = "the newcomer follows a forged chain")]
+fn known_bug_a_founder_cannot_mislead_a_newcomer_once_its_council_has_grown() {
+    let key = |number| hivemesh_net::Identity::from_seed([number; 32]);
+    let (organiser, founder) = (key(0), key(1));
+    let mut chain = crate::FoundingKey::founding(&organiser).found(0, 2, founder.id());
+    let mut signers =
+        Signers { number: 2, peers: (1..=9).map(|one| key(one).id()).collect(), sole: Vec::new() };
+    signers.peers.sort();
+    let endorsements = vec![chain.scope.endorse(&founder, Statement::Signers(&signers))];
+    assert!(chain.extend(SignersCertificate { signers, endorsements }));
+
+    let (forgeries, mut member) = (chain.forgeries(&founder), TrustStore::new(organiser.id()));
+    assert!(member.learn(&chain).is_some() && forgeries.iter().all(|forged| member.learn(forged).is_none()));
+    let misleads = |forged| TrustStore::new(organiser.id()).learn(forged).is_some();
+    assert!(!forgeries.iter().any(misleads), "the newcomer follows a forged chain");
+}

@@ -245,6 +245,35 @@ fn hide_from_challenges(hide: fn(&Swarm, usize, usize)) {
     });
 }
 
+/// A challenge leaves time to fetch the copy from a true holder.
+#[test]
+#[should_panic(expected = "a copy that it lacks still counts")]
+fn known_bug_a_holder_that_fetches_a_copy_only_when_it_is_challenged_is_replaced() {
+    let still_counts = |fetches: bool| {
+        run(608, async |bed| {
+            let (swarm, part, _, holders) = resting(bed).await;
+            let liar = holders.into_iter().find(|&holder| holder != swarm.voters()[0]).unwrap();
+            let net = swarm.life(liar).net.clone();
+            swarm.life(liar).net.serve(move |from, challenge: Challenge| {
+                let (net, request) = (
+                    net.clone(),
+                    crate::wire::FetchCheckpoint { part: challenge.part, digest: challenge.digest },
+                );
+                async move {
+                    let deadline = net.world().now() + Duration::from_secs(10);
+                    let bytes = net.call(from, &request, deadline).await.ok()??;
+                    fetches.then(|| challenge.answer(net.id(), &bytes))
+                }
+            });
+            swarm.life(liar).net.serve(|_, _: crate::wire::FetchCheckpoint| async { None });
+            swarm.wait(900).await;
+            swarm.holders(part).contains(&liar)
+        })
+    };
+    assert!(!still_counts(false));
+    assert!(!still_counts(true), "a copy that it lacks still counts");
+}
+
 /// One check is enough for a save, and only its signer knows whether it was made.
 #[test]
 #[should_panic(expected = "the noise is saved")]

@@ -6,3 +6,5 @@ pub mod clipping;
 pub mod influence;
 pub mod outliers;
 pub mod plausibility;
+#[cfg(test)]
+mod poisoning_tests;

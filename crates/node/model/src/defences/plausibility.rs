@@ -413,6 +413,23 @@ mod tests {
         assert!(moved_by(2.0) <= 0.9 && moved_by(6.0) > 1.0);
     }
 
+    /// It begins at zero, so it has no size to go by. See `journal/two-thousand-seeds-of-rc3.md`.
+    #[test]
+    #[should_panic(expected = "noise passes")]
+    fn known_bug_noise_of_30_times_its_size_is_refused_in_the_heads_bias_while_that_is_small() {
+        let spec = ModelSpec::tiny();
+        let is_bias = |&part: &PartId| matches!(spec.blocks(part)[0].weight, Weight::HeadBias);
+        let part = spec.shard_parts().find(is_bias).unwrap();
+        let save = |size: f32, turnarounds: f64| {
+            let weights = (0..spec.shard_len(part)).map(|at| size.copysign((at as f32 + size).powi(2).sin()));
+            let mut saved = Checkpoint::of(part, &Vec::from_iter(weights), 0.0);
+            (saved.age.turnarounds, saved.age.seconds) = (turnarounds, 2.0 * turnarounds);
+            saved.encode()
+        };
+        let movement = spec.movement(part, Some(&save(0.05, 1.0)), &save(1.5, 3.0), 4.0, 1.0).unwrap();
+        assert!(movement > 1.0, "noise passes, at {movement} of the bound");
+    }
+
     /// A leader checks nobody's receipts for its own parts, so an heir may begin from any checkpoint that decodes.
     #[test]
     fn an_heir_can_save_whatever_ages_and_bias_it_was_left() {

@@ -243,6 +243,18 @@ mod tests {
         assert_eq!((set.named(|_| true), set.all().count()), (Vec::new(), 1));
     }
 
+    /// Evidence is only text, which no third member can check.
+    #[test]
+    #[should_panic(expected = "8 honest members are named")]
+    fn known_bug_two_members_name_nobody_by_their_word_alone() {
+        let mut set = AccusationSet::default();
+        for (liar, suspect) in (10..60).flat_map(|suspect| [(1, suspect), (2, suspect)]) {
+            set.add(&accusation(liar, suspect, |_| ()), NOW_S, |_| false);
+        }
+        let named = set.named(|_| true).len();
+        assert!(named == 0, "{named} honest members are named");
+    }
+
     #[test]
     fn the_snapshot_is_from_well_before_and_is_not_a_liars_choice() {
         let (mut set, retention) = (AccusationSet::default(), Retention::default());

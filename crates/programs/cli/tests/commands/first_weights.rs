@@ -1,5 +1,8 @@
 //! The first weights that `init` chooses.
 
+#[path = "secrets.rs"]
+mod secrets;
+
 use std::fs;
 
 use hivemesh_run::RunFile;

@@ -20,7 +20,10 @@ impl Harness {
     }
 
     async fn blame_for_two_minutes(&self, victim: Host) {
-        let liar = self.bystander(&[victim]);
+        self.blame_as(self.bystander(&[victim]), victim).await;
+    }
+
+    async fn blame_as(&self, liar: Host, victim: Host) {
         let net = self.net(liar).unwrap();
         let mut blame = Forward {
             client: self.node(liar).unwrap().client().id(),
@@ -65,5 +68,24 @@ fn one_member_cannot_keep_experts_from_a_host_that_has_none() {
         swarm.blame_for_two_minutes(victim).await;
         node.custody().set_parts_max(None);
         swarm.until("it has its share again", 60, || swarm.experts_on(victim) == 2).await;
+    });
+}
+
+/// Nobody tries a call of its own before experts are moved on a report.
+#[test]
+#[should_panic(expected = "a sound host has lost experts")]
+fn known_bug_the_only_trainer_cannot_take_a_hosts_experts() {
+    race_in(&[SETS[0], "swarm.train_share=0.08"], async |swarm| {
+        let trains =
+            |&host: &Host| swarm.node(host).unwrap().status().train.is_some_and(|train| train.steps > 0);
+        let [liar] = swarm.nodes().into_iter().filter(trains).collect::<Vec<_>>()[..] else {
+            panic!("not one trainer")
+        };
+        let victim =
+            swarm.nodes().into_iter().find(|&host| host != liar && swarm.experts_on(host) == 2).unwrap();
+        swarm.wait(120).await;
+        assert_eq!(swarm.experts_on(victim), 2);
+        swarm.blame_as(liar, victim).await;
+        assert_eq!(swarm.experts_on(victim), 2, "a sound host has lost experts");
     });
 }
