@@ -18,3 +18,4 @@ next scrub.
 A tester of that fix then took only the files away, while the other holders came back empty. The holder still reported them lost, and the
 part began again from step 0. A file that vanishes while its node runs now counts as [unreadable](bug-unreadable-copies-written-off.md)
 (`a_copy_whose_file_has_vanished_is_not_written_off`). So a part whose last copy was really deleted waits for an order, or for its holder's restart.
+Until that restart, `leave` says to keep the folder, where it had said that all was handed over.

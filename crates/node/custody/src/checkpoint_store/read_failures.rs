@@ -58,12 +58,11 @@ impl ReadFailures {
 
     /// The files that may hold copies of which this node's stores know nothing.
     pub fn uncounted(&self) -> Vec<String> {
-        self.failing
-            .lock()
-            .iter()
-            .filter(|(_, since)| since.is_none())
-            .map(|(name, _)| name.clone())
-            .collect()
+        let mut names = Vec::from_iter(self.vanished.lock().iter().cloned());
+        names.extend(
+            self.failing.lock().iter().filter(|(_, since)| since.is_none()).map(|(name, _)| name.clone()),
+        );
+        names
     }
 
     /// Has `read` try each of a store's files at the start, until it has cleared them all or it is time to go on.

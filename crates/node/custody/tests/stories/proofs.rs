@@ -348,3 +348,15 @@ fn a_save_can_be_discarded_just_after_it_is_given_up() {
         assert_eq!(disks_with(&swarm, part, lost).await, [0; 0]);
     });
 }
+
+#[test]
+fn a_holder_whose_files_have_vanished_does_not_say_that_it_has_handed_over() {
+    run(919, async |bed| {
+        let swarm = Swarm::training(bed, 8, 10).await;
+        swarm.rest().await;
+        let (_, node) = swarm.ordinary_part();
+        swarm.machine(node).disk().remove_where(|name| name.starts_with("copies-"));
+        swarm.wait(60).await;
+        assert!(swarm.machine(node).run(swarm.life(node).custody.hand_over()).await.unwrap().needs_folder);
+    });
+}
