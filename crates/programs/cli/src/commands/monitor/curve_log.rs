@@ -15,7 +15,7 @@ use crate::{files, tensorboard};
 /// The curve as it stands, and the rows that a rollback took out of it.
 const STANDING_FILE: &str = "progress.csv";
 const UNDONE_FILE: &str = "undone.csv";
-/// For each rollback, by its number, the time of the first row after it. The run begins with number zero.
+/// For each rollback, by its number, the time of the first row after it.
 const SIDES_FILE: &str = "rollbacks.json";
 const EVENTS_NAME: (&str, &str) = ("events.out.tfevents.", ".hivemesh");
 
@@ -156,7 +156,7 @@ impl CurveLog {
         );
         let mut sides = self.sides.clone();
         for (point, figures) in history {
-            if let Some(side) = point.rollback {
+            if let Some(side @ 1..) = point.rollback {
                 let first_s = sides.entry(side).or_insert(point.unix_s);
                 *first_s = point.unix_s.min(*first_s);
             }
