@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import math
 import time
+import weakref
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
@@ -96,6 +97,7 @@ class Swarm:
     """
 
     def __init__(self, connection: _native.Connection) -> None:
+        self._shapes: weakref.WeakKeyDictionary[Ticket, tuple[int, ...]] = weakref.WeakKeyDictionary()
         self._connection = connection
         name, config = connection.describe()
         model = json.loads(config)
@@ -150,6 +152,7 @@ class Swarm:
         asked, array = time.monotonic(), np.asarray(rows)
         checked = self._as_call(array, "the input")
         output, version, ticket = self._connection.forward(expert, checked, time.monotonic() - asked)
+        self._shapes[ticket] = array.shape
         return Answer(output.reshape(array.shape), Version(*version), ticket)
 
     def backward(self, ticket: Ticket, gradient: ArrayLike) -> Numbers:
@@ -159,6 +162,8 @@ class Swarm:
         """
         asked, array = time.monotonic(), np.asarray(gradient)
         checked = self._as_call(array, "the gradient")
+        if (shape := self._shapes.get(ticket, array.shape)) != array.shape:
+            raise ValueError(f"the gradient must have the output's shape {shape}, not {array.shape}")
         return self._connection.backward(ticket, checked, time.monotonic() - asked).reshape(array.shape)
 
     def _as_call(self, array: NDArray[Any], what: str) -> Numbers:

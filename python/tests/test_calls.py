@@ -150,3 +150,24 @@ def test_a_forked_child_that_exits_leaves_its_parents_local_swarm_its_files(tmp_
         [sys.executable, "-c", FORKING], env=os.environ | {"TMPDIR": str(tmp_path)}, capture_output=True
     )
     assert (done.stdout, list(tmp_path.iterdir())) == (b"True\n", []), done.stderr
+
+
+def test_a_gradient_must_have_its_outputs_shape(swarm):
+    answer = eventually(lambda: swarm.forward("0.0", np.ones((2, 3, WIDTH))))
+    with pytest.raises(ValueError, match=r"shape \(2, 3, 32\)"):
+        swarm.backward(answer.ticket, np.ones((3, 2, WIDTH)))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a host keeps only its newest weights")
+def test_known_bug_an_input_gradient_is_of_the_weights_that_gave_the_output(local):
+    with hivemesh.connect(local.invite, bits=32) as swarm:
+
+        def twins():
+            answers = [swarm.forward("0.1", ROWS) for _ in range(2)]
+            return answers[0].version == answers[1].version and answers
+
+        first, second = eventually(twins)
+        expected = swarm.backward(first.ticket, ROWS)
+        eventually(lambda: (swarm.forward("0.1", ROWS).output != first.output).any())
+        if not np.array_equal(swarm.backward(second.ticket, ROWS), expected):
+            pytest.fail("it is of later weights")

@@ -82,7 +82,7 @@ def test_each_byte_is_its_own_token(stock):
         assert ask("tokenize", content=text, add_special=True)["tokens"] == list(text.encode())
 
 
-def byte_level(splits, ignore_merges):
+def byte_level(splits, ignore_merges, odd=ODD):
     tokenizer = Tokenizer(models.BPE(ignore_merges=ignore_merges))
     steps = [pre_tokenizers.Split(Regex(split), "isolated") for split in splits if split != "ByteLevel"]
     last = pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex="ByteLevel" in splits)
@@ -91,7 +91,7 @@ def byte_level(splits, ignore_merges):
     trainer = trainers.BpeTrainer(
         vocab_size=2000, special_tokens=[END], initial_alphabet=last.alphabet(), max_token_length=8
     )
-    tokenizer.train_from_iterator([SOURCE, PROSE] + [ODD] * 20, trainer)
+    tokenizer.train_from_iterator([SOURCE, PROSE] + [odd] * 20, trainer)
     tokenizer.pre_tokenizer = pre_tokenizers.Sequence([*steps, last])
     return tokenizer
 
@@ -122,6 +122,12 @@ def with_a_token_that_no_merge_makes():
     file = json.loads(byte_level(["ByteLevel"], True).to_str())
     file["model"]["merges"].pop()
     return Tokenizer.from_str(json.dumps(file))
+
+
+def with_an_added_word():
+    tokenizer = sentencepiece(normalizers.Prepend("▁"))
+    tokenizer.add_tokens(["COVID"])
+    return tokenizer
 
 
 TOKENIZERS = {
@@ -177,6 +183,7 @@ def test_llama_cpp_tokenizes_as_the_tokenizer_does(binary, tmp_path, name):
         (lambda: Tokenizer.from_pretrained("google-bert/bert-base-uncased"), [nemotron_h()], "neither BPE"),
         (lambda: byte_level([r"\w+"], False), [nemotron_h()], "a way of its own"),
         (with_a_token_that_no_merge_makes, [nemotron_h()], "a way of its own"),
+        (with_an_added_word, [nemotron_h()], "COVID"),
     ],
 )
 def test_what_llama_cpp_would_get_wrong_is_refused(binary, tmp_path, tokenizer, settings, reason):
@@ -184,3 +191,24 @@ def test_what_llama_cpp_would_get_wrong_is_refused(binary, tmp_path, tokenizer, 
     with space.swarm("--host-only"):
         assert reason in space.refusal("export", "out", "--dir=founder", "--format=gguf")
     assert not (tmp_path / "out").exists()
+
+
+def test_a_runs_name_does_not_pass_for_another_models(binary, tmp_path):
+    space = Workspace(binary, tmp_path)
+    space.init("--data", CORPUS, "--name=delphi3", settings=[*SMALL, nemotron_h()])
+    with space.swarm("--host-only"):
+        space.run("export", "model", "--dir=founder", "--format=gguf")
+    with llama(tmp_path / "model/model.gguf") as ask:
+        assert ask("tokenize", content="a")["tokens"] == [97]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="llama.cpp cuts these words at marks")
+def test_known_bug_llama_cpp_cuts_hindi_as_gpt_4o_does(binary, tmp_path):
+    text = "बच्चे आज स्कूल में किताब पढ़ रहे हैं।"
+    tokenizer = byte_level(next(one["splits"] for one in SPLITS if one["name"] == "gpt-4o"), False, text)
+    space = prepared(binary, tmp_path, tokenizer, nemotron_h())
+    with space.swarm("--host-only"):
+        space.run("export", "model", "--dir=founder", "--format=gguf")
+    with llama(tmp_path / "model/model.gguf") as ask:
+        if ask("tokenize", content=text)["tokens"] != tokenizer.encode(text).ids:
+            pytest.fail("the tokens differ")

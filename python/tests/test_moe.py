@@ -196,3 +196,10 @@ def test_the_input_need_not_have_the_gates_type(swarm, dtype):
     output = moe(x)
     output.sum().backward()
     assert (output.dtype, x.grad.dtype, moe.visits.learned) == (dtype, dtype, 8)
+
+
+def test_a_batch_that_no_routing_could_fit_is_refused_before_it_is_routed(swarm):
+    moe = RemoteMoE(swarm)
+    moe.gate.register_forward_hook(lambda *_: pytest.fail("it was routed"))
+    with pytest.raises(ValueError, match="split the batch"):
+        moe(torch.zeros(1, WIDTH).expand(1_000_000, -1))

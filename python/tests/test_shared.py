@@ -3,6 +3,7 @@
 import re
 import subprocess
 import sys
+import time
 
 import pytest
 import torch
@@ -118,3 +119,53 @@ def test_a_tied_parameter_that_is_listed_twice_learns():
         weights.sum().backward()
         shared.step(tokens=4096)
         eventually(lambda: shared.pull() or (weights < 0).all(), timeout_s=30)
+
+
+@pytest.fixture
+def two_trainers():
+    """Each with its own copy of 4,800 parameters, in a swarm of their own."""
+    with (
+        hivemesh.local_swarm(3, layers=1, grid=[2, 2], dense_params=4800) as local,
+        hivemesh.connect(local.invite) as one,
+        hivemesh.connect(local.invite) as other,
+    ):
+        copies = [(swarm, nn.Parameter(torch.zeros(100, 48))) for swarm in (one, other)]
+        yield [(swarm, weights, SharedParameters(swarm, [weights])) for swarm, weights in copies]
+
+
+def train_even_rows(swarm, weights, shared, steps):
+    def step():
+        (weights[::2] * torch.randn(50, 48)).sum().backward()
+        shared.step(tokens=4096)
+        return swarm.pull("trunk.0").version.step >= steps
+
+    eventually(step)
+
+
+def test_a_pull_does_not_make_a_stale_gradient_fresh(two_trainers):
+    (swarm, weights, shared), other = two_trainers
+    weights.sum().backward()
+    train_even_rows(*other, steps=40)
+    shared.pull()
+    shared.step(tokens=4096)
+    eventually(lambda: swarm.outcomes().get("stale") == 1, timeout_s=20)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="rounding spreads over neighbours")
+def test_known_bug_shared_parameters_without_a_gradient_stay(two_trainers):
+    train_even_rows(*two_trainers[0], steps=40)
+    _, weights, _ = two_trainers[0]
+    if weights[1::2].norm() > 0.03 * weights[::2].norm():
+        pytest.fail("unused rows moved")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a shard's ticket lasts five minutes")
+def test_known_bug_a_step_of_over_five_minutes_learns(two_trainers):
+    _, weights, shared = two_trainers[0]
+    weights.sum().backward()
+    time.sleep(310)
+    shared.step(tokens=4096)
+    time.sleep(5)
+    eventually(lambda: shared.pull() or True)
+    if not weights.any():
+        pytest.fail("no weight moved")

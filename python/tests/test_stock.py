@@ -7,12 +7,19 @@ import shutil
 import lm_eval
 import pytest
 import torch
-from commands import Workspace
+from commands import CORPUS, Workspace, nemotron_h
 from conftest import ROOT, eventually
 from huggingface_hub import ModelCard
 from lm_eval.tasks import TaskManager
 from peft import LoraConfig, get_peft_model
-from transformers import AutoModelForCausalLM, AutoTokenizer, Trainer, TrainingArguments, pipeline
+from transformers import (
+    AutoModelForCausalLM,
+    AutoTokenizer,
+    DataCollatorWithFlattening,
+    Trainer,
+    TrainingArguments,
+    pipeline,
+)
 
 from hivemesh.torch import load_export
 
@@ -211,3 +218,36 @@ def test_generate_has_top_p_and_stops_at_the_end_of_a_document(stock, tmp_path):
     (folder / "config.json").write_text(json.dumps(config | dict(eos_token_id=ord(end))))
     assert written(folder, "--temperature=0") == greedy[: greedy.index(end, 3)] + "\n"
     assert written(folder, "--temperature=0", "--ignore-eos") == greedy
+
+
+@pytest.mark.parametrize(
+    "settings", [[nemotron_h(), "expert_hidden=101"], [nemotron_h(8, ["M"])]], ids=["odd", "no attention"]
+)
+def test_transformers_runs_a_model_of_unusual_sizes(binary, tmp_path, settings):
+    space = Workspace(binary, tmp_path)
+    space.init("--data", CORPUS, settings=["layers=2", "grid=[2,2]", *settings])
+    with space.swarm("--host-only"):
+        model = load(tmp_path / "model")
+    ours = space.logits("model", TEXT)
+    torch.testing.assert_close(model(TOKENS).logits[0, -1], ours, atol=1e-4, rtol=0)
+    assert model.generate(TOKENS, max_new_tokens=2)[0, len(TEXT)] == ours.argmax()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DoRA divides by rows that are zero")
+def test_known_bug_dora_leaves_the_loss_as_it_is(stock):
+    model = load(stock.folder / "model")
+    before = model(TOKENS).logits
+    lora = LoraConfig(target_modules="all-linear", exclude_modules=["out_proj"], use_dora=True)
+    if not torch.allclose(get_peft_model(model, lora)(TOKENS).logits, before, atol=1e-3):
+        pytest.fail("an untrained adapter changed the logits")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the stock Mamba block ignores positions"
+)
+def test_known_bug_packed_examples_stay_apart_in_a_nemotron_h(stock):
+    model = load(stock.folder / "model")
+    batch = DataCollatorWithFlattening()([dict(input_ids=TOKENS[0].tolist())] * 2)
+    first, second = model(**batch, use_cache=False).logits.chunk(2, 1)
+    if not torch.allclose(first, second, atol=1e-3):
+        pytest.fail("the second example saw the first")

@@ -79,6 +79,9 @@ class RemoteMoE(nn.Module):
         if not isinstance(x, Tensor) or not x.is_floating_point():
             found = x.dtype if isinstance(x, Tensor) else type(x).__name__
             raise TypeError(f"the input must be a floating-point tensor, not {found}")
+        # Routing a huge batch would outlast the deadline, and some expert gets at least an even share.
+        share = min(self.swarm.run.top_k / len(self.columns), 1)
+        self.swarm._connection.check_call_size(int(share * x.numel()))
         rows = as_rows(to_numpy(x), self.width, "the input")
         scores = self.gate(x.reshape(-1, self.width).to(self.gate.weight.dtype))  # [N, G]
         batch = id(self), hash(rows.tobytes())

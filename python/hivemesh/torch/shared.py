@@ -72,14 +72,15 @@ class SharedParameters:
 
     def pull(self) -> None:
         """Loads the swarm's newest parameters without sending anything."""
-        if (offsets := self._dense.pull()) is not None:
+        has_gradient = any(one.grad is not None and one.grad.to_dense().any() for one in self._parameters)
+        if (offsets := self._dense.pull(has_gradient)) is not None:
             self._load(offsets)
 
     def _first_pull(self, timeout_s: float) -> Numbers:
         deadline = time.monotonic() + timeout_s
         while time.monotonic() < deadline:
             with contextlib.suppress(CallError):
-                if (offsets := self._dense.pull()) is not None:
+                if (offsets := self._dense.pull(False)) is not None:
                     return offsets
             time.sleep(POLL_S)
         raise Unavailable("some of the shared parameters have no running owner; try again in a minute")

@@ -32,6 +32,8 @@ pub(crate) struct DataFile {
     pub column: String,
     /// Its column was named with it, so it is not prose.
     pub must_be_table: bool,
+    /// Its ends of text are those of documents, as in an export's held-out text. Elsewhere they are strays.
+    pub marks_documents: bool,
     /// Prose is then given byte for byte, with no end after it.
     pub is_verbatim: bool,
 }
@@ -242,6 +244,7 @@ fn walk(path: &Path, column: &str, files: &mut Vec<DataFile>) -> Result<(), Data
             modified,
             column: column.into(),
             must_be_table: false,
+            marks_documents: false,
             is_verbatim: false,
         });
         return Ok(());

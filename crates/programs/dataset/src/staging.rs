@@ -41,7 +41,8 @@ impl Staging {
             path if path.is_dir() => fs::remove_dir_all(path),
             path => fs::remove_file(path),
         };
-        fs::read_dir(&self.dir)
+        remove_progress(&self.dir)
+            .and_then(|()| fs::read_dir(&self.dir))
             .and_then(|mut entries| entries.try_for_each(remove))
             .map_err(DatasetError::unwritable(&self.dir))
     }
@@ -95,7 +96,15 @@ pub fn has_news(staging: &Path, corpus: &Path) -> bool {
 
 pub fn discard(staging: &Path) {
     // Whatever stays is cleared away by the next attempt.
-    let _ = fs::remove_dir_all(staging);
+    let _ = remove_progress(staging).and_then(|()| fs::remove_dir_all(staging));
+}
+
+/// It must go before any of the pieces that it counts as stored.
+fn remove_progress(staging: &Path) -> io::Result<()> {
+    match fs::remove_file(staging.join(PROGRESS_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| sync_folder(staging)),
+    }
 }
 
 fn move_into(from: &Path, to: &Path) -> io::Result<()> {

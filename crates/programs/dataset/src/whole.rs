@@ -45,7 +45,8 @@ pub fn read_text(path: &Path, column: &str) -> Result<Vec<u8>, DatasetError> {
 
 /// The same for a corpus, in which every document has an end.
 pub(crate) fn read_documents(path: &Path, column: &str, bytes_max: usize) -> Result<Vec<u8>, DatasetError> {
-    join(path, files::list_held_out(path, column)?, bytes_max)
+    let files = files::list_held_out(path, column)?.into_iter();
+    join(path, files.map(|file| DataFile { marks_documents: true, ..file }).collect(), bytes_max)
 }
 
 fn verbatim(files: Vec<DataFile>) -> Vec<DataFile> {

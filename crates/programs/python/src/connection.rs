@@ -38,7 +38,7 @@ fn only<T>(mut results: Vec<Result<T, CallError>>) -> PyResult<T> {
 }
 
 /// The right to one backward call.
-#[pyclass(frozen, module = "hivemesh")]
+#[pyclass(frozen, weakref, module = "hivemesh")]
 pub struct Ticket(hivemesh_client::Ticket);
 
 #[pyclass(frozen, module = "hivemesh._native")]

@@ -47,7 +47,8 @@ impl DenseParameters {
     }
 
     /// All the values, or `None` while some shard has never answered. One that fails later keeps its last.
-    fn pull<'py>(&mut self, py: Python<'py>) -> PyResult<Option<Numbers<'py>>> {
+    /// A caller that `has_gradient` keeps the tickets of the values that gave it.
+    fn pull<'py>(&mut self, py: Python<'py>, has_gradient: bool) -> PyResult<Option<Numbers<'py>>> {
         let Connection { worker, client, backpressure, .. } = self.connection.get();
         let (client, parts) = (client.clone(), self.shards.iter().map(|shard| shard.part).collect());
         let send = move |parts| client.pull(parts).all();
@@ -57,7 +58,10 @@ impl DenseParameters {
                 && let Ok(values) = answer.output.dequantize_row(shard.range.len())
             {
                 self.values[shard.range.clone()].copy_from_slice(&values);
-                (shard.pulled, shard.ticket) = (true, Some(answer.ticket));
+                shard.pulled = true;
+                if !has_gradient {
+                    shard.ticket = Some(answer.ticket);
+                }
             }
         }
         Ok(self.shards.iter().all(|shard| shard.pulled).then(|| PyArray1::from_slice(py, &self.values)))

@@ -36,10 +36,18 @@ pub fn config_json(spec: &ModelSpec, float_type: FloatType, vocabulary: Vocabula
     config["format"] = json!(FORMAT);
     config["dtype"] = json!(if float_type == FloatType::F32 { "float32" } else { "bfloat16" });
     config["eos_token_id"] = json!(vocabulary.end_of_text);
+    if !has_cache(spec) {
+        config["use_cache"] = json!(false);
+    }
     if vocabulary.needs_tokenizer {
         config["needs_tokenizer"] = json!(true);
     }
     config
+}
+
+/// The stock class's cache needs an attention block.
+fn has_cache(spec: &ModelSpec) -> bool {
+    spec.architecture.is_hivemesh() || spec.pattern().contains('*')
 }
 
 fn own_json(spec: &ModelSpec) -> Value {
@@ -55,8 +63,8 @@ fn own_json(spec: &ModelSpec) -> Value {
 }
 
 /// Without this file `transformers` would sample by the gate's `top_k`.
-pub fn generation_config_json(end_of_text: Option<u32>) -> Value {
-    json!({ "use_cache": true, "eos_token_id": end_of_text, "pad_token_id": end_of_text })
+pub fn generation_config_json(spec: &ModelSpec, end_of_text: Option<u32>) -> Value {
+    json!({ "use_cache": has_cache(spec), "eos_token_id": end_of_text, "pad_token_id": end_of_text })
 }
 
 pub fn read_config(dir: &Path) -> Result<(ModelSpec, Vocabulary), FileError> {

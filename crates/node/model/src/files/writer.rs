@@ -261,7 +261,7 @@ impl ExportWriter {
             (INDEX, self.layout.index_json(hashes).to_string()),
             (
                 config::GENERATION_CONFIG,
-                config::generation_config_json(self.vocabulary.end_of_text).to_string(),
+                config::generation_config_json(&self.spec, self.vocabulary.end_of_text).to_string(),
             ),
             (CONFIG, format!("{:#}", config::config_json(&self.spec, self.float_type, self.vocabulary))),
         ];

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{Read, Seek};
 
 use super::{CHUNK_BYTES, Chunker, check_no_hole};
+use crate::END_OF_TEXT;
 use crate::cut::cut_before;
 use crate::error::Problem;
 
@@ -43,13 +44,13 @@ pub(super) fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker
             return Err(Problem::NotText);
         }
         check_no_hole(&text)?;
-        match chunker.data.is_verbatim {
+        match chunker.data.is_verbatim || chunker.data.marks_documents {
             true => chunker.chunk.text.extend(&text),
             false => chunker.append(&text),
         }
         chunker.rows += count_lines(&text);
         if is_last {
-            if bytes > 0 && !chunker.data.is_verbatim {
+            if bytes > 0 && !chunker.data.is_verbatim && chunker.chunk.text.last() != Some(&END_OF_TEXT) {
                 chunker.end_document();
             }
             return Ok(());

@@ -72,7 +72,8 @@ impl Gguf<'_> {
     fn general(&self) -> Metadata {
         let mut metadata = vec![
             ("architecture", ARCHITECTURE.into()),
-            ("name", self.name.into()),
+            // llama.cpp takes a `name` with "phi3" or the like in it for that model's.
+            ("basename", self.name.into()),
             ("file_type", type_numbers(self.float_type).1.into()),
             ("quantization_version", 2_usize.into()),
         ];

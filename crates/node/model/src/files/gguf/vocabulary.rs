@@ -203,6 +203,9 @@ fn sentencepiece(file: &Json, tokens: &mut [Token]) -> Result<Metadata, Why> {
             _ => return Err(unknown_step(step)),
         }
     }
+    if let Some(word) = tokens.iter().find(|token| has_prefix && token.kind == Kind::UserDefined) {
+        return Err(format!("after whose added word {:?} it would put a space", word.text).into());
+    }
     let merges = merges(file);
     let ranks = BTreeMap::from_iter(
         merges.iter().enumerate().rev().map(|(rank, &(left, right))| ([left, right].concat(), rank)),

@@ -20,6 +20,10 @@ pub fn to_json(spec: &ModelSpec) -> Value {
     config["chunk_size"] = json!(CHUNK_TOKENS);
     config["bos_token_id"] = Value::Null;
     config["pad_token_id"] = Value::Null;
+    // PyTorch's grouped product needs rows of a multiple of 16 bytes.
+    if [spec.expert_width, spec.expert_hidden].iter().any(|size| !size.is_multiple_of(8)) {
+        config["experts_implementation"] = json!("eager");
+    }
     config
 }
 

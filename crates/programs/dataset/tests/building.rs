@@ -1,0 +1,140 @@
+//! What a corpus holds once it is built.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+
+use common::{folder_of, read};
+use hivemesh_dataset::{BuildJob, Input, Tokenizer, build, discard};
+use serde_json::json;
+
+/// Builds `book.txt` without `held.txt`, and gives the number of tokens that are left.
+fn tokens_of(folder: &Path) -> u64 {
+    let job = BuildJob {
+        inputs: &[Input { path: folder.join("book.txt"), weight: None }],
+        column: "text",
+        tokenizer: &Tokenizer::Bytes,
+        context: 64,
+        held_out: Some(&folder.join("held.txt")),
+        base: None,
+        base_held_out: &[],
+        earlier_contributors: &[],
+        replicated_bytes: None,
+        staging: &folder.join("staging"),
+    };
+    build(&job, &|_| {}).unwrap().manifest.tokens()
+}
+
+fn left_out(book: &str, held_out: &str) -> u64 {
+    let [all, left] = [&"?".repeat(5000), held_out].map(|held_out| {
+        tokens_of(folder_of(&[("book.txt", book.as_bytes()), ("held.txt", held_out.as_bytes())]).path())
+    });
+    all - left
+}
+
+/// Each has 32 bytes, and no two have anything in common.
+fn lines(count: u32) -> Vec<String> {
+    (1..=count)
+        .map(|line| format!("{:032x}", 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835_u128.wrapping_pow(line)))
+        .collect()
+}
+
+/// As Llama 2's, it puts a space before each text.
+fn sentencepiece() -> Tokenizer {
+    let file = json!({
+        "version": "1.0",
+        "added_tokens": [{
+            "id": 0, "content": "</s>", "special": true,
+            "single_word": false, "lstrip": false, "rstrip": false, "normalized": false,
+        }],
+        "normalizer": { "type": "Sequence", "normalizers": [
+            { "type": "Prepend", "prepend": "▁" },
+            { "type": "Replace", "pattern": { "String": " " }, "content": "▁" },
+        ] },
+        "model": {
+            "type": "BPE",
+            "vocab": { "</s>": 0, "▁": 1, "a": 2, "<": 3, "/": 4, "s": 5, ">": 6 },
+            "merges": [],
+        },
+    });
+    Tokenizer::from_json(file.to_string().into()).unwrap()
+}
+
+#[test]
+fn a_builds_record_goes_before_any_of_its_pieces() {
+    let folder = folder_of(&[("staging/.progress", b"")]);
+    let staging = folder.path().join("staging");
+    // Some are older than the record and some newer, since folders list their files in either order.
+    let pieces = Vec::from_iter((0..4000).map(|piece| staging.join(piece.to_string())));
+    for half in pieces.chunks(2000) {
+        fs::remove_file(staging.join(".progress"))
+            .and_then(|()| fs::write(staging.join(".progress"), ""))
+            .unwrap();
+        half.iter().for_each(|piece| fs::write(piece, "").unwrap());
+    }
+    std::thread::scope(|scope| {
+        let discarding = scope.spawn(|| discard(&staging));
+        for piece in pieces.iter().cycle().take_while(|_| !discarding.is_finished()) {
+            assert!(
+                piece.exists() || !staging.join(".progress").exists(),
+                "a kill now would leave a false record"
+            );
+        }
+    });
+    assert!(!staging.exists());
+}
+
+#[test]
+#[should_panic(expected = "held-out text is trained on")]
+fn known_bug_a_held_out_passage_across_a_chunks_edge_is_left_out() {
+    let (book, edge) = (lines(16_000).join(" "), 256 << 10);
+    let held_out = format!("{0}{1}{0}", "?".repeat(2000), &book[edge - 75..edge + 25]);
+    assert!(left_out(&book, &held_out) >= 100, "held-out text is trained on");
+}
+
+#[test]
+#[should_panic(expected = "held-out text is trained on")]
+fn known_bug_held_out_text_with_other_line_endings_is_left_out() {
+    let lines = lines(3000);
+    assert!(
+        left_out(&lines.join("\n"), &lines[1000..1200].join("\r\n")) >= 200 * 32,
+        "held-out text is trained on"
+    );
+}
+
+#[test]
+fn an_exports_held_out_text_keeps_its_documents() {
+    let lines = lines(3000);
+    let book = String::from_iter(lines.iter().map(|line| json!({ "text": line }).to_string() + "\n"));
+    assert_eq!(left_out(&book, &(lines[1000..1200].join("\x03") + "\x03")), 200 * 33);
+}
+
+#[test]
+#[should_panic(expected = "a tag ended the document")]
+fn known_bug_an_html_tag_is_not_the_end_of_text() {
+    let tokens = sentencepiece().encode(b"<s>a</s> a\x03").unwrap();
+    assert!(tokens.iter().filter(|&&token| token == 0).count() == 1, "a tag ended the document");
+}
+
+#[test]
+#[should_panic(expected = "it has extra tokens")]
+fn known_bug_a_long_text_gets_no_extra_tokens() {
+    let tokens = sentencepiece().encode(vec!["a"; 40_000].join(" ").as_bytes()).unwrap();
+    assert!(tokens.len() == 80_000, "it has extra tokens");
+}
+
+#[test]
+#[should_panic(expected = "the UTF-8 is lost")]
+fn known_bug_utf8_that_was_appended_to_utf16_is_read_or_refused() {
+    let wide = Vec::from_iter("\u{feff}The owl.\n".encode_utf16().flat_map(u16::to_le_bytes));
+    let text = read("a.txt", &[&wide[..], &b"The hen!!\n".repeat(100)].concat());
+    assert!(!text.is_ok_and(|text| !text.contains("hen")), "the UTF-8 is lost");
+}
+
+#[test]
+#[should_panic(expected = "there is no column")]
+fn known_bug_a_title_as_wide_as_its_table_is_skipped() {
+    assert_eq!(read("a.csv", b"Exported on,2027-01-09\n\nid,text\n1,owl\n").unwrap(), "owl¶");
+}
