@@ -163,7 +163,7 @@ class Swarm:
         asked, array = time.monotonic(), np.asarray(gradient)
         checked = self._as_call(array, "the gradient")
         if (shape := self._shapes.get(ticket, array.shape)) != array.shape:
-            raise ValueError(f"the gradient must have the output's shape {shape}, not {array.shape}")
+            raise ValueError(f"the gradient must have the shape {shape}, as the output had")
         return self._connection.backward(ticket, checked, time.monotonic() - asked).reshape(array.shape)
 
     def _as_call(self, array: NDArray[Any], what: str) -> Numbers:

@@ -13,6 +13,8 @@ from torch import nn
 import hivemesh
 from hivemesh.torch import SharedParameters
 
+SHARDS_OF_TWO_TRAINERS = 5
+
 
 def trainer(swarm):
     torch.manual_seed(swarm.run.seed)
@@ -148,7 +150,7 @@ def test_a_pull_does_not_make_a_stale_gradient_fresh(two_trainers):
     train_even_rows(*other, steps=40)
     shared.pull()
     shared.step(tokens=4096)
-    eventually(lambda: swarm.outcomes().get("stale") == 1, timeout_s=20)
+    eventually(lambda: swarm.outcomes().get("stale") == SHARDS_OF_TWO_TRAINERS, timeout_s=20)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="rounding spreads over neighbours")

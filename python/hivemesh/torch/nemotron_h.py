@@ -15,7 +15,7 @@ from .exported import Gate, LanguageModel, matrix, project, rms_norm
 
 def state_of(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
     """From either form that `transformers` knows: with a block's experts stacked, or a tensor for each."""
-    state = {}
+    state: dict[str, Tensor] = {}
     for name, tensor in tensors.items():
         key = re.sub(r"^model\.", "backbone.", name)
         experts, _, weight = key.rpartition(".")

@@ -15,7 +15,7 @@ use crate::home::Home;
 use crate::page::{Invites, TOKEN_HEADER};
 
 /// Recovering a council is the slowest request.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// The contents of `control.json`.
 #[derive(Clone, Serialize, Deserialize)]
