@@ -403,3 +403,156 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [The judge of joins and experts that wait for room](bug-joins-to-waiting-experts.md): it called such a join late, though the expert had no owner.
 - [Two tests of the commands could choose the same port](bug-ports-of-tests.md)
 - [A full disk cost a run its report](bug-lost-report.md): the lab wrote the model first.
+
+### Of 1.0.0-rc.3
+
+- [After a census, `leave` let go of the last copy of a passed-over save](bug-a-census-forgot-abandoned-saves.md)
+- [A holder deleted a confirmed save that it took for an unfinished attempt](bug-a-confirmed-save-taken-for-an-attempt.md)
+- [A holder deleted the copies on a disk that had been away](bug-a-disk-that-was-away.md)
+- [A folder joined another run, which deleted its saves](bug-a-folder-joined-another-run.md)
+- [Parts stayed unrun for which only the leader had room](bug-a-leader-with-room.md)
+- [A leaver that heard late reported a loss that never happened](bug-a-leaver-that-heard-late.md)
+- [`leave` lost steps if nobody had room for its parts](bug-a-leaver-without-heirs.md)
+- [A snapshot took the next save's room](bug-a-snapshot-took-the-next-saves-room.md)
+- [A holder never reported a rotten copy that it had been sent twice](bug-a-tombstone-hid-a-loss.md)
+- [`give-up --all` lost an earlier release's snapshot](bug-an-earlier-releases-snapshot-given-up.md)
+- [`export --from-folders` gave a save that was never confirmed](bug-an-export-of-an-unconfirmed-save.md)
+- [An old `order give-up` passed over a save in a later absence](bug-an-old-give-up.md)
+- [After 17 blackouts, old ancestors were called abandoned](bug-ancestors-called-abandoned.md)
+- [Attempts that were never saved filled a disk for good](bug-attempts-filled-a-disk.md)
+- [No order could be given beside a banned node](bug-banned-local-node.md)
+- [The best snapshot was deleted when the scores behind it stopped counting](bug-best-snapshot-forgotten.md)
+- [Ctrl-S lifted the monthly cap](bug-blocked-terminal.md)
+- [Calls were late on nodes that fell to a fiftieth of their processor](bug-calls-that-had-not-begun.md)
+- [`RemoteMoE` gave wrong gradients under `torch.utils.checkpoint`](bug-checkpointed-moe.md)
+- [Routing biases beyond the bound were clamped](bug-clamped-biases.md)
+- [Members kept the count of tokens that a rollback had undone](bug-count-across-a-rollback.md)
+- [A full disk made a node forget its month's traffic](bug-count-lost-on-a-full-disk.md)
+- [The count of tokens was too low, or missing](bug-counts-too-low.md)
+- [An export just after a blackout credited nobody](bug-credit-after-a-blackout.md)
+- [An export from folders left the last members out of the credit](bug-credit-from-old-folders.md)
+- [The curve kept points that a rollback had undone, and lost those that one had restored](bug-curve-across-rollbacks.md)
+- [Finishing a replacement that was cut off undid later orders](bug-cut-off-replacement.md)
+- [Shards whose writer was cut off were accepted](bug-cut-off-shards.md)
+- [Councils drifted into lists that could save but not restart](bug-dead-witnesses.md)
+- [A decimal comma multiplied a limit by ten](bug-decimal-comma.md)
+- [`order discard` just after `order give-up` did nothing](bug-discard-just-after-give-up.md)
+- [Text that a new key dropped was trained on again](bug-dropped-text-returns.md)
+- [Dropping text could leave nothing to train on](bug-empty-mix.md)
+- [The end of a large source was trained on four times as often](bug-end-of-a-source.md)
+- [The added end of text took a word's id](bug-end-of-text-in-a-gap.md)
+- [A resting node exited if it couldn't have its address when it woke](bug-exit-on-waking.md)
+- [An export of a run without text deleted `held-out.txt`](bug-export-deletes-held-out-text.md)
+- [An unquoted comma cut every text short](bug-extra-empty-cell.md)
+- [A member was told that it was banned, and a banned one that the run had stopped](bug-falsely-banned.md)
+- [The first comers stayed the witnesses](bug-first-comers-as-witnesses.md)
+- [The first trainer to reach a shard was believed about its tokens](bug-first-to-reach-a-shard.md)
+- [A forked child deleted its parent's `local_swarm`](bug-forked-local-swarm.md)
+- [One frozen parameter gave a trainer the wrong `SharedParameters`](bug-frozen-shared-parameter.md)
+- [Output to a full disk was taken for a closed pipe](bug-full-disk-as-closed-pipe.md)
+- [A GGUF put a space after each added word](bug-gguf-added-words.md)
+- [The GGUF of a run named `delphi3` didn't load](bug-gguf-named-like-phi.md)
+- [No GGUF export worked without symbolic links](bug-gguf-without-links.md)
+- [An order on the small side outranked a council that still saved](bug-given-up-while-working.md)
+- [`backward` took a gradient of the wrong shape](bug-gradient-of-another-shape.md)
+- [Restored parts learned from ruined ones](bug-gradients-across-a-rollback.md)
+- [An export's held-out text lost its documents when it was used again](bug-held-out-text-used-again.md)
+- [With two trainers, hosts got no credit](bug-hosts-without-credit.md)
+- [A run from a model of bytes lost its end of text](bug-import-loses-end-of-text.md)
+- [A linked key was replaced by a copy, and one with a byte order mark was called damaged](bug-keys-as-people-keep-them.md)
+- [A huge batch was refused only after the deadline](bug-large-batch-refused-late.md)
+- [The census of a large council never ended](bug-large-census.md)
+- [A reply of over 2 MiB was refused for ever](bug-large-replies.md)
+- [The last `SharedParameters` hardly learned](bug-last-shared-parameters.md)
+- [A leader with a hung or slow disk was never replaced](bug-leaders-slow-disk.md)
+- [`leave` waited for the next process, and missed a crash](bug-leave-and-the-next-process.md)
+- [A saved dataset was read with its old and cached shards](bug-leftover-shards.md)
+- [A node that went to rest answered nothing while a mirror was silent](bug-life-waits-for-its-jobs.md)
+- [A removal left the entry for starting at login](bug-login-entry-spelling.md)
+- [A lower disk limit deleted the last copies of text](bug-lowered-limit-loses-text.md)
+- [Downloads from a mirror never gave way to a game](bug-mirror-ignores-games.md)
+- [A mirror's redirect reached the volunteer's router](bug-mirror-redirects-home.md)
+- [A mirror that answered with a web page counted as working](bug-mirror-with-a-web-page.md)
+- [A member that missed `replace-key` couldn't return](bug-missed-replacement.md)
+- [`transformers` loaded a mix of two exports](bug-mixed-exports.md)
+- [`RemoteMoE` refused other float types than its gate's](bug-moe-float-types.md)
+- [A host that lost half of its rows was given more experts](bug-more-experts-for-a-late-host.md)
+- [A node whose folder had moved saved elsewhere, and said that it had handed over](bug-moved-folder.md)
+- [A table named `.txt` was trained on as prose, though its column was named](bug-named-column.md)
+- [A nearly spent cap stopped an owner dead, though a handover would fit](bug-nearly-spent-cap.md)
+- [A member that joined or restarted trained a finished run](bug-newcomer-trained-a-finished-run.md)
+- [`transformers` couldn't run a `nemotron_h` without attention](bug-no-attention-block.md)
+- [No order went back to a save that had turned up](bug-no-way-back-to-a-save.md)
+- [`generate` ignored `is_causal`](bug-not-causal.md)
+- [`transformers` couldn't run experts with 100 hidden units](bug-odd-expert-sizes.md)
+- [An ordered restart skipped the rules of an automatic one](bug-ordered-restarts.md)
+- [Commands through members that had been off undid confirmed orders](bug-orders-through-stale-members.md)
+- [Text that was safe was forgotten, and then lost](bug-orphaned-text.md)
+- [Another user of the computer could stop a node, or read from it](bug-other-local-users.md)
+- [A user's other weights in an export's folder were deleted, or loaded](bug-other-weights-in-an-export.md)
+- [`forward` raised `Moved` with no new owner](bug-overtaken-answer.md)
+- [A rollback that was overtaken said that the swarm went on from its snapshot](bug-overtaken-rollback.md)
+- [Nodes on the organiser's computer made it safe to leave](bug-own-computer-counted.md)
+- [A packed example that began with padding saw the one before it](bug-packing-across-padding.md)
+- [A founder whose port was taken once moved for good](bug-port-lost-for-good.md)
+- [`SharedParameters.pull` made a stale gradient fresh](bug-pull-freshens-a-gradient.md)
+- [Trainers in Python trained a paused run](bug-python-trained-a-paused-run.md)
+- [A lone founder's question stopped a job in the background](bug-question-stops-a-job.md)
+- [Text from a folder that `replace-key` made never went out](bug-recovered-folder.md)
+- [A refused node in the background ignored SIGTERM](bug-refused-node-ignores-sigterm.md)
+- [A removal that was called off came back](bug-removal-came-back.md)
+- [A resting node removed its files on an old confirmation](bug-removal-on-an-old-word.md)
+- [A folder without its settings was removed unasked](bug-removal-without-settings.md)
+- [A resent gradient that had been applied was called stale](bug-resent-gradient-called-stale.md)
+- [A witness that had just restarted was told that it had handed over](bug-restarted-witness-leaves.md)
+- [A resting node was sent gigabytes a month, and counted none](bug-resting-node-is-dialled.md)
+- [`snapshots` made a restored folder unusable](bug-restored-folder-too-old.md)
+- [`init` resumed without its pieces](bug-resumed-without-pieces.md)
+- [A rollback could keep text that was added later](bug-rollback-keeps-later-mix.md)
+- [The router was looked for only once](bug-router-sought-once.md)
+- [`rows_learned` counted rows that experts discard](bug-rows-learned-counted-discarded-rows.md)
+- [After a rollback, the ruined snapshot was marked as the best](bug-ruined-snapshot-marked-best.md)
+- [It was safe to leave with no text on the mirror](bug-safe-with-an-empty-mirror.md)
+- [A save was recorded on the receipts of holders that had been wiped](bug-saves-on-old-receipts.md)
+- [One wrong clock falsified the curve, or hid a divergence](bug-scores-and-wrong-clocks.md)
+- [A member that had just started scored a model that was half rolled back](bug-scores-during-a-rollback.md)
+- [A second derivative through `RemoteMoE` was wrong](bug-second-derivative.md)
+- [After a second header, the wrong column was trained on](bug-second-header.md)
+- [A second look at a failed batch raised `Closed`](bug-second-look-at-a-batch.md)
+- [Settings were reported as applied on a full disk, and then forgotten](bug-settings-lost-on-a-full-disk.md)
+- [Large `SharedParameters` never started](bug-shared-parameters-never-start.md)
+- [A run with room for few of its experts was never scored](bug-short-run-never-scored.md)
+- [Mirrors that never answered cost a run its text, tokenizer and scores](bug-silent-mirrors.md)
+- [Lost pieces couldn't be put back in a run of 16 sources](bug-sixteen-sources.md)
+- [A complete snapshot mixed the two sides of a rollback](bug-snapshot-across-a-rollback.md)
+- [A source's name reached terminals with its escape codes](bug-source-name-escapes.md)
+- [Spark's unfinished tasks were read](bug-spark-leftovers.md)
+- [The page went on showing what was no longer so](bug-stale-page.md)
+- [`status` hung with the node's disk](bug-status-and-a-hung-disk.md)
+- [Two stray quotes swallowed the rows between them](bug-stray-quotes.md)
+- [TensorBoard kept what a rollback had undone](bug-tensorboard-kept-undone-points.md)
+- [Test splits were trained on in three layouts](bug-test-splits-trained-on.md)
+- [The lab's cap stopped a host's arithmetic for minutes](bug-the-labs-cap.md)
+- [A census ignored the leader's own spare](bug-the-leaders-own-spare.md)
+- [A shared parameter that was listed twice never learned](bug-tied-shared-parameter.md)
+- [A tokenizer with a byte order mark was refused](bug-tokenizer-with-a-mark.md)
+- [`Trainer` resumed without its checkpoint's weights](bug-trainer-resume.md)
+- [`export` destroyed a model that was fine-tuned in place](bug-tuned-in-place.md)
+- [A backup of one node made `export --from-folders` sure of an old save](bug-two-backups-of-one-node.md)
+- [Two `init` or two `add-data` at once destroyed each other's work](bug-two-commands-in-one-folder.md)
+- [One key on two computers let both sides of a partition save](bug-two-lives-of-one-key.md)
+- [`generate` and `transformers` read different models from one folder](bug-two-models-in-a-folder.md)
+- [Two owners of one expert both took gradients](bug-two-owners-took-gradients.md)
+- [A member who was unbanned could invite others](bug-unbanned-member-invites.md)
+- [A wrong clock began a new month if too few members answered](bug-unconfirmed-month.md)
+- [A ban that was undone erased the member's credit](bug-undone-ban-credit.md)
+- [A download that ended in zeros was accepted](bug-unfinished-downloads.md)
+- [A copy that could not be read was written off](bug-unreadable-copies-written-off.md)
+- [A node exited if it couldn't read a council's file at its start](bug-unreadable-council-files.md)
+- [One key in two places went unreported if both had just started](bug-unreported-duplicate.md)
+- [Large calls, logits and held-out text passed the memory limit](bug-unreserved-memory.md)
+- [A node with a full disk exited at its first start after an upgrade](bug-upgrade-on-a-full-disk.md)
+- [`join --via` dropped a personal invite that had not been used yet](bug-via-drops-a-pending-invite.md)
+- [`status` advised `give-up` for a part that had spares](bug-waiting-despite-spares.md)
+- [Checks had been weakened, and `scripts/mutate` didn't run](bug-weakened-checks.md)
+- [Every place where custody deletes a file or writes off a copy](where-copies-go.md)
