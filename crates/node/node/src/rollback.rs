@@ -219,3 +219,15 @@ impl Guest {
         }
     }
 }
+
+#[test]
+fn a_rollback_has_parts_behind_until_the_last_has_gone_back() {
+    let behind = |rolled_back: [(u64, u32); 2]| {
+        let list =
+            SnapshotList { now_s: 0, since_s: 0, snapshots: Vec::new(), rolled_back: rolled_back.into() };
+        parts_behind(&list, 7, 10)
+    };
+    // A part that has gone back and is yet to be saved is under no number.
+    let lists = [[(0, 9), (7, 1)], [(6, 1), (7, 9)], [(0, 0), (7, 9)], [(0, 0), (7, 10)]];
+    assert_eq!(lists.map(behind), [9, 1, 1, 0]);
+}

@@ -86,6 +86,11 @@ fn known_bug_an_invite_from_before_the_founding_leads_to_one_swarm_only() {
         swarm.members[0].machine.disk().wipe();
         swarm.members[0].restart().await;
         let (_, second) = swarm.guest().await;
+        if first.net.founding() != second.net.founding() {
+            let dial =
+                first.net.dial(swarm.members[0].machine.address(), first.net.world().now() + seconds(10));
+            assert_eq!(dial.await, Err(DialError::OtherFounding));
+        }
         assert!(first.net.founding() == second.net.founding(), "one invite leads to two swarms");
     });
 }

@@ -89,7 +89,9 @@ fn the_last_snapshot_of_a_run_that_ends_at_its_best_is_the_best() {
         let swarm = Swarm::of_run(&bed, 7, with_length, TrainConfig { step_tokens_max: Some(128) }).await;
         swarm.members[1..4].iter().for_each(|member| member.node.set_training(true));
         let (last, (machine, guest)) = (swarm.last_snapshot().await, swarm.guest().await);
-        assert!(machine.run(guest.best_until_s()).await.unwrap() >= Some(last.0));
+        let list = machine.run(guest.archive.snapshots()).await.unwrap().unwrap();
+        let bests = machine.run(guest.best_snapshots(&list)).await.unwrap();
+        assert!(bests.iter().all(|&best| best >= Some(last)), "{bests:?}");
     });
 }
 
