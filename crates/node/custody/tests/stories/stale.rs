@@ -195,52 +195,59 @@ fn known_bug_seven_old_disks_of_nine_undo_no_save_however_late_the_other_two_are
 
 /// Seven of nine go back, which is more than we assume. If the other two return while vetoes are awaited, every save that they
 /// hold is kept. If they return later, their logs have entries that the council has forgotten, so they must begin again.
+fn return_with_the_forgotten_entries(is_only_paused: bool, are_in_time: bool, wants_their_saves: bool) {
+    run(206, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        let voters = swarm.voters();
+        let (disks, on_old_disks) = (copy_disks(&swarm, &voters[2..]), last_saves(&swarm));
+        swarm.save_all(40).await;
+        swarm.wait(30).await;
+        // The first is the leader, which never notices that it was deposed.
+        for &node in &voters[..2] {
+            if is_only_paused { swarm.machine(node).pause(true) } else { swarm.kill(&[node]) }
+        }
+        // Only a part that those two hold has a later save left.
+        let older: Vec<_> = (swarm.parts().map(|part| {
+            swarm.saved(part).filter(|_| swarm.holders(part).iter().any(|node| voters[..2].contains(node)))
+        }))
+        .collect();
+        swarm.kill(&voters[2..]);
+        forget_all_since(&swarm, if wants_their_saves { &older } else { &on_old_disks });
+        go_back(&mut swarm, &disks).await;
+        if are_in_time {
+            swarm.wait(55).await;
+        } else {
+            swarm.wait(60).await;
+            swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
+            swarm.wait(20).await;
+        }
+        for &node in &voters[..2] {
+            if is_only_paused { swarm.machine(node).resume() } else { swarm.restart(node).await }
+        }
+        let votes = |swarm: &Swarm, node: usize| {
+            swarm.life(node).custody.status().replicas.iter().any(|replica| replica.votes)
+        };
+        swarm.settle(90).await;
+        assert!(voters.iter().all(|&voter| votes(&swarm, voter)));
+        swarm.kill(
+            &swarm.voters().into_iter().filter(|node| !voters[..2].contains(node)).collect::<Vec<_>>()[..2],
+        );
+        swarm.save_all(60).await;
+    });
+}
+
 #[test]
 fn voters_that_return_with_the_forgotten_entries_catch_up_and_vote() {
     for (is_only_paused, are_in_time) in [(false, true), (true, true), (false, false), (true, false)] {
-        run(206, async |bed| {
-            let mut swarm = Swarm::training(bed, 9, 18).await;
-            let voters = swarm.voters();
-            let (disks, on_old_disks) = (copy_disks(&swarm, &voters[2..]), last_saves(&swarm));
-            swarm.save_all(40).await;
-            swarm.wait(30).await;
-            // The first is the leader, which never notices that it was deposed.
-            for &node in &voters[..2] {
-                if is_only_paused { swarm.machine(node).pause(true) } else { swarm.kill(&[node]) }
-            }
-            // Only a part that those two hold has a later save left.
-            let older: Vec<_> = (swarm.parts().map(|part| {
-                swarm
-                    .saved(part)
-                    .filter(|_| swarm.holders(part).iter().any(|node| voters[..2].contains(node)))
-            }))
-            .collect();
-            swarm.kill(&voters[2..]);
-            forget_all_since(&swarm, if are_in_time { &older } else { &on_old_disks });
-            // Those who come later bring saves that the council has gone on without.
-            swarm.histories.lock().values_mut().for_each(|history| history.is_split = !are_in_time);
-            go_back(&mut swarm, &disks).await;
-            if are_in_time {
-                swarm.wait(55).await;
-            } else {
-                swarm.wait(60).await;
-                swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
-                swarm.wait(20).await;
-            }
-            for &node in &voters[..2] {
-                if is_only_paused { swarm.machine(node).resume() } else { swarm.restart(node).await }
-            }
-            let votes = |swarm: &Swarm, node: usize| {
-                swarm.life(node).custody.status().replicas.iter().any(|replica| replica.votes)
-            };
-            swarm.settle(90).await;
-            assert!(voters.iter().all(|&voter| votes(&swarm, voter)));
-            swarm.kill(
-                &swarm.voters().into_iter().filter(|node| !voters[..2].contains(node)).collect::<Vec<_>>()
-                    [..2],
-            );
-            swarm.save_all(60).await;
-        });
+        return_with_the_forgotten_entries(is_only_paused, are_in_time, are_in_time);
+    }
+}
+
+#[test]
+#[should_panic(expected = "began from")]
+fn known_bug_voters_that_return_with_the_forgotten_entries_after_an_election_lose_no_save() {
+    for is_only_paused in [false, true] {
+        return_with_the_forgotten_entries(is_only_paused, false, true);
     }
 }
 
