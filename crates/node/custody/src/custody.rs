@@ -356,9 +356,15 @@ impl Custody {
             status.lost.extend(known_lost);
             // The leader lists only a few of this node's abandoned copies, and the holder knows them all.
             let me = context.id();
-            status.abandoned.extend(abandoned.into_iter().filter(|copy| copy.holder != me));
-            let own = holder.abandoned(council).into_iter();
-            status.abandoned.extend(own.map(|(part, version)| AbandonedCopy { part, version, holder: me }));
+            let others = abandoned
+                .iter()
+                .filter(|copy| copy.holder != me)
+                .map(|copy| (copy.part, copy.version, copy.holder));
+            let own = holder.abandoned(council).into_iter().map(|(part, version)| (part, version, me));
+            status.abandoned.extend(others.chain(own).map(|(part, version, keeper)| {
+                let may_be_ancestor = holder.may_be_ancestor(council, part, version);
+                AbandonedCopy { part, version, holder: keeper, may_be_ancestor }
+            }));
             if short > 0 {
                 troubles.push(format!(
                     "for over a minute, the last saves of {short} of council {council}'s parts have been on fewer than three \

@@ -104,4 +104,7 @@ pub struct AbandonedCopy {
     pub part: PartId,
     pub version: Version,
     pub holder: PeerId,
+    /// It is of an earlier generation, and for all that this node knows the part descends from it. Each node judges that itself.
+    #[serde(skip)]
+    pub may_be_ancestor: bool,
 }

@@ -19,6 +19,8 @@ pub struct Abandoned {
     pub part: String,
     pub version: String,
     pub holder: String,
+    #[serde(default)]
+    pub may_be_ancestor: bool,
 }
 
 /// The parts that went on without a save. A council names only the first few.
@@ -77,6 +79,7 @@ impl Abandoned {
             part: spec.part_name(copy.part),
             version: copy.version.to_string(),
             holder: copy.holder.to_string(),
+            may_be_ancestor: copy.may_be_ancestor,
         };
         copies.iter().filter(|copy| copy.part.0 < spec.parts()).map(name).collect()
     }
@@ -84,12 +87,20 @@ impl Abandoned {
     /// One sentence for each part.
     pub fn in_words(copies: &[Self]) -> Vec<String> {
         let by_save =
-            grouped(copies.iter().map(|copy| ((&copy.part, &copy.version), format!("{:.8}", copy.holder))));
-        let sentence = |((part, version), holders): (_, Vec<String>)| {
+            grouped(copies.iter().map(|copy| {
+                ((&copy.part, &copy.version, copy.may_be_ancestor), format!("{:.8}", copy.holder))
+            }));
+        let sentence = |((part, version, may_be_ancestor), holders): (_, Vec<String>)| {
+            let holders = holders.join(", ");
+            if may_be_ancestor {
+                return format!(
+                    "version {version} of {part} is from before its council was founded anew, and this node can't tell whether \
+                     the part descends from it; it is kept by {holders} until the organiser discards it"
+                );
+            }
             format!(
-                "{part} may have gone on without its version {version}, which has turned up and is kept by {}; the organiser's \
-                 `hivemesh order reclaim {part}` goes back to it",
-                holders.join(", ")
+                "{part} may have gone on without its version {version}, which has turned up and is kept by {holders}; the organiser's \
+                 `hivemesh order reclaim {part}` goes back to it"
             )
         };
         by_save.into_iter().map(sentence).collect()
@@ -100,4 +111,19 @@ fn grouped<K: Ord>(items: impl Iterator<Item = (K, String)>) -> BTreeMap<K, Vec<
     let mut groups = BTreeMap::<K, Vec<String>>::new();
     items.for_each(|(key, item)| groups.entry(key).or_default().push(item));
     groups
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_is_advised_to_go_back_to_what_may_be_an_ancestor() {
+        let [unknown, passed_over] = [true, false].map(|may_be_ancestor| {
+            let [part, version, holder] = ["0.0.1", "0.1.2", "ab"].map(String::from);
+            Abandoned::in_words(&[Abandoned { part, version, holder, may_be_ancestor }]).concat()
+        });
+        assert!(unknown.contains("can't tell whether") && !unknown.contains("reclaim"), "{unknown}");
+        assert!(passed_over.contains("`hivemesh order reclaim 0.0.1`"), "{passed_over}");
+    }
 }

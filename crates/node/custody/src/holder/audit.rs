@@ -1,7 +1,7 @@
 //! An audit compares this node's disk with what a council believes that it holds. It reports the copies that are lost,
 //! and drops those that are obsolete.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -15,6 +15,7 @@ use super::CopyHolder;
 use crate::checkpoint::Digest;
 use crate::checkpoint_store::{ObsoleteCopy, StoreMark};
 use crate::limits::{AUDIT_EVERY, LEADER_MISSED};
+use crate::lineage::Lineage;
 use crate::state_machine::Command;
 use crate::wire::{AskSaveStatus, Audit, SaveStatus};
 use crate::witness::Ballot;
@@ -26,6 +27,8 @@ pub struct AuditState {
     last: Option<(Instant, u64)>,
     /// The copies here of versions that their parts went on without, as of the last audit.
     abandoned: Vec<(PartId, Version)>,
+    /// Those that the last audit was told, for `status`.
+    lineages: BTreeMap<PartId, Lineage>,
     /// The saves of earlier generations that this node has reported as lost, until they are discarded.
     passed_over: BTreeSet<(PartId, Version)>,
     /// As of the last audit, for [`Audit::spares`] and [`Audit::unreadable`].
@@ -71,6 +74,16 @@ impl CopyHolder {
 
     pub fn abandoned(&self, council: u16) -> Vec<(PartId, Version)> {
         self.audit_state(council).abandoned.clone()
+    }
+
+    /// Whether a copy that is listed as abandoned may be a plain ancestor, which a census has left out of the lineage.
+    pub fn may_be_ancestor(&self, council: u16, part: PartId, version: Version) -> bool {
+        version.generation < self.context.directory.generation(council)
+            && !self
+                .audit_state(council)
+                .lineages
+                .get(&part)
+                .is_some_and(|known| known.has_abandoned(version))
     }
 
     /// The parts of which this node knows a save that the council's present generation went on without.
@@ -172,6 +185,7 @@ impl CopyHolder {
                     == (&audit.abandoned, &state.unlisted, &audit.unreadable);
             state.told = rank.filter(|_| !(audit.spares.is_empty() && audit.unreadable.is_empty()));
             (state.abandoned, state.unlisted, state.unreadable) = (abandoned, unlisted, unreadable);
+            state.lineages = statuses.into_iter().map(|status| (status.part, status.lineage)).collect();
             if has_reported_all {
                 return Some(());
             }

@@ -425,7 +425,12 @@ impl Scheduler {
 
     fn notices(&self, council_state: &CouncilState) -> Notices {
         let abandoned = self.members.all.iter().flat_map(|(&holder, member)| {
-            member.abandoned.iter().map(move |&(part, version)| AbandonedCopy { part, version, holder })
+            member.abandoned.iter().map(move |&(part, version)| AbandonedCopy {
+                part,
+                version,
+                holder,
+                may_be_ancestor: false,
+            })
         });
         let lost =
             || council_state.records.iter().filter(|(_, record)| record.has_lost).map(|(&part, _)| part);

@@ -232,6 +232,64 @@ fn a_save_that_was_passed_over_is_still_kept_and_reported_after_a_census() {
     });
 }
 
+/// Node 3 returns with plain ancestors of the saves that a census has gone on from.
+async fn back_after_a_census_that_lost_nothing(bed: Testbed) -> Swarm {
+    let mut swarm = Swarm::training(bed, 6, 12).await;
+    swarm.kill(&[3]);
+    swarm.settle(90).await;
+    swarm.save_all(60).await;
+    swarm.rest().await;
+    swarm.give_up_council(swarm.voters()[0], 1).await.unwrap();
+    swarm.wait(150).await;
+    swarm.train(true);
+    swarm.save_all(90).await;
+    swarm.restart(3).await;
+    swarm.wait(150).await;
+    assert_eq!(swarm.losses(), 0);
+    swarm
+}
+
+#[test]
+fn no_ancestor_is_said_to_be_passed_over_after_a_census_that_lost_nothing() {
+    run(930, async |bed| {
+        let swarm = back_after_a_census_that_lost_nothing(bed).await;
+        assert_ne!(swarm.life(3).custody.status().abandoned, []);
+        for node in swarm.up() {
+            let status = swarm.life(node).custody.status();
+            assert_eq!(status.lost_count, 0);
+            assert!(status.abandoned.iter().all(|copy| copy.may_be_ancestor), "{:?}", status.abandoned);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "ancestors keep the folder needed")]
+fn known_bug_a_member_with_only_ancestors_can_leave_after_a_census_that_lost_nothing() {
+    run(930, async |bed| {
+        let swarm = back_after_a_census_that_lost_nothing(bed).await;
+        let left = swarm.machine(3).run(swarm.life(3).custody.hand_over()).await.unwrap();
+        assert!(!left.needs_folder, "ancestors keep the folder needed");
+    });
+}
+
+#[test]
+fn the_holder_of_a_save_that_a_census_passed_over_knows_that_it_is_no_ancestor() {
+    run(931, async |bed| {
+        let (mut swarm, part, holders) = resting(bed).await;
+        let lost = swarm.saved(part).unwrap();
+        swarm.kill(&holders);
+        swarm.give_up_council(swarm.up()[0], 1).await.unwrap();
+        swarm.wait(150).await;
+        assert_eq!(give_up(&swarm, part).await, [part]);
+        swarm.serve_all(90).await;
+        restart_all(&mut swarm, &holders).await;
+        swarm.wait(150).await;
+        let listed = swarm.life(holders[0]).custody.status().abandoned;
+        let copy = listed.iter().find(|copy| (copy.part, copy.version) == (part, lost));
+        assert_eq!(copy.map(|copy| copy.may_be_ancestor), Some(false));
+    });
+}
+
 #[test]
 fn a_member_that_has_missed_twenty_blackouts_reports_nothing_and_can_leave() {
     run(906, async |bed| {
