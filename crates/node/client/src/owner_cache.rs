@@ -624,6 +624,16 @@ mod tests {
         assert_eq!(count([1e9, 4.0, 1e9, 0.0, 1e9, 0.0]), Some(13));
     }
 
+    /// See `journal/bug-counts-too-low.md`.
+    #[test]
+    #[should_panic(expected = "its rows are not counted")]
+    fn known_bug_a_python_model_that_uses_only_one_hosts_experts_is_counted() {
+        let Bench { spec, mut owners, .. } = Bench::new([0, 0], 0.0);
+        owners.parts[0].rows_learned = Some(400.0);
+        owners.count_tokens(&ModelSpec { dense_params: Some(1), top_k: 2, ..spec });
+        assert_eq!(owners.swarm_tokens, Some(100), "its rows are not counted");
+    }
+
     #[test]
     fn a_host_has_no_share_of_the_rows_that_were_sent_while_it_was_left_out() {
         let mut bench = Bench::new([0, 0], 0.0);

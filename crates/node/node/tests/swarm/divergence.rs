@@ -188,3 +188,32 @@ fn a_lone_trainers_best_snapshot_stays_when_a_second_trainer_comes() {
         assert_eq!(oldest_after(200).await, best);
     });
 }
+
+/// See `journal/bug-best-snapshot-forgotten.md`.
+#[test]
+#[should_panic(expected = "the best snapshot has gone")]
+fn known_bug_the_best_snapshot_outlasts_the_ban_of_its_only_scorer() {
+    run(1, |bed| async move {
+        let mut swarm =
+            Swarm::of_run(&bed, 6, easily_ruined, TrainConfig { step_tokens_max: Some(64) }).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(0.1)).await;
+        swarm.members[5].node.set_training(true);
+        bed.sleep(seconds(70)).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(10.0)).await;
+        let oldest_later = async |swarm: &Swarm| {
+            bed.sleep(seconds(200)).await;
+            let (machine, guest) = swarm.guest().await;
+            machine.run(guest.archive.snapshots()).await.unwrap().unwrap().snapshots[0].id
+        };
+        let best = oldest_later(&swarm).await;
+        let scorer = swarm.members.remove(5);
+        scorer.machine.kill();
+        swarm.order(&swarm.organiser, Order::Ban(scorer.node.net().id())).await;
+        bed.sleep(seconds(90)).await;
+        swarm.members.iter().for_each(|member| member.machine.power_loss());
+        for member in &mut swarm.members {
+            member.restart().await;
+        }
+        assert_eq!(oldest_later(&swarm).await, best, "the best snapshot has gone");
+    });
+}

@@ -185,15 +185,26 @@ fn newcomers_do_not_train_a_run_that_has_ended() {
 
 #[test]
 fn a_fast_clock_takes_no_point_off_the_others_curve() {
+    assert_the_curve_stands_beside_a_fast_clock(4);
+}
+
+/// See `journal/bug-scores-and-wrong-clocks.md`.
+#[test]
+#[should_panic(expected = "points have gone")]
+fn known_bug_a_fast_clock_takes_no_point_off_the_curve_in_a_swarm_of_two() {
+    assert_the_curve_stands_beside_a_fast_clock(2);
+}
+
+fn assert_the_curve_stands_beside_a_fast_clock(members: usize) {
     run(4, |bed| async move {
         let endless = |run| RunFile { schedule: Schedule::default(), ..with_length(run) };
-        let swarm = Swarm::of_run(&bed, 4, endless, TrainConfig { step_tokens_max: Some(128) }).await;
-        swarm.members[3].machine.set_clock(60.0, 0.0);
+        let swarm = Swarm::of_run(&bed, members, endless, TrainConfig { step_tokens_max: Some(128) }).await;
+        swarm.members[members - 1].machine.set_clock(60.0, 0.0);
         swarm.members.iter().for_each(|member| member.node.set_training(true));
         bed.sleep(seconds(100)).await;
         for _ in 0..30 {
             bed.sleep(seconds(1)).await;
-            assert!(swarm.progress().curve.len() >= 8, "{:?}", swarm.progress());
+            assert!(swarm.progress().curve.len() >= 8, "points have gone: {:?}", swarm.progress());
         }
     });
 }
