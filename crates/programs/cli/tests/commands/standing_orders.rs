@@ -103,3 +103,27 @@ fn a_second_addition_is_refused_until_the_first_has_been_ordered() {
     fs::write(workspace.path("more"), "a few more words. ".repeat(2000)).unwrap();
     workspace.refuses("order --key run add-data more", "another `add-data`");
 }
+
+/// See `journal/bug-orders-through-stale-members.md`.
+#[test]
+#[should_panic(expected = "the confirmed extension was undone")]
+fn known_bug_an_order_from_a_backup_through_members_that_were_off_undoes_no_other() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("--data text --tokens 100M");
+    let join = |name| workspace.join(name, &format!("{invite} --port 0 --host-only"));
+    let nodes = vec![workspace.join("founder", "--key run --found --host-only"), join("v0"), join("v1")];
+    copy_keys(&workspace, "backup");
+    workspace.run("order --key run extend --tokens 800M");
+    workspace.run("order --key run rate 0.5");
+    // This one keeps the orders, but is off while the backup is used.
+    all_obey(&[join("v2")], 0.5);
+
+    let _nodes = restart_without_orders(&workspace, nodes);
+    until("the backup's order is taken", || {
+        workspace.output("order --key backup extend --tokens 10M").status.success()
+    });
+    let back = workspace.join("v2", "");
+    has_peers(&back, 3);
+    let said = workspace.run("order --key run extend --tokens 1M");
+    assert!(said.contains("ends at 911.0M"), "the confirmed extension was undone: {said}");
+}
