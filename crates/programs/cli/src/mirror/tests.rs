@@ -88,10 +88,15 @@ async fn has_only_fetched() -> bool {
 
 /// The bytes that a process with only these `variables` gets from `url`.
 fn fetched_with(variables: &[(&str, &str)], url: &str) -> usize {
+    said_with(&[variables, &[(FETCH_ONLY, url)]].concat()).parse().unwrap()
+}
+
+/// What this test prints as errors in a process with only these `variables`.
+fn said_with(variables: &[(&str, &str)]) -> String {
     let mut again = Command::new(std::env::current_exe().unwrap());
     again.args(["--exact", std::thread::current().name().unwrap(), "--nocapture"]);
-    let output = again.env_clear().env(FETCH_ONLY, url).envs(variables.iter().copied()).output().unwrap();
-    String::from_utf8_lossy(&output.stderr).parse().unwrap()
+    let output = again.env_clear().envs(variables.iter().copied()).output().unwrap();
+    String::from_utf8_lossy(&output.stderr).into()
 }
 
 /// It takes a SOCKS 5 greeting and a request for an IPv4 address, and then answers by itself.
@@ -179,4 +184,21 @@ async fn a_mirror_that_gives_a_web_page_is_named_and_hides_no_sound_one() {
     let site = Site::new(&urls[0], &urls);
     assert_eq!([(); 3].map(|()| site.get(&path, Instant::now())), [None, None, None]);
     assert!(site.trouble().unwrap().contains("another file"));
+}
+
+/// It runs itself again with the variables set, and connects to nothing.
+#[test]
+fn a_name_in_no_proxy_covers_its_whole_domain() {
+    const EXEMPT: &str = "localhost, lab.test";
+    if std::env::var("no_proxy").as_deref() == Ok(EXEMPT) {
+        for host in ["lab.test", "files.lab.test", "a.b.lab.test", "slab.test", "lab.test.example"] {
+            let url = format!("http://{host}/text");
+            if agent::for_mirror(&url, &[]).config().proxy().unwrap().is_no_proxy(&url.parse().unwrap()) {
+                eprintln!("{host}");
+            }
+        }
+        return;
+    }
+    let said = said_with(&[("http_proxy", &serve(Vec::new())), ("no_proxy", EXEMPT)]);
+    assert_eq!(said, "lab.test\nfiles.lab.test\na.b.lab.test\n");
 }

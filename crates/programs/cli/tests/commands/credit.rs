@@ -123,3 +123,15 @@ fn a_run_without_text_or_contributors_carries_a_model_of_bytes_end_of_text_on() 
         serde_json::from_slice(&fs::read(workspace.path("model/config.json")).unwrap()).unwrap();
     assert_eq!(config["eos_token_id"], 3);
 }
+
+#[test]
+fn an_export_from_a_backup_leaves_its_damaged_files_as_they_are() {
+    let workspace = Workspace::new();
+    drop(workspace.swarm(0));
+    let files = ["credit", "scores"].map(|name| workspace.path("founder/store").join(name));
+    files.iter().for_each(|file| fs::write(file, "cut off").unwrap());
+    workspace.run("export model --partial --from-folders founder");
+    for file in files {
+        assert_eq!(fs::read_to_string(&file).ok().as_deref(), Some("cut off"), "{}", file.display());
+    }
+}

@@ -428,3 +428,16 @@ fn an_invite_that_is_given_in_the_environment_is_never_public() {
     has_peers(&founder, 1);
     assert!(!was_public.get(), "the invite was in the list of processes");
 }
+
+#[test]
+fn an_invite_file_that_was_saved_as_utf16_is_read() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("");
+    let wide = Vec::from_iter(format!("\u{feff}{invite}\r\n").encode_utf16());
+    for order in [u16::to_le_bytes, u16::to_be_bytes] {
+        let file = Vec::from_iter(wide.iter().copied().flat_map(order));
+        fs::write(workspace.path("run/invite.txt"), file).unwrap();
+        let personal: hivemesh_run::Invite = workspace.run("invite --key run").parse().unwrap();
+        assert_eq!(personal.with_personal(None).to_string(), invite);
+    }
+}
