@@ -10,4 +10,5 @@
 
 **Tests.** `newcomers_do_not_train_a_run_that_has_ended`.
 
-**The cost.** A trainer starts a few seconds later. In a run with a length, it doesn't start while most of the trained experts are away.
+**The cost.** A trainer starts a few seconds later. In a run with a length, it waits a minute if most of the trained experts are away, and then goes by the curve's count.
+At first it waited for good, which a tester found.

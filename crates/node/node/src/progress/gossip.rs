@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hivemesh_custody::Ancestry;
 use hivemesh_dht::Dht;
@@ -88,6 +88,7 @@ pub(crate) struct ScoreGossip {
     dht: Dht,
     pub validation: Validation,
     scores: Mutex<Scores>,
+    pub started: Instant,
     has_caught_up: AtomicBool,
     /// How many pulls of all scores have brought any.
     histories: AtomicU64,
@@ -98,6 +99,7 @@ pub(crate) struct ScoreGossip {
 impl ScoreGossip {
     pub fn new(net: Net, dht: Dht, validation: Validation) -> Arc<Self> {
         Arc::new(Self {
+            started: net.world().now(),
             net,
             dht,
             validation,

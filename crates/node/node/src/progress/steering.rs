@@ -1,11 +1,16 @@
 //! What the run's progress and its orders mean for each other.
 
+use std::time::Duration;
+
 use hivemesh_custody::{Best, SnapshotId, SnapshotInfo, SnapshotList, SnapshotOrders};
 use hivemesh_run::{OrderSet, RunFile};
 
 use super::ScoreGossip;
 use super::sides::ancestry_of;
 use crate::{Guest, Node};
+
+/// A count takes a few seconds. None comes while most experts are away, and the curve's then stands in.
+const COUNT_AWAITED: Duration = Duration::from_secs(60);
 
 impl Node {
     /// Takes in the orders, and adds the best model to them. Returns whether this node knows how far the run has come.
@@ -21,7 +26,10 @@ impl Node {
             self.client().watch_all();
         }
         let has_length = self.orders(|set| set.schedule(self.run().schedule)).tokens.is_some();
-        (is_counted || !has_length) && curve.is_none_or(ScoreGossip::has_caught_up)
+        let has_waited = curve.is_some_and(|curve| self.net().world().since(curve.started) >= COUNT_AWAITED);
+        let (_, is_rolled_back) = self.client().rollback();
+        (is_counted || !has_length || (has_waited && is_rolled_back))
+            && curve.is_none_or(ScoreGossip::has_caught_up)
     }
 
     /// From now on the node has no count of tokens from before this rollback.
