@@ -10,3 +10,5 @@ between two batches, and packed files of no bytes.
 **Test.** `a_file_whose_writer_was_cut_off_is_refused`.
 
 **Cost.** A stream that was never closed is refused even if it has all its rows.
+
+The tester of this fix found that streams in Arrow's form from before 0.15, whose last mark is shorter, are refused too.

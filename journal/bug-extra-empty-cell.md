@@ -8,4 +8,5 @@ Found by the second tester of Python, exports and data, at the start of the roun
 
 **Test.** `an_unquoted_separator_cuts_no_text_short`.
 
-**Cost.** None known.
+**Cost.** The tester of this fix found that rows that end in a needless separator look the same, and are refused unless the
+text is their last column.

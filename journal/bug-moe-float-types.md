@@ -9,3 +9,5 @@ Found by the tester of Python and of exports in other programs, at the start of 
 **Test.** `test_the_input_need_not_have_the_gates_type`.
 
 **Cost.** None known.
+
+The tester of this fix found that a wrapped gate has no `weight`, so the type is that of its first parameter.

@@ -12,3 +12,6 @@ prose.
 **Test.** `a_table_named_txt_is_read_as_one_named_tsv`.
 
 **Cost.** `prose.txt#text` is an error, where the column was ignored.
+
+The tester of this fix found Markdown read as a table, so a title must be padded to the table's width, and no rule may
+follow the header.

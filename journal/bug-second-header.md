@@ -11,3 +11,5 @@ mark.
 **Test.** `a_second_header_says_where_the_column_is_from_there_on`.
 
 **Cost.** None known.
+
+The tester of this fix found that a row of data with two of the names passed for a header, so it must have all of them.

@@ -12,3 +12,6 @@ snapshots.
 **Test.** `a_test_split_beside_its_training_split_is_not_trained_on`.
 
 **Cost.** None known.
+
+The tester of this fix found that any tree with `blobs/` and `snapshots/` lost its other folders, so only a cache's
+`blobs` and `refs` are left out.

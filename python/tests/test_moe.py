@@ -203,3 +203,9 @@ def test_a_batch_that_no_routing_could_fit_is_refused_before_it_is_routed(swarm)
     moe.gate.register_forward_hook(lambda *_: pytest.fail("it was routed"))
     with pytest.raises(ValueError, match="split the batch"):
         moe(torch.zeros(1, WIDTH).expand(1_000_000, -1))
+
+
+def test_the_gate_may_be_wrapped(swarm):
+    moe = RemoteMoE(swarm)
+    moe.gate = torch.nn.Sequential(moe.gate)
+    assert moe(torch.ones(4, WIDTH)).shape == (4, WIDTH) and moe.visits.answered == 8

@@ -83,7 +83,8 @@ class RemoteMoE(nn.Module):
         share = min(self.swarm.run.top_k / len(self.columns), 1)
         self.swarm._connection.check_call_size(int(share * x.numel()))
         rows = as_rows(to_numpy(x), self.width, "the input")
-        scores = self.gate(x.reshape(-1, self.width).to(self.gate.weight.dtype))  # [N, G]
+        gate_type = next((one.dtype for one in self.gate.parameters() if one.is_floating_point()), x.dtype)
+        scores = self.gate(x.reshape(-1, self.width).to(gate_type))  # [N, G]
         batch = id(self), hash(rows.tobytes())
         # Only `torch.utils.checkpoint` runs a forward pass during a backward one.
         if torch._C._current_graph_task_id() != -1:

@@ -46,7 +46,8 @@ impl Listing {
             shards,
             splits: listed(folder, "dataset_dict.json", "splits", "")?,
             may_have_caches: folder.join("dataset_info.json").exists(),
-            has_blobs: ["blobs", "snapshots"].iter().all(|name| folder.join(name).is_dir()),
+            has_blobs: ["blobs", "refs", "snapshots"].iter().all(|name| folder.join(name).is_dir())
+                || folder.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"datasets--")),
         })
     }
 
@@ -56,7 +57,7 @@ impl Listing {
             |list: &Option<BTreeSet<String>>| list.as_ref().is_some_and(|list| !list.contains(&*name));
         match name.ends_with(".arrow") {
             true => lacks(&self.shards) || self.may_have_caches && name.starts_with("cache-"),
-            false if self.has_blobs => name != "snapshots",
+            false if self.has_blobs => name == "blobs" || name == "refs",
             // Spark and Hadoop keep unfinished tasks' files there.
             false => (name == "_temporary" || lacks(&self.splits)) && path.is_dir(),
         }

@@ -162,3 +162,17 @@ fn a_tokenizer_may_have_a_byte_order_mark() {
         assert_eq!(Tokenizer::read(Some(folder.path())).unwrap().json(), PRUNED.as_bytes());
     }
 }
+
+#[test]
+fn what_only_resembles_a_header_a_table_or_a_cache_is_read_as_it_is() {
+    let rows = b"id,type,title,text\n1,text,Title,owl\n2,link,Other,hen\n";
+    assert_eq!(read("a.csv", rows).as_deref(), Ok("owl¶hen¶"));
+    for page in
+        ["Keys\n|Key|Text|\n|-|-|\n|a|owl|\n", "Key|Text\n:-|--\na|owl\n", "Keys\nKey\tText\na\towl\n"]
+    {
+        assert_eq!(read("a.md", page.as_bytes()).as_deref(), Ok(page));
+    }
+    let tree = folder_of(&[("blobs/a", b"owl"), ("notes/a", b"hen"), ("snapshots/a", b"fox")]);
+    let text = read_path(tree.path()).unwrap();
+    assert!(["owl", "hen", "fox"].iter().all(|word| text.contains(word)), "{text}");
+}

@@ -46,7 +46,7 @@ pub enum FileError {
     TwoModels { path: PathBuf },
     #[error("can't read {}: {source}; give a folder that `hivemesh export` wrote", path.display())]
     Read { path: PathBuf, source: io::Error },
-    #[error("{} can't be used ({why}); export the model again", path.display())]
+    #[error("{} can't be used ({why}); export the model again, to another folder", path.display())]
     Damaged { path: PathBuf, why: String },
     #[error("Hivemesh can't run the model in {}: {why}; give an export, or what `save_pretrained` made of one", path.display())]
     Unsupported { path: PathBuf, why: String },

@@ -63,7 +63,14 @@ pub(super) fn read(
 /// Spreadsheets also save tables as `.txt`. Prose doesn't have this name in a list, and then mostly lists as long.
 pub(super) fn begins_as_table(start: &[u8], column: &str) -> bool {
     Header::find(start, column).is_some_and(|Header { separator, place, names }| {
-        let below = top_rows(start, separator).split_off(place + 1);
+        let mut top = top_rows(start, separator);
+        let below = top.split_off(place + 1);
+        // A spreadsheet pads a title to its table's width, and draws no rule under the header as Markdown does.
+        let is_rule =
+            |row: &Row| row.concat().contains(&b'-') && row.concat().iter().all(|byte| b"-: ".contains(byte));
+        if top.iter().any(|row| row.len() != names.len()) || below.first().is_some_and(is_rule) {
+            return false;
+        }
         let whole = below.iter().filter(|row| row.len() == names.len()).count();
         let is_a_sentence = names.iter().any(|name| name.starts_with(b" "));
         // The last row may be cut off.
@@ -84,13 +91,10 @@ impl Header {
         })
     }
 
-    /// Tables that were joined end to end each have their header. A row of data may hold one of its names by chance.
+    /// Tables that were joined end to end each have their header. A row of data may hold some of its names by chance.
     fn is_like(&self, row: &Row, column: &str) -> bool {
-        let has = |name: &str| row.iter().any(|cell| is_named(cell, name));
-        let shared = || {
-            self.names.iter().filter_map(|name| name_in(name)).filter(|name| !name.is_empty() && has(name))
-        };
-        has(column) && shared().count() >= filled(&self.names).min(2)
+        let has = |name: &str| name.is_empty() || row.iter().any(|cell| is_named(cell, name));
+        has(column) && self.names.iter().filter_map(|name| name_in(name)).all(has)
     }
 
     /// Of `Text` and `text`, the one that is spelled as it was asked for.
