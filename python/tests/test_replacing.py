@@ -8,7 +8,7 @@ import pytest
 import torch
 from commands import CORPUS, Workspace, nemotron_h
 from safetensors import safe_open
-from transformers import AutoModelForCausalLM
+from transformers import AutoConfig, AutoModelForCausalLM
 
 
 def weights(folder: Path) -> torch.Tensor:
@@ -42,3 +42,18 @@ def test_transformers_never_loads_some_files_of_each_of_two_exports(
     new = weights(folder)
     assert not new.equal(old) and len(list(folder.glob("*.safetensors"))) > 1
     assert meanwhile is None or meanwhile.equal(old) or meanwhile.equal(new), "it has some weights of each"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing ties a config to its weights")
+def test_known_bug_one_exports_config_is_not_used_with_anothers_weights(
+    binary: Path, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    folder, configs = tmp_path_factory.mktemp("export"), []
+    for top_k in (1, 2):
+        space = Workspace(binary, tmp_path_factory.mktemp("run"))
+        space.init("--data", CORPUS, settings=[nemotron_h(), "layers=2", "grid=[4,4]", f"top_k={top_k}"])
+        with space.swarm("--host-only"):
+            space.run("export", folder, "--dir=founder")
+        configs.append(AutoConfig.from_pretrained(folder))
+    with pytest.raises((OSError, ValueError)):
+        AutoModelForCausalLM.from_pretrained(folder, config=configs[0])

@@ -111,3 +111,8 @@ def test_other_weights_in_an_exports_folder_are_neither_read_nor_deleted(stock, 
     stock.run("export", folder, "--dtype=f32", *FOLDERS)
     assert all(path.exists() for path in others)
     assert torch.equal(load_export(folder)(ROWS), load_export(stock.folder / "model")(ROWS))
+
+
+def test_load_export_reads_what_save_pretrained_made_of_a_nemotron_h(stock, tmp_path):
+    load(stock.folder / "model").save_pretrained(tmp_path)
+    assert torch.equal(load_export(tmp_path)(ROWS), load_export(stock.folder / "model")(ROWS))

@@ -5,7 +5,7 @@ from os import PathLike
 import torch
 
 from .exported import ExportedModel, LanguageModel, key_of, reading
-from .nemotron_h import NemotronH, state_of
+from .nemotron_h import NemotronH, pattern_of, state_of
 
 
 def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32) -> LanguageModel:
@@ -15,7 +15,9 @@ def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32)
         with torch.device("meta"):
             if getattr(config, "model_type", None) == "nemotron_h":
                 config.context = config.max_position_embeddings
-                model, tensors = NemotronH(config), state_of(tensors)
+                tensors = state_of(tensors)
+                config.hybrid_override_pattern = pattern_of(tensors)
+                model = NemotronH(config)
             else:
                 config.experts_per_token = getattr(config, "experts_per_token", None) or config.top_k
                 model = ExportedModel(config)

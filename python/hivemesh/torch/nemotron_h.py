@@ -26,6 +26,14 @@ def state_of(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
     return state
 
 
+def pattern_of(state: dict[str, Tensor]) -> str:
+    """The kind of each block. `save_pretrained` leaves that key out of the config."""
+    kinds = {"A_log": "M", "q_proj.weight": "*", "gate.weight": "E"}
+    blocks = (re.fullmatch(r"backbone\.layers\.(\d+)\.mixer\.(.+)", name) for name in state)
+    found = sorted((int(block[1]), kinds[block[2]]) for block in blocks if block and block[2] in kinds)
+    return "".join(kind for _, kind in found)
+
+
 class NemotronH(LanguageModel):
     """The model with all its experts. Its weights are unset until they are loaded."""
 

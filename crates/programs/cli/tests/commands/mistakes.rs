@@ -150,8 +150,7 @@ fn known_bug_an_invite_that_is_given_as_an_argument_is_never_public() {
 }
 
 #[test]
-#[should_panic(expected = "admits only personal invites")]
-fn known_bug_via_keeps_a_personal_invite_that_has_not_yet_let_the_node_in() {
+fn via_keeps_a_personal_invite_that_has_not_yet_let_the_node_in() {
     let workspace = Workspace::new();
     workspace.init("--invite-only");
     let founder = workspace.join("founder", "--key run --found");
