@@ -24,3 +24,6 @@ still dial as before. That is counted, and taken from the later days' shares, bu
 
 **The option that lost.** Never dialling a leaver would leave such a founder alone for good, at the very address that the run's
 invite names.
+
+The tester of this fix found that a node which had never joined took a paused founder's port. Such a node holds none
+(`a_resting_node_that_has_never_joined_holds_no_port`).

@@ -15,3 +15,6 @@ that an unchecked calendar is believed. They now have the volunteer confirm it f
 
 **Cost.** In a run of one or two, or one whose members all rest, a computer that was off for some days begins its month that much
 later, unless its volunteer confirms the date.
+
+The tester of this fix found that the day stood still too, so a node rested with most of its cap left. That is given out
+(`what_is_left_of_the_old_cap_is_used_while_nobody_confirms_a_new_month`).

@@ -200,6 +200,17 @@ mod tests {
     }
 
     #[test]
+    fn what_is_left_of_the_old_cap_is_used_while_nobody_confirms_a_new_month() {
+        let (mut machine, june) =
+            (Machine::having_moved(CAP / 10, noon(Month::May, 2)), noon(Month::June, 2));
+        machine.restart();
+        assert!(!machine.may_work_after(0, june));
+        machine.hear(june, None);
+        assert!(machine.may_work_after(CAP / 2, june));
+        assert!(!machine.may_work_after(CAP * 4 / 10, june));
+    }
+
+    #[test]
     fn a_wrong_date_that_the_volunteer_has_confirmed_is_undone_by_the_first_answer() {
         let (date, wall) = (noon(Month::May, 20), noon(Month::June, 20));
         let mut machine = Machine::having_moved(CAP, date);
@@ -243,7 +254,7 @@ mod tests {
     }
 
     #[test]
-    fn the_clocks_error_is_on_disk_as_soon_as_it_is_known() {
+    fn the_clocks_error_goes_to_the_disk_as_soon_as_it_is_known() {
         let (date, wall) = (noon(Month::May, 20), noon(Month::June, 20));
         let mut machine = Machine::having_moved(CAP, date);
         machine.restart();

@@ -67,7 +67,9 @@ pub async fn supervise(volunteer: &Arc<Volunteer>, mut plan: NodePlan) -> Result
                 return Ok(());
             }
             memory::give_back();
-            idle_port.count_for_a_tick(Some(plan.address).filter(|_| has_cap)).await;
+            // Nobody dials a node that has never joined, and the port may be another node's.
+            let may_be_dialled = volunteer.state.lock().usage.totals().online_s > 0.0;
+            idle_port.count_for_a_tick(Some(plan.address).filter(|_| has_cap && may_be_dialled)).await;
             continue;
         }
         idle_port.close();

@@ -211,6 +211,12 @@ impl UsageTracker {
         bytes: u64,
     ) {
         let (date, is_in_doubt) = (self.corrected(wall), self.awaits_date(wall));
+        if self.doubts_new_month(wall) && !self.date.is_unasked() {
+            // The calendar may begin any day but a new month's, so what is left of the old cap is given out.
+            let last_second =
+                OffsetDateTime::UNIX_EPOCH + time::Duration::seconds(self.file.traffic.period_ends_s() - 1);
+            self.file.traffic.count(last_second, calendar, 0);
+        }
         let UsageFile { totals, traffic, is_count_lost, undated_bytes, .. } = &mut self.file;
         self.has_news |= bytes > 0 || !online.is_zero();
         if is_in_doubt {

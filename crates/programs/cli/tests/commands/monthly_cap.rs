@@ -44,3 +44,17 @@ fn a_node_that_rests_for_its_cap_asks_the_swarm_whether_a_new_month_has_begun() 
     let node = workspace.join("v2", "");
     assert!(node.json("status")["totals"]["month_bytes"].as_u64() < Some(SPENT / 100));
 }
+
+#[test]
+fn a_resting_node_that_has_never_joined_holds_no_port() {
+    use chrono::Timelike;
+
+    let workspace = Workspace::new();
+    workspace.init("");
+    let (invite, port, hour) = (workspace.run("invite --key run"), free_port(), chrono::Local::now().hour());
+    let hours = format!("{}-{}", (hour + 2) % 24, (hour + 5) % 24);
+    let node = workspace.start("late", &format!("{invite} --port {port} --monthly-gb 50 --hours {hours}"));
+    node.until("it waits", |status| status["state"] == "waiting");
+    std::thread::sleep(Duration::from_secs(3));
+    std::net::UdpSocket::bind(("127.0.0.1", port)).unwrap();
+}
