@@ -12,3 +12,5 @@ UTF-16 couldn't be read.
 **Test.** `a_link_is_written_through` and `a_byte_order_mark_is_no_damage`.
 
 **Cost.** None.
+
+`an_invite_file_that_was_saved_as_utf16_is_read` was written after the fix, and not seen to fail without it.

@@ -7,6 +7,7 @@ its tickets are void.
 
 **Fix.** It is raised as `Busy`.
 
-**Test.** None: loopback doesn't reorder answers, and the Python module has no tests in Rust.
+**Test.** `test_a_thread_that_gets_the_interpreter_late_is_not_shown_a_version_that_another_has_passed`, which had expected
+`Moved`.
 
 **Cost.** None known.

@@ -80,7 +80,9 @@ def test_a_thread_that_gets_the_interpreter_late_is_not_shown_a_version_that_ano
             signal.setitimer(signal.ITIMER_REAL, 0.04)
             try:
                 swarm.forward("0.2", rows)
-            except hivemesh.Moved:
+            except hivemesh.Busy as error:
+                if "older version" not in str(error):
+                    raise
                 return overtaken
             finally:
                 signal.setitimer(signal.ITIMER_REAL, 0)
