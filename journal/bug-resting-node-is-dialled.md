@@ -15,12 +15,12 @@ port, and counts what arrives.
 minutes before, and allows 1. `what_a_resting_node_is_sent_counts_towards_its_cap_and_outlasts_a_restart`. The first case now
 carries 0.50 MB, and counts 0.50.
 
-A peer that has restarted knows of no goodbye, and dialled each silent address in its book every 4 s. After ten minutes, one that
-has any peer now slows down, to one dial in ten minutes (`an_address_that_never_answers_is_dialled_ever_more_seldom_by_a_node_that_has_peers`).
+**A failed attempt.** A peer that has restarted knows of no goodbye, and dials each silent address in its book. Slowing that down
+after ten minutes kept the sides of a long partition apart (`they_do_so_even_if_every_node_has_restarted_meanwhile`), so it was undone.
 
-**Cost.** A founder that returns with no address book is found later, by about an eighth of its absence. So are the two sides of a
-partition of hours, if every member has restarted during it. A neighbour that missed the goodbye, and a member with no other peer,
-still dial as before. That is counted, and taken from the later days' shares, but can pass a cap that is spent.
+**Cost.** A founder that returns with no address book is found later, by about an eighth of its absence. A peer that missed the
+goodbye, has restarted since or has no other peer still dials as before. That is counted, and taken from the later days' shares, but can
+pass a cap that is spent.
 
 **The option that lost.** Never dialling a leaver would leave such a founder alone for good, at the very address that the run's
 invite names.

@@ -20,9 +20,6 @@ const BOOTSTRAP_ADDRESSES_MAX: usize = 64;
 const TRIES_PER_ADDRESS: u8 = 8;
 /// After that it tries one of them this often, for good. They may be across a partition.
 const SLOW_DIAL_EVERY: Duration = Duration::from_secs(60);
-/// An address may be that of a member who rests, and pays for each dial. So after this long, a node that has any peer
-/// waits between dials for an eighth of the time since, and for this long at most.
-const EAGER_FOR: Duration = Duration::from_secs(600);
 /// The time between the first dials of a join, so that a list of live addresses costs only a few handshakes.
 const DIAL_GAP: Duration = Duration::from_millis(150);
 
@@ -38,7 +35,6 @@ struct BootstrapAddress {
     /// A second dial would replace the connection that the first makes, and its calls would be sent again.
     busy_until: Instant,
     tried: Instant,
-    added: Instant,
 }
 
 impl BootstrapList {
@@ -51,7 +47,6 @@ impl BootstrapList {
                 has_answered: false,
                 busy_until: now + CALL_TIMEOUT,
                 tried: now,
-                added: now,
             });
         }
         self.0.truncate(BOOTSTRAP_ADDRESSES_MAX);
@@ -64,11 +59,6 @@ impl BootstrapList {
     /// The next address in turn, for a node that has lately heard this many `peers`. With none it never gives
     /// up on an address. With few it may be in an isolated group, and gives up only on those that have answered.
     pub fn next(&mut self, peers: usize, now: Instant) -> Option<SocketAddr> {
-        let age = now - self.0.front()?.added;
-        let gap = (age.saturating_sub(EAGER_FOR) / 8).min(EAGER_FOR);
-        if peers > 0 && self.0.iter().any(|entry| now < entry.tried + gap) {
-            return None;
-        }
         let is_slow_dial_due = self.0.iter().all(|entry| entry.tried + SLOW_DIAL_EVERY <= now);
         let is_worth_trying = |entry: &BootstrapAddress| {
             peers == 0
@@ -143,17 +133,4 @@ impl DhtInner {
         }
         outcome
     }
-}
-
-#[test]
-#[allow(clippy::disallowed_methods)]
-fn an_address_that_never_answers_is_dialled_ever_more_seldom_by_a_node_that_has_peers() {
-    let dials_in_the_last_hour = |peers| {
-        let (mut list, began) = (BootstrapList::default(), Instant::now());
-        list.add(&[([192, 0, 2, 1], 4000).into()], began);
-        let dials =
-            (0..86_400).step_by(4).filter(|&s| list.next(peers, began + Duration::from_secs(s)).is_some());
-        dials.filter(|&s| s >= 82_800).count()
-    };
-    assert_eq!([0, 3, 30].map(dials_in_the_last_hour), [900, 6, 6]);
 }
