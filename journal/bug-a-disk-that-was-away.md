@@ -19,3 +19,7 @@ A tester of that fix then took only the files away, while the other holders came
 part began again from step 0. A file that vanishes while its node runs now counts as [unreadable](bug-unreadable-copies-written-off.md)
 (`a_copy_whose_file_has_vanished_is_not_written_off`). So a part whose last copy was really deleted waits for an order, or for its holder's restart.
 Until that restart, `leave` says to keep the folder, where it had said that all was handed over.
+
+**A test that changed.** `a_part_that_loses_every_copy_says_so_and_goes_on_at_a_higher_version` wanted a part to go on by itself once its
+files had vanished under running holders. That is the write-off without proof, so it wants the part to wait for `order give-up`. Its faults
+and other assertions are the same, and a second reader checked that.
