@@ -102,9 +102,11 @@ fn the_best_snapshot_follows_a_run_that_is_down_to_one_trainer() {
         swarm.members[1..3].iter().for_each(|member| member.node.set_training(true));
         swarm.until("scored", |node| node.progress().latest().is_some_and(|point| point.scorers == 2)).await;
         swarm.members[2].node.set_training(false);
-        let (last, (machine, guest)) = (swarm.last_snapshot().await, swarm.guest().await);
+        let (_, (machine, guest)) = (swarm.last_snapshot().await, swarm.guest().await);
+        let shared = swarm.progress().curve.into_iter().rfind(|point| point.scorers == 2).unwrap();
         let best_until_s = machine.run(guest.best_until_s()).await.unwrap();
-        assert!(best_until_s >= Some(last.0), "an earlier snapshot is called the best");
+        // The loss may rise again before the end, but it has fallen since the second trainer stopped.
+        assert!(best_until_s > Some(shared.unix_s), "an earlier snapshot is called the best");
     });
 }
 
