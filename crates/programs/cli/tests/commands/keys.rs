@@ -441,3 +441,25 @@ fn an_invite_file_that_was_saved_as_utf16_is_read() {
         assert_eq!(personal.with_personal(None).to_string(), invite);
     }
 }
+
+/// `join --key` makes an empty `corpus/`, which counts as the originals. See `journal/bug-keys-taken-for-originals.md`.
+#[test]
+#[should_panic(expected = "it was taken for the holder of the originals")]
+fn known_bug_a_node_with_only_the_keys_leaves_once_three_others_have_the_text() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("--data text");
+    let founder = workspace.join("founder", "--key run --found --host-only");
+    copy_keys(&workspace, "backup");
+    let nodes = [("second", "--key backup"), ("v0", ""), ("v1", ""), ("v2", "")]
+        .map(|(name, key)| workspace.join(name, &format!("{invite} {key} --port 0 --host-only")));
+    for node in &nodes {
+        node.until("it has all the text", |status| {
+            let corpus = &status["node"]["corpus"];
+            corpus["pieces"].as_u64() > Some(0) && corpus["held"] == corpus["pieces"]
+        });
+    }
+    workspace.output("leave --dir founder");
+    drop(founder);
+    let left: Value = serde_json::from_slice(&workspace.output("leave --dir second --json").stdout).unwrap();
+    assert_eq!(left["handed_over"], true, "it was taken for the holder of the originals");
+}
