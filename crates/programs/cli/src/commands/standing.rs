@@ -29,7 +29,7 @@ pub fn record(guest: &Guest, folder: &OrganiserFolder) -> Result<()> {
 }
 
 /// Takes up the orders on record that the members lack, and returns whether that leaves none out. It never repeats a
-/// rollback, since the swarm may have been restored from backups to undo that.
+/// rollback or its mix, since the swarm may have been restored from backups to undo that.
 pub fn recall(guest: &Guest, folder: &OrganiserFolder) -> bool {
     let recorded = on_record(guest, folder);
     let is_weighty = |order: &Order| {
@@ -41,8 +41,16 @@ pub fn recall(guest: &Guest, folder: &OrganiserFolder) -> bool {
                 | Order::ReplaceKey(_)
         )
     };
-    guest.recall_orders(recorded.iter().filter(|signed| !is_weighty(&signed.order())).cloned().collect());
-    !guest.orders(OrderSet::clone).merge(recorded).iter().any(is_weighty)
+    let lacking = guest.orders(OrderSet::clone).merge(recorded.clone());
+    let is_undone = |signed: &&SignedOrder| is_weighty(&signed.order()) && lacking.contains(&signed.order());
+    let last_undone = recorded.iter().filter(is_undone).map(SignedOrder::stamp).max();
+    let is_wanted = |signed: &&SignedOrder| match signed.order() {
+        // A rollback's mix is given just before it.
+        Order::Mix(_) | Order::NoteMix(_) => Some(signed.stamp()) > last_undone,
+        order => !is_weighty(&order),
+    };
+    guest.recall_orders(recorded.iter().filter(is_wanted).cloned().collect());
+    !lacking.iter().any(is_weighty)
 }
 
 /// Learns the standing orders, for a command that builds on them.

@@ -47,3 +47,43 @@ fn the_mix_can_be_ordered_and_a_rollback_restores_that_of_its_snapshot() {
     until_percents(&nodes, &[25, 75, 0, 0]);
     assert!(workspace.run("status --dir b").contains("#1 text 25.0%, #2 books 75.0%, #3 bad 0.0%"));
 }
+
+#[cfg(unix)]
+#[test]
+fn a_later_order_does_not_repeat_the_mix_of_a_rollback_that_was_undone_from_backups() {
+    let workspace = Workspace::new();
+    fs::write(workspace.path("books"), "the owl saw books\n".repeat(3000)).unwrap();
+    let invite = workspace.init("--data text:3 --data books:1 --tokens 1B");
+    let mut nodes = vec![workspace.join("founder", "--key run --found")];
+    nodes.extend(["a", "b"].map(|name| workspace.join(name, &format!("{invite} --port 0 --host-only"))));
+    let order = |words: &str| workspace.run(&format!("order --key run {words}"));
+    let names = ["founder", "a", "b"];
+    let folders = names.map(|name| [workspace.path(name), workspace.path(&format!("{name}.backup"))]);
+    let restart = || {
+        let nodes = names.map(|name| workspace.join(name, ""));
+        until("the council answers", || workspace.output("snapshots --dir founder").status.success());
+        until("they take orders", || workspace.output("order --key run resume").status.success());
+        nodes
+    };
+    let snapshot = order("snapshot").split([' ', ',']).nth(1).unwrap().to_owned();
+    order("mix books:0");
+    drop(nodes);
+    for pair in &folders {
+        assert!(Command::new("cp").arg("-Rp").args(pair).status().unwrap().success());
+    }
+    let nodes = restart();
+    assert!(order(&format!("rollback {snapshot}")).contains("books 25.0%"));
+    drop(nodes);
+    for [folder, backup] in &folders {
+        fs::remove_dir_all(folder).unwrap();
+        fs::rename(backup, folder).unwrap();
+    }
+
+    let nodes = restart();
+    until_percents(&nodes, &[100, 0]);
+    order("extend --tokens 1B");
+    // Whatever went out with the extension has been obeyed by the time this is.
+    order("rate 0.5");
+    nodes[0].until("it obeys", |status| status["node"]["rate_scale"] == 0.5);
+    assert_eq!(nodes[0].json("status")["node"]["corpus"]["sources"][1]["share"], 0.0);
+}
