@@ -556,3 +556,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [`status` advised `give-up` for a part that had spares](bug-waiting-despite-spares.md)
 - [Checks had been weakened, and `scripts/mutate` didn't run](bug-weakened-checks.md)
 - [Every place where custody deletes a file or writes off a copy](where-copies-go.md)
+- [`export --from-folders` renamed a backup's damaged files](bug-export-renames-in-a-backup.md)
+- [`extend` repeated the mix of a rollback that had been undone](bug-half-of-an-undone-rollback.md)
+- [A node with only the keys is taken for the holder of the originals](bug-keys-taken-for-originals.md)
+- [`load_export` refused a `nemotron_h` that `save_pretrained` wrote](bug-load-export-after-saving.md)
+- [A domain in `no_proxy` didn't cover its hosts](bug-no-proxy-and-domains.md)

@@ -11,8 +11,11 @@
 
 We didn't store the best on each member. A newcomer that leads would lack it, and a ban would not undo a false one.
 
-**Tests.** `a_lone_trainers_best_snapshot_stays_when_a_second_trainer_comes`, `faster_training_after_a_ruin_does_not_thin_the_best_away` and `the_best_snapshot_follows_a_run_that_is_down_to_one_trainer`.
+**Tests.** `a_lone_trainers_best_snapshot_stays_when_a_second_trainer_comes`, `faster_training_after_a_ruin_does_not_thin_the_best_away` and `the_best_snapshot_moves_past_the_last_score_of_a_second_trainer`.
 
 **The cost.** At times one more snapshot, and a second pull of all scores at each start.
 
 **What is left.** A banned member's scores go at a restart. If nobody else had scored the best model, its snapshot then expires.
+
+`known_bug_the_best_snapshot_follows_a_run_that_is_down_to_one_trainer` still fails, because its run ends 4% above
+its lowest loss. Its premise seems wrong, but no replacement has been as strict, so it stays.

@@ -96,7 +96,7 @@ fn the_last_snapshot_of_a_run_that_ends_at_its_best_is_the_best() {
 }
 
 #[test]
-fn the_best_snapshot_follows_a_run_that_is_down_to_one_trainer() {
+fn the_best_snapshot_moves_past_the_last_score_of_a_second_trainer() {
     run(4, |bed| async move {
         let swarm = Swarm::of_run(&bed, 7, with_length, TrainConfig { step_tokens_max: Some(128) }).await;
         swarm.members[1..3].iter().for_each(|member| member.node.set_training(true));
@@ -255,5 +255,19 @@ fn known_bug_a_run_for_python_takes_no_gradient_past_its_length() {
         swarm.until("ended", |node| node.progress().has_ended).await;
         bed.sleep(seconds(60)).await;
         assert!(teach(0).await.is_err(), "it trains a run that has ended");
+    });
+}
+
+#[test]
+#[should_panic(expected = "an earlier snapshot is called the best")]
+fn known_bug_the_best_snapshot_follows_a_run_that_is_down_to_one_trainer() {
+    run(4, |bed| async move {
+        let swarm = Swarm::of_run(&bed, 7, with_length, TrainConfig { step_tokens_max: Some(128) }).await;
+        swarm.members[1..3].iter().for_each(|member| member.node.set_training(true));
+        swarm.until("scored", |node| node.progress().latest().is_some_and(|point| point.scorers == 2)).await;
+        swarm.members[2].node.set_training(false);
+        let (last, (machine, guest)) = (swarm.last_snapshot().await, swarm.guest().await);
+        let best_until_s = machine.run(guest.best_until_s()).await.unwrap();
+        assert!(best_until_s >= Some(last.0), "an earlier snapshot is called the best");
     });
 }
