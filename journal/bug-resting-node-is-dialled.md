@@ -25,5 +25,5 @@ pass a cap that is spent.
 **The option that lost.** Never dialling a leaver would leave such a founder alone for good, at the very address that the run's
 invite names.
 
-The tester of this fix found that a node which had never joined took a paused founder's port. Such a node holds none
+The tester of this fix found that a node which had never joined took a paused founder's port. Such a node holds only one that it was given
 (`a_resting_node_that_has_never_joined_holds_no_port`).

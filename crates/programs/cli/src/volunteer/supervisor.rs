@@ -67,9 +67,9 @@ pub async fn supervise(volunteer: &Arc<Volunteer>, mut plan: NodePlan) -> Result
                 return Ok(());
             }
             memory::give_back();
-            // Nobody dials a node that has never joined, and the port may be another node's.
-            let may_be_dialled = volunteer.state.lock().usage.totals().online_s > 0.0;
-            idle_port.count_for_a_tick(Some(plan.address).filter(|_| has_cap && may_be_dialled)).await;
+            // Nobody dials a node that has never joined, and a port that it wasn't given may be another node's.
+            let is_own_port = !plan.any_port_will_do || volunteer.state.lock().usage.totals().online_s > 0.0;
+            idle_port.count_for_a_tick(Some(plan.address).filter(|_| has_cap && is_own_port)).await;
             continue;
         }
         idle_port.close();

@@ -53,8 +53,16 @@ fn a_resting_node_that_has_never_joined_holds_no_port() {
     workspace.init("");
     let (invite, port, hour) = (workspace.run("invite --key run"), free_port(), chrono::Local::now().hour());
     let hours = format!("{}-{}", (hour + 2) % 24, (hour + 5) % 24);
-    let node = workspace.start("late", &format!("{invite} --port {port} --monthly-gb 50 --hours {hours}"));
+    let node = workspace.start("late", &format!("{invite} --monthly-gb 50 --hours {hours}"));
     node.until("it waits", |status| status["state"] == "waiting");
+    node.json("leave");
+    // A remembered port stands in for the default one, which other tests may use.
+    let path = workspace.path("late/settings.json");
+    let mut settings: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    settings["port"] = port.into();
+    fs::write(path, settings.to_string()).unwrap();
+    let node = workspace.start("late", "");
+    node.until("it waits again", |status| status["state"] == "waiting");
     std::thread::sleep(Duration::from_secs(3));
     std::net::UdpSocket::bind(("127.0.0.1", port)).unwrap();
 }
