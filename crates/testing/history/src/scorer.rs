@@ -21,6 +21,8 @@ pub struct Gathered {
     /// The run's time by which all had been read.
     pub t: f64,
     pub checkpoints: Vec<Option<Bytes>>,
+    /// Every part that has been saved was read. Otherwise a score would not be that of the saved model.
+    pub is_whole: bool,
 }
 
 impl Gathered {
@@ -31,6 +33,7 @@ impl Gathered {
         read: impl Fn(PeerId, PartId, Version) -> F,
     ) -> Result<Self, RecordError> {
         let mut checkpoints = vec![None; record.setup().spec.parts() as usize];
+        let mut is_whole = true;
         view.catch_up(record)?;
         for (first, batch) in (0..).step_by(READS_AT_ONCE).zip(checkpoints.chunks_mut(READS_AT_ONCE)) {
             // A holder deletes a checkpoint once a newer one is saved, which may happen just as we come for it.
@@ -49,10 +52,11 @@ impl Gathered {
                 if join_all((first..).map(PartId).zip(&mut *batch).map(find)).await.iter().all(|&done| done) {
                     break;
                 }
+                is_whole &= saves_tried == 1;
                 view.catch_up(record)?;
             }
         }
-        Ok(Self { t: record.now_s().unwrap_or_default(), checkpoints })
+        Ok(Self { t: record.now_s().unwrap_or_default(), checkpoints, is_whole })
     }
 }
 

@@ -45,11 +45,11 @@ impl Swarm {
         self.plan().members.iter().filter_map(|member| rows(member.host)).collect()
     }
 
-    /// An export makes every visit that its gate chooses, so steps under their real load must soon make most of them
-    /// too, at every host. At rest a slow host is in time, and no comparison of losses would show it.
+    /// An export makes every visit that its gate chooses, so steps under their real load must make most of them
+    /// too, at every host, over all the time that this watches. At rest a slow host is in time, and no comparison of losses would show it.
     pub async fn judge_steps(&self) -> Result<(), String> {
+        let before = self.rows_sent_and_taken();
         let neglected_host = async || {
-            let before = self.rows_sent_and_taken();
             self.bed().sleep(ROWS_COUNTED_FOR).await;
             self.rows_sent_and_taken().into_iter().find_map(|(host, (sent, learned))| {
                 let (sent_before, learned_before) = before.get(&host)?;

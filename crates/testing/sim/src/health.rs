@@ -8,7 +8,7 @@ use hivemesh_client::Client;
 use hivemesh_custody::{PartHost, ReplicaStatus, council_of, read_checkpoint};
 use hivemesh_history::contract::COPIES_MIN;
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_links::Host;
+use hivemesh_links::{Host, Nat};
 use hivemesh_node::NodeStatus;
 use hivemesh_scenario::{Action, Nemesis, Role, Roles, probe};
 
@@ -101,7 +101,21 @@ impl Swarm {
                 self.log().changing_voters(council, &leader.voters, &self.note_change(council, &leader));
                 self.log().witnesses(council, &leader.witnesses);
             }
+            self.note_lack_of_relays();
             self.bed().sleep(POLL_EVERY).await;
+        }
+    }
+
+    /// Once no open member runs, one behind a symmetric NAT has no route to any other.
+    fn note_lack_of_relays(&self) {
+        let running =
+            self.plan().members.iter().filter(|member| member.is_node() && self.machine(member.host).is_up());
+        let behind =
+            |nat| running.clone().filter(move |member| self.machine(member.host).access().nat == nat);
+        if behind(Nat::Open).next().is_none() {
+            for member in behind(Nat::Symmetric) {
+                self.log().fault_for(self.id(member.host), "no_route", POLL_EVERY.as_secs_f64());
+            }
         }
     }
 
@@ -137,12 +151,17 @@ impl Swarm {
             .or((callable < 1.0).then(|| format!("only {:.0}% of the experts answer", callable * 100.0)))
     }
 
-    /// Whether nothing would be stalled, but for experts whose outputs are too large to use.
+    /// Whether there soon comes a time at which nothing is stalled, but for experts whose outputs are too large to use.
     pub async fn is_only_spoilt(&self, since: &[Option<Version>]) -> bool {
         let Some(client) = self.outsider() else { return false };
-        let answers = probe::sweep(&client).await;
-        let is_spoilt = answers.contains(&Some(probe::Reply::Spoilt)) && !answers.contains(&None);
-        is_spoilt && self.not_saving(since).await.or(self.unsettled()).is_none()
+        let other_trouble = async || {
+            let answers = probe::sweep(&client).await;
+            match answers.contains(&Some(probe::Reply::Spoilt)) && !answers.contains(&None) {
+                true => self.not_saving(since).await.or(self.unsettled()),
+                false => Some("an expert is silent, or none is spoilt".into()),
+            }
+        };
+        self.wait_until_clear(crate::limits::HEALING_MAX, other_trouble).await.is_ok()
     }
 
     async fn not_saving(&self, since: &[Option<Version>]) -> Option<String> {

@@ -4,6 +4,7 @@
 pub const PATIENT_OWNER: &str = "A patient owner spoils its parts";
 pub const TWO_TRAINERS: &str = "One of only two trainers reverses its gradients";
 pub const FALSE_WEIGHTS: &str = "A lying owner serves other weights than its version names";
+pub const SLOW_OWNER: &str = "An owner is short of processor or uplink";
 
 pub fn met(issue: &str) -> String {
     format!("it met the known issue \"{issue}\"")

@@ -25,8 +25,10 @@ impl Swarm {
 
     async fn restart_if_hopeless(&self, council: u16, small: Option<&[Host]>) -> Option<&'static str> {
         let is_gone = |host| !self.machine(host).is_up();
-        let running =
-            || self.plan().members.iter().filter_map(|member| Some((member.host, self.node(member.host)?)));
+        // Whoever takes `give-up --all` founds the council anew, so an organiser gives it to a node of its own.
+        let honest =
+            || self.plan().members.iter().filter(|member| !self.has_had_fault(member.host, &["hostile"]));
+        let running = || honest().filter_map(|member| Some((member.host, self.node(member.host)?)));
         let told = running().find_map(|(host, node)| {
             Some((host, node.custody().status().outages.into_iter().find(|one| one.council == council)?))
         });
@@ -71,7 +73,8 @@ impl Swarm {
         let running = hosts().filter(|&host| self.machine(host).is_up()).count();
         // A voter that has had no reason to forget is no excuse, whatever it says of itself.
         let is_sure = |&host: &Host| {
-            self.replica(host, council).is_some_and(|replica| replica.votes || !self.may_have_forgotten(host))
+            self.replica(host, council)
+                .is_some_and(|replica| replica.votes || !self.has_had_fault(host, &["down", "disk_corrupt"]))
         };
         let (gone, majority) = (voters.len() - running, voters.len() / 2 + 1);
         gone > 0 && hosts().filter(is_sure).count() < majority && running < majority + FORGETFUL_MAX
@@ -88,11 +91,9 @@ impl Swarm {
         next.clone()
     }
 
-    fn may_have_forgotten(&self, host: Host) -> bool {
+    fn has_had_fault(&self, host: Host, kinds: &[&str]) -> bool {
         let (id, faults) = (self.id(host).to_string(), events(self.record(), "fault"));
-        faults
-            .iter()
-            .any(|it| it["node"] == id.as_str() && (it["kind"] == "down" || it["kind"] == "disk_corrupt"))
+        faults.iter().any(|it| it["node"] == id.as_str() && kinds.iter().any(|&kind| it["kind"] == kind))
     }
 
     /// Gives up, as an organiser would, the parts that wait for holders who are gone for good. Returns whether there were any.

@@ -15,7 +15,7 @@ use crate::draw::{Draw, Extras, draw};
 use crate::export::SCORES_DIFFER;
 use crate::fault_budget::FaultBudget;
 use crate::history::events;
-use crate::known_issues::{self, FALSE_WEIGHTS, PATIENT_OWNER, TWO_TRAINERS};
+use crate::known_issues::{self, FALSE_WEIGHTS, PATIENT_OWNER, SLOW_OWNER, TWO_TRAINERS};
 use crate::limits::{HEALING_MAX, POLL_EVERY};
 use crate::lone_liar::LoneLiar;
 use crate::rollback::RollbackDrill;
@@ -248,7 +248,9 @@ async fn score(swarm: &Swarm, scorer: &Scorer, view: &mut View, last: bool) -> R
         Gathered::from_holders(swarm.record(), view, read).await.map_err(|error| error.to_string())?;
     let model = scorer.assemble(gathered.checkpoints);
     let bits_per_byte = scorer.bits_per_byte(&model);
-    swarm.log().score(gathered.t, bits_per_byte);
+    if gathered.is_whole || last {
+        swarm.log().score(gathered.t, bits_per_byte);
+    }
     if last {
         swarm.log().experts_reset(scorer.experts_reset_bits_per_byte(&model));
     }
@@ -312,25 +314,18 @@ impl Outcome {
             .chain(stall.map(ToString::to_string))
             .collect();
         let standstill = report.figures.iter().filter_map(|figures| figures.standstill());
-        let allowances = standstill.map(|counts| format!("it ended with {counts}")).collect();
+        let known_violations = report.verdict.late_joins_to_slowed_owners;
+        let slow_owner = (known_violations > 0).then(|| known_issues::met(SLOW_OWNER));
+        let allowances =
+            standstill.map(|counts| format!("it ended with {counts}")).chain(slow_owner).collect();
         let hosts = swarm.plan().members.iter().map(|member| swarm.id(member.host).to_string()).collect();
-        Self { report, failures, allowances, known_violations: 0, hosts, record: swarm.record().clone() }
-    }
-
-    /// The same for a stand-in. As in `lab run`, a stall is reported and fails nothing: at full size, an owner's link can
-    /// take longer than a stall to carry one save of each of its parts.
-    pub(crate) fn of_stand_in(swarm: &Swarm) -> Self {
-        let mut outcome = Self::of(swarm);
-        let stall = outcome.report.figures.iter().find_map(|figures| figures.stalls.first());
-        let stall = stall.map(ToString::to_string);
-        outcome.failures.retain(|failure| Some(failure) != stall.as_ref());
-        outcome
+        Self { report, failures, allowances, known_violations, hosts, record: swarm.record().clone() }
     }
 
     /// Sets aside the versions that a lying owner has itself forked.
     fn allow_false_weights(&mut self) {
-        self.known_violations = self.report.verdict.forks_by_liars;
-        if self.known_violations > 0 {
+        self.known_violations += self.report.verdict.forks_by_liars;
+        if self.report.verdict.forks_by_liars > 0 {
             self.allowances.push(known_issues::met(FALSE_WEIGHTS));
         }
     }

@@ -53,7 +53,7 @@ impl StandIn {
                 formed = play(&swarm, patience, &mut allowances) => formed,
                 never = swarm.keep_noting_voters() => never,
             };
-            let mut outcome = Outcome::of_stand_in(&swarm);
+            let mut outcome = Outcome::of(&swarm);
             outcome.failures.extend(formed.err());
             outcome.allowances.extend(allowances);
             outcome

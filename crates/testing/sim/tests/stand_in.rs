@@ -277,8 +277,7 @@ fn known_bug_full_size_experts_are_saved_within_85_s() {
 }
 
 #[test]
-#[should_panic(expected = "it passes with stalled parts")]
-fn known_bug_a_stall_fails_a_stand_in() {
+fn a_stall_fails_a_stand_in() {
     let outcome = run_as_measured(&FULL_SIZE_EXPERTS);
     let is_reported = outcome.failures.iter().any(|failure| failure.contains("stayed unsaved"));
     assert!(is_reported || figures(&outcome).stalls.is_empty(), "it passes with stalled parts");

@@ -14,6 +14,9 @@ use crate::record::line::{Join, JoinOutcome};
 /// A steadily wrong clock or a troubled disk is no reason for a node not to answer.
 const NO_EXCUSE: [&str; 6] = ["clock", "disk", "disk_lost", "disk_stale", "disk_corrupt", "bad_gradients"];
 
+/// An owner that is only slow is still live, and must answer or lose its part in time.
+const SLOWING: [&str; 2] = ["link", "cpu"];
+
 pub fn check_joins(facts: &Facts, name: &str, part: &PartFacts, verdict: &mut Verdict) {
     for join in &part.joins {
         let took_s = join.t1 - join.t0;
@@ -25,7 +28,9 @@ pub fn check_joins(facts: &Facts, name: &str, part: &PartFacts, verdict: &mut Ve
             .why
             .clone()
             .filter(|_| join.outcome == JoinOutcome::Excused)
-            .or_else(|| excuse(facts, part, join));
+            .or_else(|| excuse(facts, part, join, &SLOWING));
+        verdict.late_joins_to_slowed_owners +=
+            u64::from(why.is_none() && excuse(facts, part, join, &[]).is_some());
         let missed = || {
             format!("a newcomer that began at {:.8} had no answer in time ({took_s:.1} s)", join.bootstrap)
         };
@@ -36,15 +41,16 @@ pub fn check_joins(facts: &Facts, name: &str, part: &PartFacts, verdict: &mut Ve
     }
 }
 
-fn excuse(facts: &Facts, part: &PartFacts, join: &Join) -> Option<String> {
+fn excuse(facts: &Facts, part: &PartFacts, join: &Join, borne_by_owner: &[&str]) -> Option<String> {
     let (from, until) = (join.t0, join.t0 + JOIN_DEADLINE_S);
     // A calendar that jumps looks like a sleep, after which a node must check its leases.
     let jumps = |fault: &FaultInterval| {
         fault.kind == "clock" && [fault.from, fault.until].iter().any(|t| (from..=until).contains(t))
     };
     let excuses = |fault: &&FaultInterval| jumps(fault) || !NO_EXCUSE.contains(&fault.kind.as_str());
-    let acting = |who: &str, node: &str| {
-        let fault = facts.faults.during(node, from, until).find(excuses)?;
+    let acting = |who: &str, node: &str, borne: &[&str]| {
+        let mut faults = facts.faults.during(node, from, until).filter(excuses);
+        let fault = faults.find(|fault| !borne.contains(&fault.kind.as_str()))?;
         Some(format!("a fault ({}) was acting on {who}", fault.kind))
     };
     // An heir that waits for its council's answer is not yet running.
@@ -66,9 +72,9 @@ fn excuse(facts: &Facts, part: &PartFacts, join: &Join) -> Option<String> {
     };
     (ownerless || part.deposed.iter().any(vacant))
         .then(|| "the expert had no running owner".into())
-        .or_else(|| acting("the bootstrap node", &join.bootstrap))
-        .or_else(|| owners.find_map(|own| acting("the owner", facts.text(own.node))))
-        .or_else(|| acting("the probe", join.node.as_ref()?))
+        .or_else(|| acting("the bootstrap node", &join.bootstrap, &[]))
+        .or_else(|| owners.find_map(|own| acting("the owner", facts.text(own.node), borne_by_owner)))
+        .or_else(|| acting("the probe", join.node.as_ref()?, &[]))
 }
 
 pub fn check_dead_records(facts: &Facts, verdict: &mut Verdict) {

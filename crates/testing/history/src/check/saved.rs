@@ -35,7 +35,7 @@ pub fn check(facts: &Facts, name: &str, part: &PartFacts, ancestry: &Ancestry, v
             let before_the_owner = |save: &&&SavedLine| save.version == newest.version && save.t <= own.t;
             dropped.iter().rfind(before_the_owner).map_or(newest, |&save| save)
         });
-        let not_ordered = newest.filter(|save| !consume_order(&mut orders, part, own, save));
+        let not_ordered = newest.filter(|save| !consume_order(&mut orders, facts, part, own, save));
         let broken = not_ordered.and_then(|save| unexcused(facts, part, own, save));
         if let Some(save) = newest.filter(|_| broken.is_none()) {
             let resumed = own.parent.map(|parent| parent.to_string());
@@ -98,9 +98,24 @@ fn is_later(part: &PartFacts, own: &NewVersion, save: &SavedLine) -> bool {
 }
 
 /// Removes the order that lets `own` go on without `save`, if there is one. An order excuses one loss of a part.
-fn consume_order(orders: &mut Vec<&OrderLine>, part: &PartFacts, own: &NewVersion, save: &SavedLine) -> bool {
+fn consume_order(
+    orders: &mut Vec<&OrderLine>,
+    facts: &Facts,
+    part: &PartFacts,
+    own: &NewVersion,
+    save: &SavedLine,
+) -> bool {
+    let is_at_hand = |since: f64, &holder: &Name| {
+        let (faults, holder) = (&facts.faults, facts.text(holder));
+        faults.during(holder, since, own.t).next().is_none()
+            && !faults.is_hostile(holder, own.t)
+            && !faults.lost_file(holder, save.t, own.t)
+    };
     let excuses = |order: &&OrderLine| match order.kind.as_str() {
-        "give_up" => part.saves.iter().any(|report| report.version == save.version && report.t <= order.t),
+        "give_up" => {
+            part.saves.iter().any(|report| report.version == save.version && report.t <= order.t)
+                && !save.holders.iter().any(|holder| is_at_hand(order.t, holder))
+        }
         // Owners go on saving until the order reaches their council, which then begins its highest epoch.
         "rollback" => !part.owns.iter().any(|other| other.version > own.version && other.t < own.t),
         _ => false,

@@ -174,7 +174,8 @@ fn a_loss_is_excused_when_every_holder_has_lost_its_disk_and_it_is_reported_but_
 
 #[test]
 fn an_order_excuses_one_loss_of_the_parts_that_it_names() {
-    let order = |t: f64, kind| History::saved_once().with(json!({"ev": "order", "t": t, "kind": kind}));
+    let held_by_the_absent = History::saved_once().fault(30.0, &["a", "b", "c"], "down");
+    let order = |t: f64, kind| held_by_the_absent.clone().with(json!({"ev": "order", "t": t, "kind": kind}));
     let restart = |history: History| history.own(60.0, "d", None, (2, 0));
     for kind in ["give_up", "rollback"] {
         assert_eq!(restart(order(50.0, kind)).verdict().losses.len(), 1);
@@ -462,8 +463,7 @@ fn nothing_is_judged_on_a_hostile_nodes_word() {
 }
 
 #[test]
-#[should_panic(expected = "the late join is excused")]
-fn known_bug_an_owners_slow_link_or_processor_excuses_no_late_join() {
+fn an_owners_slow_link_or_processor_excuses_no_late_join() {
     let missed = History::trained().join(50.0, 60.0, "failed");
     missed.breaks("join");
     let violations = ["link", "cpu"].map(|kind| {
@@ -474,8 +474,7 @@ fn known_bug_an_owners_slow_link_or_processor_excuses_no_late_join() {
 
 /// `give-up --all` is recorded as an order for each part. It may cost only the saves that no running member has.
 #[test]
-#[should_panic(expected = "the loss is excused")]
-fn known_bug_a_give_up_excuses_no_loss_of_a_save_whose_holders_all_run() {
+fn a_give_up_excuses_no_loss_of_a_save_whose_holders_all_run() {
     let ordered = History::saved_once().with(json!({"ev": "order", "t": 50.0, "kind": "give_up"}));
     let verdict = ordered.own(60.0, "d", None, (2, 0)).verdict();
     assert_eq!(verdict.promises.saved.violations, 1, "the loss is excused");

@@ -107,6 +107,9 @@ pub struct Verdict {
     /// Those violations of `versions` in which a hostile owner's own version names two sets of weights.
     #[serde(skip)]
     pub forks_by_liars: u64,
+    /// Of the late joins, those whose owner had its link or its processor slowed.
+    #[serde(skip)]
+    pub late_joins_to_slowed_owners: u64,
     #[serde(skip)]
     pub(super) missed_joins: Vec<Join>,
 }
@@ -126,6 +129,7 @@ impl Verdict {
         exercised.joins_excused += other.exercised.joins_excused;
         exercised.lookups_with_a_host_long_dead += other.exercised.lookups_with_a_host_long_dead;
         self.forks_by_liars += other.forks_by_liars;
+        self.late_joins_to_slowed_owners += other.late_joins_to_slowed_owners;
         self.losses.extend(other.losses);
         self.missed_joins.extend(other.missed_joins);
     }

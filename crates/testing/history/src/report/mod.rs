@@ -74,7 +74,7 @@ impl Report {
         fs::write(&html, &self.page).map_err(RecordError::at(&html))
     }
 
-    /// 0 if every promise held, 1 if one broke, and 3 if the run is void.
+    /// 0 if every promise held, 1 if one broke or saving stalled, and 3 if the run is void.
     ///
     /// A lab that fell behind can make calls late, but it is no excuse for a wrong answer.
     pub fn exit_code(&self) -> u8 {
@@ -82,6 +82,7 @@ impl Report {
         let wrong_answers =
             promises.saved.violations + promises.versions.violations + promises.gradients.violations;
         let void = self.figures.as_ref().is_some_and(|figures| figures.void.is_some());
-        if void && wrong_answers == 0 { 3 } else { (promises.violations() > 0).into() }
+        let has_stalled = self.figures.as_ref().is_some_and(|figures| !figures.stalls.is_empty());
+        if void && wrong_answers == 0 { 3 } else { (promises.violations() > 0 || has_stalled).into() }
     }
 }

@@ -128,14 +128,16 @@ fn score(
     samples: Receiver<ModelSample>,
 ) -> ModelToWrite {
     let mut scorer = scorer(&lab.record.setup().spec, held_out);
-    for ModelSample { gathered: Gathered { t, checkpoints }, versions, is_last } in samples {
+    for ModelSample { gathered: Gathered { t, checkpoints, is_whole }, versions, is_last } in samples {
         if has_machine.load(Ordering::Relaxed) {
             scorer.threads = crate::os::cores();
         }
         let model = scorer.assemble(checkpoints);
         let bits_per_byte = scorer.bits_per_byte(&model);
-        lab.log.score(t, bits_per_byte);
-        lab.observed.lock().scores.push((t, bits_per_byte));
+        if is_whole || is_last {
+            lab.log.score(t, bits_per_byte);
+            lab.observed.lock().scores.push((t, bits_per_byte));
+        }
         if is_last {
             lab.log.experts_reset(scorer.experts_reset_bits_per_byte(&model));
             return lab.export.dir.is_none().then_some((model, versions));

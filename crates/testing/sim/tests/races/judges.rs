@@ -200,10 +200,8 @@ fn a_named_liar_is_no_spare_that_a_small_council_should_have_taken() {
     });
 }
 
-/// The judge looks once. See `journal/seed-23.md`.
 #[test]
-#[should_panic(expected = "an election fails the run")]
-fn known_bug_a_swarm_with_spoilt_experts_is_not_failed_for_an_election_at_the_last_look() {
+fn a_swarm_with_spoilt_experts_is_not_failed_for_an_election_at_the_last_look() {
     play(&["swarm.nodes=8", "swarm.train_share=1.0"], async |swarm| {
         let before = swarm.saved_versions();
         swarm.turn(swarm.owner(PART).unwrap(), Attack::PatientWreck);
@@ -222,10 +220,8 @@ fn known_bug_a_swarm_with_spoilt_experts_is_not_failed_for_an_election_at_the_la
     });
 }
 
-/// A save needs three copies, and only members that can reach each other can make them. The record knows no routes.
 #[test]
-#[should_panic(expected = "a stall is reported")]
-fn known_bug_no_stall_is_reported_while_routers_keep_the_last_members_apart() {
+fn no_stall_is_reported_while_routers_keep_the_last_members_apart() {
     let outcome = play(
         &[
             "swarm.nodes=6",
@@ -252,10 +248,8 @@ fn known_bug_no_stall_is_reported_while_routers_keep_the_last_members_apart() {
     assert!(!outcome.failures.iter().any(is_stall), "a stall is reported: {outcome}");
 }
 
-/// The node that takes `give-up --all` founds the council anew and signs alone, so the design assumes that it is honest.
 #[test]
-#[should_panic(expected = "the liar founds the council")]
-fn known_bug_the_organiser_gives_no_council_to_a_liar() {
+fn the_organiser_gives_no_council_to_a_liar() {
     play(&[NINE_NODES], async |swarm| {
         let liar = swarm.nodes()[0];
         swarm.kill(&swarm.nodes()[4..], DiskLeft::Own);
@@ -266,10 +260,8 @@ fn known_bug_the_organiser_gives_no_council_to_a_liar() {
     });
 }
 
-/// A part with no running holder is scored at its initial weights. See `journal/last-checks-of-rc3.md`.
 #[test]
-#[should_panic(expected = "the saved model seems to have lost its learning")]
-fn known_bug_a_power_cut_puts_no_false_point_on_the_curve_of_the_saved_loss() {
+fn a_power_cut_puts_no_false_point_on_the_curve_of_the_saved_loss() {
     let cut = "faults=[{ at_s = 130, kind = 'power_loss', select = { share = 1.0 }, restart_after_s = 20, disk = 'own' }]";
     let outcome =
         Simulation { scenario: scenario(&["train_s=200", cut]), text: small_text(), drawn: None }.run();

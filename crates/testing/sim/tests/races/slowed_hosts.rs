@@ -81,10 +81,8 @@ fn known_bug_a_slow_hosts_experts_learn_from_their_rows_though_nobody_has_room_f
     });
 }
 
-/// The judge is content with one good half minute.
 #[test]
-#[should_panic(expected = "the judge passes")]
-fn known_bug_the_judge_of_rows_fails_a_host_that_drops_over_a_quarter_while_it_watches() {
+fn the_judge_of_rows_fails_a_host_that_drops_over_a_quarter_while_it_watches() {
     from_the_start(&[], async |swarm| {
         let verdict = swarm.judge_steps().await;
         let rows = swarm.rows_sent_and_learned();
