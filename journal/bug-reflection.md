@@ -66,7 +66,11 @@ Honest peers held. Behind every pair of routers, with 3% loss, 1 MB went each wa
 A relay's own client can draw replies onto it, which is what a relay is for, and a relay passes its bytes on to public addresses, one for one.
 
 Each new connection begins with 16 KB, which its peer can turn on a forged address: `known_bug_new_connections_earn_nothing_to_turn_on_a_forged_address`. Forty drew 886,511 bytes, but cost 272,275 with their handshakes.
-That is 3.3 times, where QUIC allows any stranger 3, though a leaner handshake would gain more. An allowance for each address, in place of one for each connection, was not reached.
+That is 3.3 times, where QUIC allows any stranger 3, though a leaner handshake would gain more.
+We tried one allowance for all the connections that move to an address. QUIC fills its probes with data whatever its window is, so those had to be dropped too. The forty then drew 143,926 bytes, which still failed the test.
+And an honest peer behind a symmetric NAT no longer finished a transfer within 20 s of a move (`long_replies_flow_both_ways_soon_after_each_move_on_lossy_paths`). Dropping probes only while connections share an allowance, with rarer
+challenges, gave 160,159 and the same failure. We undid both.
 
 A member can name any address in its contact, and each peer that calls it then dials there for 10 s: `known_bug_an_address_that_a_contact_names_is_sent_little_more_than_the_contact`. A contact of 118 bytes drew 32,200 from one peer.
-Only a packet to that address can show whether it is true, and QUIC's first has 1,200 bytes. A small probe before it would add a round trip to every first call, and at 1 s that no longer fits the deadline.
+Only a packet to that address can show whether it is true, and QUIC's first has 1,200 bytes. We tried a small probe before every first dial. That adds a round trip, and first calls on far links then timed out
+(`a_certificate_adds_no_round_trip`, and a new client behind a router). So probes take a dial's place only [after 56 unanswered packets](bug-resting-node-is-dialled.md), counted for each address across all contacts. A liar can still name many ports.

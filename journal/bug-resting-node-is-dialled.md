@@ -18,9 +18,12 @@ carries 0.50 MB, and counts 0.50.
 **A failed attempt.** A peer that has restarted knows of no goodbye, and dials each silent address in its book. Slowing that down
 after ten minutes kept the sides of a long partition apart (`they_do_so_even_if_every_node_has_restarted_meanwhile`), so it was undone.
 
-**Cost.** A founder that returns with no address book is found later, by about an eighth of its absence. A peer that missed the
-goodbye, has restarted since or has no other peer still dials as before. That is counted, and taken from the later days' shares, but can
-pass a cap that is spent.
+**Peers that know of no goodbye.** So dials keep their pace, and become small. After 56 unanswered packets of handshakes, an address is sent probes of 13 bytes
+in their place, at last one in 8 s, and a whole packet every ten minutes. An answer releases the handshake.
+`a_member_that_has_said_goodbye_is_sent_little_by_one_that_has_no_other_peer` had been expected to fail. By arithmetic, each such peer now sends under 20 MB a month.
+That is counted, and the last hundredth of the cap is kept for it. No node can stop others from sending to it.
+
+**Cost.** The first call to a peer after a long silence waits for a probe, which is up to 8 s and a round trip, unless that peer dials first. A founder that returns with no address book is found later, by about an eighth of its absence.
 
 **The option that lost.** Never dialling a leaver would leave such a founder alone for good, at the very address that the run's
 invite names.

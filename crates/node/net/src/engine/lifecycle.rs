@@ -66,11 +66,11 @@ impl Engine {
     }
 
     pub(super) fn accept(&mut self, incoming: Incoming, route: Route, preamble: Option<Preamble>) {
-        if self.transport.connections.can_accept() && self.make_room() {
+        if self.transport.connections.can_accept(&incoming) && self.make_room() {
             let missed_via = self.nat.on_dial(&mut self.transport, route);
             self.transport.accept(incoming, route, preamble, missed_via);
         } else {
-            self.transport.connections.ignore(incoming);
+            self.transport.turn_back(incoming, route);
         }
     }
 

@@ -85,6 +85,9 @@ impl Engine {
         packet: Result<Packet, UnreadablePacket>,
         bytes: usize,
     ) -> Option<Purpose> {
+        if let Ok(Packet::Handshake { .. } | Packet::Refusal { .. } | Packet::ProbeAnswer(_)) = packet {
+            self.transport.end_silence(route.remote());
+        }
         match packet {
             Ok(Packet::Quic(quic)) => {
                 self.transport.link.recent_packets.remember(quic);

@@ -5,14 +5,14 @@ mod tls;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use hivemesh_world::Rng;
+use hivemesh_world::{Rng, World};
 use parking_lot::Mutex;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
     ClientConfig, ConnectionId, ConnectionIdGenerator, Endpoint, EndpointConfig, FrameStats, NoneTokenStore,
-    ServerConfig, TransportConfig,
+    ServerConfig, TimeSource, TransportConfig,
 };
 use rand::{Rng as _, SeedableRng};
 use ring::hmac;
@@ -32,6 +32,7 @@ pub const PLACEHOLDER_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr:
 pub fn endpoint(
     NetConfig { identity, certificate, .. }: &NetConfig,
     acks: &AckFeed,
+    world: &World,
     rng: &mut Rng,
 ) -> Result<(Endpoint, ClientConfig), Box<dyn std::error::Error>> {
     let (client_tls, server_tls) = tls::configs(identity, certificate.as_ref())?;
@@ -39,6 +40,7 @@ pub fn endpoint(
 
     let mut server = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server_tls)?));
     server.transport_config(transport.clone()).migration(false).validation_token.sent(0);
+    server.time_source(Arc::new(WallClock(world.clone())));
 
     let first_ids = Mutex::new(Rng::from_rng(rng));
     let mut client = ClientConfig::new(Arc::new(QuicClientConfig::try_from(client_tls)?));
@@ -56,6 +58,15 @@ pub fn endpoint(
         .grease_quic_bit(false)
         .min_reset_interval(Duration::ZERO);
     Ok((Endpoint::new(Arc::new(config), Some(Arc::new(server)), false, Some(rng.random())), client))
+}
+
+/// Dates the tokens of Retry packets.
+struct WallClock(World);
+
+impl TimeSource for WallClock {
+    fn now(&self) -> SystemTime {
+        self.0.wall()
+    }
 }
 
 fn transport(acks: &AckFeed) -> TransportConfig {

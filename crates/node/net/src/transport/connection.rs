@@ -172,6 +172,10 @@ impl Connection {
         self.path.rtt.smoothed() * 17 / 16 + ACK_DELAY * 3
     }
 
+    pub(super) fn is_unanswered_dial(&self) -> bool {
+        self.handshake.dial.is_some() && self.path.last_received.is_none()
+    }
+
     pub fn is_awaiting_ack(&self) -> bool {
         self.path.unanswered_since.is_some()
     }

@@ -16,6 +16,8 @@ use crate::wire::message::{ControlMessage, encode};
 
 /// Unfinished handshakes that others have begun. It allows 100 a second at round trips of 1 s, several times over.
 const INCOMING_HANDSHAKES_MAX: usize = 512;
+/// The further places for those that have repeated a token of ours, as no recorded packet can.
+const FRESH_HANDSHAKES_MAX: usize = 128;
 
 pub struct ConnectionTable {
     endpoint: Endpoint,
@@ -79,8 +81,20 @@ impl ConnectionTable {
         self.table.len() >= self.capacity
     }
 
-    pub fn can_accept(&self) -> bool {
-        self.incoming_handshakes < INCOMING_HANDSHAKES_MAX
+    pub fn can_accept(&self, incoming: &Incoming) -> bool {
+        let further = if incoming.remote_address_validated() { FRESH_HANDSHAKES_MAX } else { 0 };
+        self.incoming_handshakes < INCOMING_HANDSHAKES_MAX + further
+    }
+
+    /// QUIC's Retry packet, if its token would win the handshake a place.
+    pub(super) fn retry(&mut self, incoming: Incoming) -> Option<Vec<u8>> {
+        if !incoming.may_retry() || self.incoming_handshakes >= INCOMING_HANDSHAKES_MAX + FRESH_HANDSHAKES_MAX
+        {
+            self.ignore(incoming);
+            return None;
+        }
+        let mut packet = Vec::new();
+        self.endpoint.retry(incoming, &mut packet).ok().map(|_| packet)
     }
 
     #[cfg(test)]

@@ -77,6 +77,16 @@ impl Transport {
         }
     }
 
+    /// There is no room for the handshake. Its sender may try again with a token, which needs a new MAC.
+    pub fn turn_back(&mut self, incoming: Incoming, route: Route) {
+        if !self.may_answer_strangers() {
+            self.connections.ignore(incoming);
+        } else if let Some(quic) = &self.connections.retry(incoming) {
+            let preamble = self.negotiation.preamble(false);
+            self.link.send(self.now, route, Packet::Handshake { preamble, quic }, Purpose::Dht);
+        }
+    }
+
     /// Records who the peer is, and tells whoever dialled it by address.
     pub fn complete_handshake(&mut self, number: ConnectionNumber) -> Result<Established, CloseReason> {
         let connection = self.connections.get_mut(number).ok_or(CloseReason::Reset)?;

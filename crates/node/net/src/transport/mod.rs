@@ -10,6 +10,7 @@ mod liveness;
 mod paths;
 mod receive;
 mod route_proof;
+mod silent_addresses;
 mod tail_loss;
 mod transmit;
 
@@ -39,6 +40,7 @@ use crate::{Contact, Flows, NetConfig, TlsSetupError};
 use connections::ConnectionTable;
 use dial::DialQueue;
 use handshake::Negotiation;
+use silent_addresses::SilentAddresses;
 use transmit::SentBurst;
 
 /// The layers above are handed this with each event. They use its public parts through those parts' own methods.
@@ -51,6 +53,7 @@ pub struct Transport {
 
     negotiation: Negotiation,
     dial_queue: DialQueue,
+    silent_addresses: SilentAddresses,
     online: OnlineTracker,
     /// Limits how often we ask others for a silent peer's contact.
     contact_queries: LeakyBucket,
@@ -63,7 +66,7 @@ impl Transport {
     pub fn new(world: &World, socket: Arc<dyn Socket>, config: NetConfig) -> Result<Self, TlsSetupError> {
         let (now, mut rng, acks) = (world.now(), world.rng(), AckFeed::default());
         let (endpoint, client_config) =
-            quic::endpoint(&config, &acks, &mut rng).map_err(|why| TlsSetupError(why.to_string()))?;
+            quic::endpoint(&config, &acks, world, &mut rng).map_err(|why| TlsSetupError(why.to_string()))?;
         Ok(Self {
             now,
             peers: Peers::new(OwnContact::new(&config, rng.random(), socket.local_addr(), now, world.wall())),
@@ -71,6 +74,7 @@ impl Transport {
             connections: ConnectionTable::new(endpoint, client_config, config.connections_max),
             negotiation: Negotiation::new(config.version, config.founding),
             dial_queue: DialQueue::new(now),
+            silent_addresses: SilentAddresses::default(),
             online: OnlineTracker::new(now, world.wall(), rng.random()),
             contact_queries: LeakyBucket::new(now),
             acks,

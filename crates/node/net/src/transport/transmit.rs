@@ -154,6 +154,7 @@ impl Transport {
             Some(&DialTarget::Peer(id)) if connection.handshake.first_flight.is_empty() => Some(id),
             _ => None,
         };
+        let is_unanswered = connection.is_unanswered_dial();
         // The peer can read nothing else until it has the last packet, and all its relays may have gone meanwhile.
         let is_overdue = |since| self.now - since >= connection.ack_timeout();
         if let Some(id) =
@@ -168,7 +169,10 @@ impl Transport {
         }
         for route in self.handshake_routes(number) {
             self.note_handshake_by(number, Some(route));
-            self.link.send(self.now, route, Packet::Handshake { preamble, quic }, purpose);
+            match is_unanswered {
+                true => self.send_sparingly(route, Packet::Handshake { preamble, quic }, purpose),
+                false => self.link.send(self.now, route, Packet::Handshake { preamble, quic }, purpose),
+            }
         }
     }
 

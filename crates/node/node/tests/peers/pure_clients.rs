@@ -73,10 +73,8 @@ fn they_keep_nobody_else_out_of_a_hosts_queue() {
     });
 }
 
-/// Unfinished handshakes have one limit for all senders, and an old first packet is as good as a new one.
 #[test]
-#[should_panic(expected = "the member is kept waiting")]
-fn known_bug_replayed_handshakes_keep_no_member_from_connecting() {
+fn replayed_handshakes_keep_no_member_from_connecting() {
     run(seed(), |bed| async move {
         bed.set_links(Links::steady(20.0));
         let swarm = Swarm::of(&bed, 1, 16).await;
