@@ -1,5 +1,6 @@
 //! What the DHT's tasks share, and the two things that they all do: call a peer and look up a key.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -56,6 +57,8 @@ pub(crate) struct DhtState {
     pub waiters: KeyWaiters,
     pub awake: AwakeProof,
     pub unanswered: Unanswered,
+    /// Writers that others still list, though they have long answered nothing.
+    pub gone: BTreeSet<PeerId>,
     pub own_records: OwnRecords,
     pub bootstrap: BootstrapList,
     /// Peers that answered at a bootstrap address, and have yet to be pinged.
@@ -111,6 +114,7 @@ impl DhtInner {
             waiters: KeyWaiters::default(),
             awake: AwakeProof::new(world.now()),
             unanswered: Unanswered::default(),
+            gone: BTreeSet::new(),
             own_records: OwnRecords::default(),
             bootstrap: BootstrapList::default(),
             met: Vec::new(),

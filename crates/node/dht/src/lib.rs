@@ -99,7 +99,9 @@ impl Dht {
         let tasks = [
             inner.world.spawn_owned(async move { table.refresh_forever().await }),
             inner.world.spawn_owned(async move { announced.publish_forever().await }),
-            inner.world.spawn_owned(async move { watching.watch_forever().await }),
+            inner.world.spawn_owned(async move {
+                futures::future::join(watching.watch_forever(), watching.doubt_forever()).await;
+            }),
         ];
         Self { inner, _tasks: Arc::new(tasks) }
     }
@@ -125,13 +127,13 @@ impl Dht {
 
     /// From the cache if that is fresh and not empty, and otherwise from the swarm.
     pub async fn get(&self, key: Key, deadline: Instant) -> Result<Vec<DhtRecord>, LookupError> {
-        if self.inner.has_fresh(key) { Ok(self.cached(key)) } else { self.refetch(key, deadline).await }
+        if self.inner.has_fresh(key) { Ok(self.listed(key)) } else { self.refetch(key, deadline).await }
     }
 
     /// From the swarm, together with whatever else is cached and unexpired. It takes one node's word that no writer is
     /// missing. But if that brings no news, two servers are asked afterwards, so a liar can't mislead a reader for long.
     pub async fn refetch(&self, key: Key, deadline: Instant) -> Result<Vec<DhtRecord>, LookupError> {
-        let before = self.cached(key);
+        let before = self.listed(key);
         let records = self.read(key, deadline, || self.inner.read_detached(key)).await?;
         let is_known = |new: &DhtRecord| {
             let at = before.binary_search_by_key(&new.writer, |old| old.writer);
@@ -164,7 +166,7 @@ impl Dht {
             }
         };
         match inner.world.before(deadline, read).await {
-            Some(()) => Ok(self.cached(key)),
+            Some(()) => Ok(self.listed(key)),
             None if alone() => Err(LookupError::CutOff),
             None => Err(LookupError::Timeout),
         }
@@ -175,8 +177,15 @@ impl Dht {
         self.inner.state().watchlist.watch(key);
     }
 
-    /// The unexpired records that are here already, in order of writer.
+    /// The same as [`Dht::listed`], without the writers that this node has found to be gone whatever others say.
     pub fn cached(&self, key: Key) -> Vec<DhtRecord> {
+        let (mut records, state) = (self.listed(key), self.inner.state());
+        records.retain(|record| !state.gone.contains(&record.writer));
+        records
+    }
+
+    /// The unexpired records that are here already, in order of writer.
+    pub fn listed(&self, key: Key) -> Vec<DhtRecord> {
         let state = self.inner.state();
         let listed = state.store.listed(key, self.inner.world.now());
         let mut records: Vec<_> = listed

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 
 use crate::inner::DhtInner;
-use crate::limits::{HEARD_LATELY, LEASE, TABLE_PEERS_MAX};
+use crate::limits::{HEARD_LATELY, LEASE, TABLE_PEERS_MAX, TICK};
 use crate::wire::Revalidate;
 
 /// A writer that has answered no question for this long is gone. It is the time that `net` allows a dial.
@@ -20,6 +20,8 @@ const GONE_AFTER: Duration = Duration::from_secs(10);
 const HANDSHAKE_POLL: Duration = Duration::from_millis(50);
 /// The members whose timestamps must show that this node has not slept. One might lie.
 const WITNESSES: usize = 2;
+/// The writers in doubt that are asked at a time. So few add little to the link after many hosts have crashed.
+const DOUBTS_AT_ONCE: usize = 16;
 
 /// When each writer was first and last asked in vain. `net` forgets a failure whenever a writer signs a new contact.
 #[derive(Default)]
@@ -70,6 +72,45 @@ impl DhtInner {
         let unanswered_for = self.state().unanswered.note(writer, asked, world.now());
         let is_gone = unanswered_for >= GONE_AFTER && !self.is_warm(writer) || net.has_given_up_on(writer);
         is_gone.then_some(false)
+    }
+
+    /// One member can list a dead writer for ever. So one that `net` has given up on, and whose lease others have renewed
+    /// since, is asked for as long as it is listed.
+    pub async fn doubt_forever(&self) {
+        let (net, world) = (&self.net, &self.world);
+        // When each was first doubted, and last asked.
+        let mut doubted = BTreeMap::<PeerId, (Instant, Option<Instant>)>::new();
+        let mut asks = FuturesUnordered::new();
+        loop {
+            let now = world.now();
+            let leases = BTreeMap::from_iter(self.state().store.leases(now));
+            doubted.retain(|&writer, (since, _)| {
+                leases.contains_key(&writer) && !net.has_heard_since(writer, *since)
+            });
+            for &writer in leases.keys().filter(|&&writer| net.has_given_up_on(writer)) {
+                doubted.entry(writer).or_insert((now, None));
+            }
+            {
+                let state = &mut *self.state();
+                let before = state.gone.len();
+                state.gone.retain(|writer| doubted.contains_key(writer));
+                state.store.revision += u64::from(state.gone.len() != before);
+            }
+            let mut due = Vec::from_iter(doubted.iter_mut().filter(|(writer, (since, asked))| {
+                leases[writer] > *since + LEASE && asked.is_none_or(|asked| now >= asked + GONE_AFTER)
+            }));
+            due.sort_by_key(|(_, (_, asked))| *asked);
+            for (&writer, (_, asked)) in due.into_iter().take(DOUBTS_AT_ONCE - asks.len()) {
+                *asked = Some(now);
+                asks.push(async move {
+                    let answer = net.call(writer, &Revalidate, now + GONE_AFTER).await;
+                    let is_gone = answer.is_err() && net.has_given_up_on(writer);
+                    let state = &mut *self.state();
+                    state.store.revision += u64::from(is_gone && state.gone.insert(writer));
+                });
+            }
+            self.work_until(now + TICK, &mut asks).await;
+        }
     }
 
     pub async fn alive_among(&self, writers: BTreeSet<PeerId>, deadline: Instant) -> BTreeSet<PeerId> {

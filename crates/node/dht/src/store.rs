@@ -196,6 +196,13 @@ impl AnnouncementStore {
         self.held.values().filter_map(move |held| Some(self.if_live(held, now)?.0))
     }
 
+    /// Each writer that is listed, and until when.
+    pub fn leases(&self, now: Instant) -> impl Iterator<Item = (PeerId, Instant)> {
+        self.held
+            .values()
+            .filter_map(move |held| Some((held.announcement.writer, self.if_live(held, now)?.1)))
+    }
+
     /// It includes expired announcements until they are swept.
     pub fn writer_count(&self, key: Key) -> usize {
         self.by_key.get(&key).map_or(0, BTreeSet::len)
