@@ -8,8 +8,9 @@
 
 **Fix.** Copies come from the mirror for 10 s in every 20, and otherwise from members, who are paced. While the node backs off,
 all come from members. The organiser's check of its mirror waits in the same way, for up to 20 s a chunk.
+What only a mirror has is read no faster than the node's share of the downlink while it backs off.
 
-**Test.** `a_node_that_backs_off_takes_its_copies_from_members_at_their_pace`.
+**Tests.** `a_node_that_backs_off_takes_its_copies_from_members_at_their_pace` and `downloads_together_keep_to_the_pace_of_a_node_that_backs_off`.
 
 **Cost.** Members' uplinks carry some copies that the mirror could have, and the check takes twice as long. A game may wait 20 s
-to be noticed. Chunks that only a mirror has still come in bursts of 1 MiB.
+to be noticed. The start of each download, which fills TCP's buffer, still comes at full speed.

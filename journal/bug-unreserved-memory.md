@@ -9,8 +9,9 @@
 | With 15 MB held out, a trainer with a limit of 300 MB reached 450. | It held all of the tokens several times over, to pick a few thousand. | They are read one at a time. |
 
 **Tests.** `a_step_has_no_more_sequences_than_there_is_room_for_the_logits_of`, `a_large_vocabulary_is_scored_a_sequence_at_a_time` and
-`tokens_that_are_read_one_at_a_time_give_the_sequences_of_the_whole_text`. No test measures the memory itself.
+`tokens_that_are_read_one_at_a_time_give_the_sequences_of_the_whole_text`.
 
-**The cost.** Smaller steps under a limit, where the vocabulary is large.
+**The allocator.** The second trainer then still reached 595 MB, and the third 310. The rest was freed memory, which the allocator keeps for a second. Without that delay they reached 481 and 225, in one run each.
+So once a node has used half of its limit, freed memory goes back at once. `a_trainer_scores_a_large_held_out_text_without_coming_near_its_limit` measures the peak.
 
-**What is left.** The second trainer still reached 599 MB, and stopped training to stay under its limit. We haven't traced what else it takes.
+**The cost.** Smaller steps under a limit, where the vocabulary is large. A node that has passed half of its limit faults its large buffers in afresh.

@@ -15,11 +15,22 @@ pub struct TokioRuntime {
     tasks: Handle,
     arithmetic: Handle,
     pools: Pools,
+    childrens_time: Box<dyn Fn() -> Duration + Send + Sync>,
 }
 
 impl TokioRuntime {
     pub fn current() -> Self {
-        Self { tasks: Handle::current(), arithmetic: Handle::current(), pools: Pools::new(|| ()) }
+        Self {
+            tasks: Handle::current(),
+            arithmetic: Handle::current(),
+            pools: Pools::new(|| ()),
+            childrens_time: Box::new(|| Duration::ZERO),
+        }
+    }
+
+    /// Counts the processor time of the processes that work for this one as its own.
+    pub fn with_childrens_time(self, time: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        Self { childrens_time: Box::new(time), ..self }
     }
 
     /// Runs arithmetic on another runtime's blocking threads, apart from the disk's. The threads over which a job
@@ -56,7 +67,7 @@ impl Runtime for TokioRuntime {
     }
 
     fn process_time(&self) -> Duration {
-        ProcessTime::now().as_duration()
+        ProcessTime::now().as_duration() + (self.childrens_time)()
     }
 
     fn thread_time(&self) -> Duration {

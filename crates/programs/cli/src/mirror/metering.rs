@@ -49,6 +49,7 @@ impl Transport for Metered {
         let outcome = self.0.await_input(timeout);
         let arrived = self.0.buffers().input().len().saturating_sub(before);
         FETCHED_BYTES.fetch_add(arrived as u64, Ordering::Relaxed);
+        super::pace::wait_after(arrived);
         outcome
     }
 

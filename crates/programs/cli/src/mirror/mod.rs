@@ -2,6 +2,7 @@
 
 mod agent;
 mod metering;
+mod pace;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use ureq::http::{Response, StatusCode, header};
 use ureq::{Agent, Body, Error};
 
 pub use metering::take_fetched_bytes;
+pub use pace::set_pace;
 
 /// The wait after "too many requests" from a mirror that doesn't say for how long.
 const WAIT_UNNAMED: Duration = Duration::from_secs(60);

@@ -49,6 +49,17 @@ async fn a_file_that_is_too_long_counts_against_the_monthly_limit() {
     assert!(take_fetched_bytes() > PIECE_BYTES_MAX as u64);
 }
 
+#[tokio::test]
+async fn downloads_together_keep_to_the_pace_of_a_node_that_backs_off() {
+    let [one, other] = [(); 2].map(|()| on_the_web(&[serve(vec![answer("200 OK", 300_000)])]));
+    set_pace(Some(300_000));
+    let began = Instant::now();
+    let pieces = tokio::join!(one.fetch("piece"), other.fetch("piece"));
+    assert_eq!([pieces.0, pieces.1].map(|piece| piece.unwrap().len()), [300_000; 2]);
+    assert!(began.elapsed() >= Duration::from_secs(2));
+    set_pace(None);
+}
+
 #[test]
 fn a_mirror_is_left_alone_for_as_long_as_it_asks() {
     let date = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(1000));

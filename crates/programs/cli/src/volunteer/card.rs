@@ -55,6 +55,9 @@ impl VolunteerState {
         if self.settings.limits.gpu == Some(false) {
             return Some("the graphics card is switched off in the limits");
         }
+        if self.memory.lacks_room_for_drivers {
+            return Some("the memory limit has no room for the graphics card's driver");
+        }
         self.card_demand.holds().then_some("the graphics card is left to other programs for now")
     }
 
@@ -77,7 +80,13 @@ pub async fn watch_card(volunteer: &Volunteer) -> ! {
                     || matches!(card.status(), CardStatus::Checking | CardStatus::InUse(_)))
         };
         let began = Instant::now();
-        tokio::time::sleep(SAMPLE_EVERY).await;
+        let drivers = volunteer.state.lock().drivers.clone();
+        if drivers.memory_bytes() > 0 || matches!(card.status(), CardStatus::Checking | CardStatus::InUse(_))
+        {
+            let _unless_it_ends = tokio::task::spawn_blocking(move || drivers.watch_for(SAMPLE_EVERY)).await;
+        } else {
+            tokio::time::sleep(SAMPLE_EVERY).await;
+        }
         let load = if must_sample { load().await } else { Some(0.0) };
 
         let state = &mut *volunteer.state.lock();

@@ -13,6 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
 use super::BackOffPolicy;
+use super::drivers::Drivers;
 use super::socket::ClosableSocket;
 use crate::limits::TICK;
 
@@ -45,6 +46,7 @@ impl Life {
         address: SocketAddr,
         any_port_will_do: bool,
         policy: BackOffPolicy,
+        drivers: Drivers,
     ) -> Result<Self> {
         let (sender, receiver) = std::sync::mpsc::channel();
         let ((running, ended), (finishing, finished)) = (oneshot::channel(), oneshot::channel());
@@ -53,8 +55,9 @@ impl Life {
             let runtime =
                 Builder::new_current_thread().max_blocking_threads(WORKER_THREADS).enable_all().build();
             runtime.expect("the system has room for an event loop").block_on(async {
-                let runtime =
-                    TokioRuntime::current().computing_on(workers.handle(), move || lower_priority(policy));
+                let runtime = TokioRuntime::current()
+                    .computing_on(workers.handle(), move || lower_priority(policy))
+                    .with_childrens_time(move || drivers.time());
                 let world = real::world_with(runtime, Arc::new(disk));
                 let _ = sender.send((world, ClosableSocket::bind(address, any_port_will_do)));
                 let _ = ended.await;
@@ -123,9 +126,14 @@ fn only_arithmetic_runs_at_the_lowest_priority() {
     };
     for (policy, expected) in [(BackOffPolicy::Auto, 19), (BackOffPolicy::Never, niceness())] {
         let folder = tempfile::tempdir().unwrap();
-        let life =
-            Life::begin(Folder::open(folder.path()).unwrap(), ([127, 0, 0, 1], 0).into(), true, policy)
-                .unwrap();
+        let life = Life::begin(
+            Folder::open(folder.path()).unwrap(),
+            ([127, 0, 0, 1], 0).into(),
+            true,
+            policy,
+            Drivers::default(),
+        )
+        .unwrap();
         let world = life.world.clone();
         let both = within(&life.world, async move { (world.compute(niceness).await, niceness()) });
         assert_eq!(futures::executor::block_on(both), Some((expected, niceness())));
@@ -142,7 +150,8 @@ fn a_life_frees_its_port_without_waiting_for_a_job_that_hangs() {
 
     let folder = tempfile::tempdir().unwrap();
     let disk = Folder::open(folder.path()).unwrap();
-    let life = Life::begin(disk, ([127, 0, 0, 1], 0).into(), true, BackOffPolicy::Never).unwrap();
+    let life = Life::begin(disk, ([127, 0, 0, 1], 0).into(), true, BackOffPolicy::Never, Drivers::default())
+        .unwrap();
     let (address, gate) = (life.socket.local_addr(), Arc::new(std::sync::Barrier::new(2)));
     let other = gate.clone();
     life.world.spawn(async { drop(tokio::task::spawn_blocking(move || [other.wait(), other.wait()])) });
@@ -152,4 +161,22 @@ fn a_life_frees_its_port_without_waiting_for_a_job_that_hangs() {
     assert_eq!(last_jobs.finish().now_or_never(), None);
     gate.wait();
     block_on(last_jobs.finish());
+}
+
+#[cfg(unix)]
+#[test]
+fn the_time_of_a_driver_counts_as_the_nodes_own() {
+    use std::process::{Command, Stdio};
+
+    let (folder, drivers) = (tempfile::tempdir().unwrap(), Drivers::default());
+    let (disk, address) = (Folder::open(folder.path()).unwrap(), ([127, 0, 0, 1], 0).into());
+    let life = Life::begin(disk, address, true, BackOffPolicy::Never, drivers.clone()).unwrap();
+    // The system ends it once it has had two seconds.
+    let busy = ["-c", "ulimit -c 0; ulimit -t 2; while :; do :; done"];
+    let mut driver = Command::new("sh").args(busy).stderr(Stdio::null()).spawn().unwrap();
+    while driver.try_wait().unwrap().is_none() {
+        drivers.watch_for(std::time::Duration::from_secs(1));
+    }
+    let counted = life.world.process_time().saturating_sub(cpu_time::ProcessTime::now().as_duration());
+    assert!((1.0..2.2).contains(&counted.as_secs_f64()), "{counted:?}");
 }

@@ -15,6 +15,8 @@ const HIGH_SHARE: f64 = 0.95;
 /// ...by this factor each time, and rests once it has been told so often in vain.
 const CUT_FACTOR: f64 = 0.8;
 const CUTS_MAX: i32 = 5;
+/// What the allocator has yet to give back can be as much as what is in use (journal/bug-unreserved-memory.md).
+const TIGHT_SHARE: f64 = 0.5;
 
 pub fn used_bytes() -> u64 {
     memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64)
@@ -37,7 +39,18 @@ pub fn give_back() {
     mimalloc::collect(true);
 }
 
+/// The allocator usually keeps freed memory for a second, which saves time but is in no plan.
+pub fn give_back_at_once(at_once: bool) {
+    use mimalloc::sys::mi_option_purge_delay as DELAY;
+    static USUAL: LazyLock<std::ffi::c_long> = LazyLock::new(|| mimalloc::option_get(DELAY));
+    let usual = *USUAL;
+    mimalloc::option_set(DELAY, if at_once { 0 } else { usual });
+}
+
 pub struct MemoryGuard {
+    /// These two hold until the limit is changed.
+    pub is_tight: bool,
+    pub lacks_room_for_drivers: bool,
     limit_bytes: u64,
     cuts: i32,
     last_cut: Instant,
@@ -45,7 +58,7 @@ pub struct MemoryGuard {
 
 impl MemoryGuard {
     pub fn new(now: Instant, limit_bytes: u64) -> Self {
-        Self { limit_bytes, cuts: 0, last_cut: now }
+        Self { is_tight: false, lacks_room_for_drivers: false, limit_bytes, cuts: 0, last_cut: now }
     }
 
     /// What the node should plan for.
@@ -68,7 +81,14 @@ impl MemoryGuard {
         } else if share < HIGH_SHARE * CUT_FACTOR && self.cuts > 0 && waited >= MEMORY_RETRY_AFTER {
             (self.cuts, self.last_cut) = (self.cuts - 1, now);
         }
+        self.is_tight |= share > TIGHT_SHARE;
         share > HIGH_SHARE
+    }
+
+    /// The graphics card is the first thing to give up, since the processor can do all of its work.
+    pub fn check_drivers(&mut self, own_bytes: u64, drivers_bytes: u64) {
+        let is_high = (own_bytes + drivers_bytes) as f64 > HIGH_SHARE * self.limit_bytes as f64;
+        self.lacks_room_for_drivers |= drivers_bytes > 0 && is_high;
     }
 }
 

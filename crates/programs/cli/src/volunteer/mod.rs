@@ -9,6 +9,7 @@ mod contention;
 mod control_group;
 mod date;
 mod departure;
+mod drivers;
 mod forwarding;
 mod fresh_invite;
 mod handover;
@@ -61,6 +62,7 @@ pub use writing::Writing;
 use bottleneck::{RecentUse, Room};
 use card::CardDemand;
 use contention::Contention;
+use drivers::Drivers;
 use memory::MemoryGuard;
 use records::{FOLDER_MOVED, Revisions};
 use swarm_view::SwarmWatcher;
@@ -100,6 +102,7 @@ struct VolunteerState {
     memory: MemoryGuard,
     contention: Contention,
     card_demand: CardDemand,
+    drivers: Drivers,
     recent_use: RecentUse,
     phase: Phase,
     /// Of the whole swarm's count of tokens.
@@ -210,6 +213,7 @@ impl Volunteer {
             memory: MemoryGuard::new(Instant::now(), settings.limits.memory_bytes()),
             contention: Contention::default(),
             card_demand: CardDemand::default(),
+            drivers: Drivers::default(),
             recent_use: RecentUse::default(),
             usage: UsageTracker::open(home.usage_file(), calendar(&settings, id)),
             port: settings.port,
@@ -285,7 +289,7 @@ impl Volunteer {
             folder_needed: state.settings.folder_needed || state.has_folder_moved,
             limits: state.settings.limits,
             totals: state.usage.totals(),
-            memory_bytes: memory::used_bytes(),
+            memory_bytes: memory::used_bytes() + state.drivers.memory_bytes(),
             memory_limit_bytes: state.settings.limits.memory_bytes(),
             next_share_in_s: state.usage.until_tomorrow_s(OffsetDateTime::now_utc()),
             arithmetic: state.node.as_ref().map(|_| state.arithmetic_in_words(&self.card)),

@@ -119,9 +119,10 @@ pub async fn supervise(volunteer: &Arc<Volunteer>, mut plan: NodePlan) -> Result
 async fn begin_life(volunteer: &Volunteer, plan: &mut NodePlan) -> Result<Life> {
     let (home, policy) = (volunteer.home.clone(), volunteer.state.lock().settings.back_off);
     let (wished, any_port_will_do, lock) = (plan.address, plan.any_port_will_do, volunteer.lock.clone());
+    let drivers = volunteer.state.lock().drivers.clone();
     let begin = move || {
         anyhow::ensure!(lock.is_in_place(), super::records::FOLDER_MOVED);
-        Life::begin(home.open_store()?, wished, any_port_will_do, policy)
+        Life::begin(home.open_store()?, wished, any_port_will_do, policy, drivers)
     };
     let life = tokio::task::spawn_blocking(begin).await??;
     let (state, usual, port) = (&mut *volunteer.state.lock(), wished.port(), life.socket.local_addr().port());
@@ -352,10 +353,15 @@ impl Volunteer {
             state.usage.keep_room_to_hand_over(cap_bytes);
         }
         state.usage.save_if_due();
-        if state.memory.check_usage(Instant::now(), memory::used_bytes(), limits.memory_bytes()) {
+        let used_bytes = memory::used_bytes();
+        if state.memory.check_usage(Instant::now(), used_bytes, limits.memory_bytes()) {
             memory::give_back();
         }
+        state.memory.check_drivers(used_bytes, state.drivers.memory_bytes());
+        memory::give_back_at_once(state.memory.is_tight);
 
+        let backing_off = state.node.as_ref().map(Node::net).filter(|net| net.is_backing_off());
+        mirror::set_pace(backing_off.map(|net| net.downlink_bytes_per_s()));
         let Some(node) = &state.node else { return };
         state.yielded_to = node.net().duplicate().filter(|other| other.has_yielded);
         state.recent_use.note(online, node.net().world().process_time(), change);

@@ -74,3 +74,20 @@ fn a_node_leaves_the_card_to_a_game_and_comes_back_afterwards() {
     set_load("2\n");
     until("the card is opened again", || driver(&ada).is_some());
 }
+
+#[test]
+fn the_drivers_memory_counts_and_the_card_is_let_go_when_the_limit_has_no_room_for_it() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(2);
+    let ada =
+        workspace.start_with("ada", &format!("{} --port 0", nodes[0].invite()), &[("HIVEMESH_GPU", "any")]);
+    says(&ada, "for training, and for experts where it is the faster");
+    let resident = |pid: &str| super::memory::megabytes(pid, "VmRSS");
+    let (own, driver_id) = (ada.process.id().to_string(), driver(&ada).unwrap());
+    ada.until("the driver is counted", |status| {
+        status["memory_bytes"].as_u64().unwrap() / 1_000_000 > resident(&own) + resident(&driver_id) * 3 / 4
+    });
+    ada.json(&format!("limits --memory-mb {}", resident(&own) + resident(&driver_id) * 3 / 4));
+    says(&ada, "no room for the graphics card's driver");
+    until("the card is let go", || driver(&ada).is_none());
+}

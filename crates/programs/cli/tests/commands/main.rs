@@ -13,6 +13,8 @@ mod first_weights;
 mod formats;
 mod keys;
 mod lone_founder;
+#[cfg(target_os = "linux")]
+mod memory;
 mod mistakes;
 mod mix;
 mod monitor;
