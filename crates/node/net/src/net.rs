@@ -121,7 +121,7 @@ impl Net {
         }
     }
 
-    fn read<T>(&self, read: impl FnOnce(&Transport) -> T) -> T {
+    pub(crate) fn read<T>(&self, read: impl FnOnce(&Transport) -> T) -> T {
         read(self.0.shared.engine().transport())
     }
 
