@@ -5,13 +5,25 @@ use crate::END_OF_TEXT;
 /// The most in one call of the tokenizer, which bounds the memory that it takes.
 const SEGMENT_BYTES: usize = 32 << 10;
 
-/// Stretches that are short enough for one call, and whether each is followed by [`END_OF_TEXT`].
-pub(crate) fn segments(mut text: &[u8]) -> impl Iterator<Item = (&[u8], bool)> {
+/// A stretch that is short enough for one call.
+pub(crate) struct Segment<'a> {
+    /// All the text before it.
+    pub before: &'a [u8],
+    pub text: &'a [u8],
+    /// It is followed by [`END_OF_TEXT`].
+    pub ends_document: bool,
+}
+
+/// One also begins at each of the `cuts`, which are in order.
+pub(crate) fn segments(all: &[u8], cuts: Vec<usize>) -> impl Iterator<Item = Segment<'_>> {
+    let mut done = 0;
     std::iter::from_fn(move || {
-        let document_end = memchr::memchr(END_OF_TEXT, &text[..text.len().min(SEGMENT_BYTES)]);
-        let (segment, rest) = text.split_at(document_end.unwrap_or_else(|| cut_before(text, SEGMENT_BYTES)));
-        text = &rest[usize::from(document_end.is_some())..];
-        (!segment.is_empty() || document_end.is_some()).then_some((segment, document_end.is_some()))
+        let end = cuts.get(cuts.partition_point(|&cut| cut <= done)).map_or(all.len(), |&cut| cut);
+        let (before, rest) = all[..end].split_at(done);
+        let document_end = memchr::memchr(END_OF_TEXT, &rest[..rest.len().min(SEGMENT_BYTES)]);
+        let text = &rest[..document_end.unwrap_or_else(|| cut_before(rest, SEGMENT_BYTES))];
+        done += text.len() + usize::from(document_end.is_some());
+        (!rest.is_empty()).then_some(Segment { before, text, ends_document: document_end.is_some() })
     })
 }
 
@@ -33,7 +45,7 @@ mod tests {
     fn segments_lose_nothing_and_split_no_word_and_no_letter() {
         let text = ["seven words ".repeat(9_000), "文".repeat(30_000), String::new()].join("\x03");
         let mut joined = String::new();
-        for (segment, ends_document) in segments(text.as_bytes()) {
+        for Segment { text: segment, ends_document, .. } in segments(text.as_bytes(), Vec::new()) {
             assert!(
                 segment.len() <= SEGMENT_BYTES
                     && !(joined.ends_with(char::is_lowercase) && segment[0] != b' ')

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use hivemesh_corpus::TooLarge;
 
 use crate::TokenizerError;
+use crate::read::MixedEncodings;
 use crate::whole::TEXT_BYTES_MIN;
 
 const KINDS: &str = "give parquet, JSONL, CSV or text files, or a folder of them";
@@ -67,10 +68,16 @@ pub enum Problem {
         "this is not UTF-8; save it as UTF-8 (in a spreadsheet, \"CSV UTF-8\"), or convert it, as `iconv -f WINDOWS-1252 -t UTF-8` does from that encoding"
     )]
     NotUtf8,
+    #[error("{MixedEncodings}")]
+    MixedEncodings,
     #[error(
         "the header has {expected} columns and this row has {found}; put quotes around a cell that holds the separator or a line break"
     )]
     Ragged { expected: usize, found: usize },
+    #[error(
+        "the header has {expected} columns and this row has {found}, as a footer does; if it is data, fill it up with separators"
+    )]
+    Footer { expected: usize, found: usize },
     #[error("a cell begins with a quote and doesn't end with one; inside quotes, a quote is written twice")]
     OpenQuote,
     #[error(
@@ -96,7 +103,9 @@ pub enum Problem {
 
 impl Problem {
     pub(crate) fn damaged(error: impl ToString) -> Self {
-        Self::Damaged(error.to_string())
+        // It comes through several parsers, which keep only its words.
+        let words = error.to_string();
+        if words.contains(&MixedEncodings.to_string()) { Self::MixedEncodings } else { Self::Damaged(words) }
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::END_OF_TEXT;
+use crate::excerpt::Excerpt;
 
 /// About a dozen words, which seldom come twice by chance. Every shared passage of this length is found.
 const PASSAGE_BYTES_MIN: usize = 64;
@@ -18,8 +19,9 @@ const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// Of a table that spares nearly every byte a look into the map.
 const FILTER_BITS: u32 = 23;
 
-pub(crate) struct HeldOut<'a> {
-    text: &'a [u8],
+pub(crate) struct HeldOut {
+    /// With plain line breaks.
+    text: Vec<u8>,
     /// Where each block begins, and how many times the text has it, by its hash.
     blocks: BTreeMap<u64, (usize, u8)>,
     filter: Vec<u64>,
@@ -46,13 +48,26 @@ fn passes(filter: &[u64], hash: u64) -> bool {
     filter[word] & bit != 0
 }
 
-impl<'a> HeldOut<'a> {
-    pub fn new(text: &'a [u8]) -> Self {
+/// The text with `\n` for every line break, and the places in that of those which were `\r\n`.
+fn with_plain_breaks(text: &[u8]) -> (Vec<u8>, Vec<usize>) {
+    let (mut plain, mut shortened, mut done) = (Vec::with_capacity(text.len()), Vec::new(), 0);
+    for at in memchr::memchr_iter(b'\r', text) {
+        plain.extend(&text[done..at]);
+        done = at + 1;
+        if text.get(done) == Some(&b'\n') { shortened.push(plain.len()) } else { plain.push(b'\n') }
+    }
+    plain.extend(&text[done..]);
+    (plain, shortened)
+}
+
+impl HeldOut {
+    pub fn new(text: &[u8]) -> Self {
+        let (text, _) = with_plain_breaks(text);
         let mut blocks: BTreeMap<_, _> =
-            windows(text).step_by(BLOCK_EVERY_BYTES).map(|(at, hash)| (hash, (at, 0_u8))).collect();
+            windows(&text).step_by(BLOCK_EVERY_BYTES).map(|(at, hash)| (hash, (at, 0_u8))).collect();
         let mut filter = vec![0; (1 << FILTER_BITS) / 64];
         blocks.keys().map(|&hash| slot(hash)).for_each(|(word, bit)| filter[word] |= bit);
-        for (_, hash) in windows(text).filter(|&(_, hash)| passes(&filter, hash)) {
+        for (_, hash) in windows(&text).filter(|&(_, hash)| passes(&filter, hash)) {
             blocks.entry(hash).and_modify(|(_, times)| *times = times.saturating_add(1));
         }
         blocks.retain(|_, &mut (_, times)| times <= TIMES_MAX);
@@ -60,26 +75,37 @@ impl<'a> HeldOut<'a> {
     }
 
     /// The chunk without the passages that it shares with the held-out text.
-    pub fn remove_from(&self, chunk: Vec<u8>) -> Vec<u8> {
-        if self.blocks.is_empty() {
-            return chunk;
+    pub fn remove_from(&self, excerpt: &Excerpt) -> Vec<u8> {
+        let Excerpt { with_margins: text, own } = excerpt;
+        let (mut kept, mut done) = (Vec::with_capacity(own.len()), own.start);
+        for passage in self.passages_in(text) {
+            let [start, end] = [passage.start, passage.end].map(|edge| edge.clamp(done, own.end));
+            kept.extend(&text[done..start]);
+            if text[start..end].contains(&END_OF_TEXT) && kept.last() != Some(&END_OF_TEXT) {
+                kept.push(END_OF_TEXT);
+            }
+            done = end;
         }
-        let (mut kept, mut done) = (Vec::with_capacity(chunk.len()), 0);
-        for (at, hash) in windows(&chunk) {
+        kept.extend(&text[done..own.end]);
+        kept
+    }
+
+    /// In the order of their ends. They may overlap.
+    fn passages_in(&self, text: &[u8]) -> Vec<Range<usize>> {
+        let (plain, shortened) = with_plain_breaks(text);
+        let in_text = |at: usize| at + shortened.partition_point(|&line_break| line_break < at);
+        let (mut passages, mut done) = (Vec::new(), 0);
+        for (at, hash) in windows(&plain) {
             if passes(&self.filter, hash)
                 && at + BLOCK_BYTES > done
                 && let Some(passage) =
-                    self.blocks.get(&hash).and_then(|&block| self.passage(&chunk, at, block))
+                    self.blocks.get(&hash).and_then(|&block| self.passage(&plain, at, block))
             {
-                kept.extend(&chunk[done..passage.start.max(done)]);
-                if chunk[passage.clone()].contains(&END_OF_TEXT) && kept.last() != Some(&END_OF_TEXT) {
-                    kept.push(END_OF_TEXT);
-                }
+                passages.push(in_text(passage.start)..in_text(passage.end));
                 done = passage.end;
             }
         }
-        kept.extend(&chunk[done..]);
-        kept
+        passages
     }
 
     /// All that is the same around `at` in the chunk and `block` in the text, in whole letters.

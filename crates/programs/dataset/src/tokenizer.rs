@@ -8,7 +8,8 @@ use hivemesh_corpus::{Manifest, Text, Token, Tokens};
 use serde_json::{Value, json};
 use tokenizers::{DecodeOptions, EncodeOptions};
 
-use crate::cut::segments;
+use crate::cut::{Segment, segments};
+use crate::html;
 use crate::read::decoded;
 
 pub const TOKENIZER_FILE: &str = "tokenizer.json";
@@ -30,6 +31,8 @@ pub enum Tokenizer {
 pub struct Learned {
     inner: tokenizers::Tokenizer,
     end_of_text: Option<u32>,
+    /// It would take HTML's `</s>` for a special token.
+    marks_closing_tag: bool,
     vocab: usize,
     json: Vec<u8>,
 }
@@ -83,6 +86,7 @@ impl Tokenizer {
         let inner = tokenizers::from_bytes(&json)?;
         Ok(Self::Learned(Box::new(Learned {
             end_of_text: choose_end_of_text(&file, &inner),
+            marks_closing_tag: special_tokens(&file).any(|name| name == html::CLOSING_TAG),
             vocab: inner.get_vocab(true).map(|(_, id)| id).max().unwrap_or(0) as usize + 1,
             inner,
             json,
@@ -188,12 +192,15 @@ impl Tokenizer {
     }
 
     pub fn encode(&self, text: &[u8]) -> Result<Vec<u32>, TokenizerError> {
+        self.encode_after(&[], text)
+    }
+
+    /// For a text that goes on from `earlier`, which is encoded by itself.
+    pub(crate) fn encode_after(&self, earlier: &[u8], text: &[u8]) -> Result<Vec<u32>, TokenizerError> {
         let Self::Learned(learned) = self else { return Ok(text.iter().map(|&byte| byte.into()).collect()) };
-        let options = EncodeOptions::no_specials().without_padding().without_truncation();
         let mut tokens = Vec::with_capacity(text.len() / 3);
-        for (segment, ends_document) in segments(text) {
-            let encoded = learned.inner.encode(&*String::from_utf8_lossy(segment), &options).wait()?;
-            tokens.extend(encoded.iter().flat_map(|encoding| encoding.ids()));
+        for Segment { before, text, ends_document } in learned.segments(text) {
+            tokens.extend(learned.encode_after(if before.is_empty() { earlier } else { before }, text)?);
             tokens.extend(learned.end_of_text.filter(|_| ends_document));
         }
         Ok(tokens)
@@ -204,8 +211,8 @@ impl Tokenizer {
     pub fn measure(&self, text: &[u8]) -> Result<Vec<Token>, TokenizerError> {
         let Self::Learned(learned) = self else { return Ok(Token::of_bytes(text)) };
         let mut tokens = Vec::new();
-        for (segment, ends_document) in segments(text) {
-            let ids = self.encode(segment)?;
+        for Segment { before, text: segment, ends_document } in learned.segments(text) {
+            let ids = learned.encode_after(before, segment)?;
             let lengths = ids.iter().map(|&id| Ok(self.decode(&[id])?.len().max(1)));
             let lengths = lengths.collect::<Result<Vec<_>, TokenizerError>>()?;
             let (total, mut before) = (lengths.iter().sum::<usize>(), 0);
@@ -230,11 +237,44 @@ impl Tokenizer {
     }
 }
 
+impl Learned {
+    /// A tag that is cut in two can't be taken for a token.
+    fn segments<'a>(&self, text: &'a [u8]) -> impl Iterator<Item = Segment<'a>> {
+        segments(text, if self.marks_closing_tag { html::tags(text) } else { Vec::new() })
+    }
+
+    /// Many tokenizers put a space before each text. So the rest of a document is given after a letter that takes that
+    /// space, and whose tokens are then dropped: the first that doesn't merge with it.
+    fn encode_after(&self, before: &[u8], segment: &[u8]) -> Result<Vec<u32>, TokenizerError> {
+        let text = String::from_utf8_lossy(segment);
+        if before.last().is_some_and(|&byte| byte != END_OF_TEXT) {
+            for lead in ["0", "a", "\n"] {
+                if let Some(ids) =
+                    self.encode(&format!("{lead}{text}"))?.strip_prefix(&self.encode(lead)?[..])
+                {
+                    return Ok(ids.into());
+                }
+            }
+        }
+        self.encode(&text)
+    }
+
+    fn encode(&self, text: &str) -> Result<Vec<u32>, TokenizerError> {
+        let options = EncodeOptions::no_specials().without_padding().without_truncation();
+        let mut ids = Vec::with_capacity(text.len() / 3);
+        ids.extend(self.inner.encode(text, &options).wait()?.iter().flat_map(|encoding| encoding.ids()));
+        Ok(ids)
+    }
+}
+
+fn special_tokens(file: &Value) -> impl Iterator<Item = &Value> {
+    let added = file["added_tokens"].as_array().into_iter().flatten();
+    added.filter(|token| token["special"] == true).map(|token| &token["content"])
+}
+
 /// A token of a known name that the file marks as special. A plain one is a word: Gemma's `</s>` is an HTML tag.
 fn choose_end_of_text(file: &Value, tokenizer: &tokenizers::Tokenizer) -> Option<u32> {
-    let added = file["added_tokens"].as_array().into_iter().flatten();
-    let special =
-        Vec::from_iter(added.filter(|token| token["special"] == true).map(|token| &token["content"]));
+    let special = Vec::from_iter(special_tokens(file));
     if special.is_empty() {
         return first_name_in(tokenizer);
     }

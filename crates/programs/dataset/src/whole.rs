@@ -22,8 +22,8 @@ pub fn load_text(data: &Path, held_out: Option<&Path>, column: &str) -> Result<T
     let mut all = Vec::new();
     thread::scope(|scope| {
         let mut stream = TextStream::start(scope, &files, Cursor::default(), 0);
-        while let Some((_, text)) = stream.next()? {
-            all.extend(text);
+        while let Some((_, excerpts)) = stream.next()? {
+            excerpts.iter().for_each(|excerpt| all.extend(excerpt.text()));
         }
         warn_of(&stream.cursor.skipped);
         Ok::<_, DatasetError>(())

@@ -11,11 +11,11 @@ use hivemesh_dataset::{BuildJob, Input, Tokenizer, build, discard};
 use serde_json::json;
 
 /// Builds `book.txt` without `held.txt`, and gives the number of tokens that are left.
-fn tokens_of(folder: &Path) -> u64 {
+fn tokens_of(folder: &Path, tokenizer: &Tokenizer) -> u64 {
     let job = BuildJob {
         inputs: &[Input { path: folder.join("book.txt"), weight: None }],
         column: "text",
-        tokenizer: &Tokenizer::Bytes,
+        tokenizer,
         context: 64,
         held_out: Some(&folder.join("held.txt")),
         base: None,
@@ -29,7 +29,10 @@ fn tokens_of(folder: &Path) -> u64 {
 
 fn left_out(book: &str, held_out: &str) -> u64 {
     let [all, left] = [&"?".repeat(5000), held_out].map(|held_out| {
-        tokens_of(folder_of(&[("book.txt", book.as_bytes()), ("held.txt", held_out.as_bytes())]).path())
+        tokens_of(
+            folder_of(&[("book.txt", book.as_bytes()), ("held.txt", held_out.as_bytes())]).path(),
+            &Tokenizer::Bytes,
+        )
     });
     all - left
 }
@@ -87,16 +90,14 @@ fn a_builds_record_goes_before_any_of_its_pieces() {
 }
 
 #[test]
-#[should_panic(expected = "held-out text is trained on")]
-fn known_bug_a_held_out_passage_across_a_chunks_edge_is_left_out() {
+fn a_held_out_passage_across_a_chunks_edge_is_left_out() {
     let (book, edge) = (lines(16_000).join(" "), 256 << 10);
     let held_out = format!("{0}{1}{0}", "?".repeat(2000), &book[edge - 75..edge + 25]);
     assert!(left_out(&book, &held_out) >= 100, "held-out text is trained on");
 }
 
 #[test]
-#[should_panic(expected = "held-out text is trained on")]
-fn known_bug_held_out_text_with_other_line_endings_is_left_out() {
+fn held_out_text_with_other_line_endings_is_left_out() {
     let lines = lines(3000);
     assert!(
         left_out(&lines.join("\n"), &lines[1000..1200].join("\r\n")) >= 200 * 32,
@@ -112,29 +113,60 @@ fn an_exports_held_out_text_keeps_its_documents() {
 }
 
 #[test]
-#[should_panic(expected = "a tag ended the document")]
-fn known_bug_an_html_tag_is_not_the_end_of_text() {
+fn an_html_tag_is_not_the_end_of_text() {
     let tokens = sentencepiece().encode(b"<s>a</s> a\x03").unwrap();
     assert!(tokens.iter().filter(|&&token| token == 0).count() == 1, "a tag ended the document");
 }
 
 #[test]
-#[should_panic(expected = "it has extra tokens")]
-fn known_bug_a_long_text_gets_no_extra_tokens() {
+fn a_long_text_gets_no_extra_tokens() {
     let tokens = sentencepiece().encode(vec!["a"; 40_000].join(" ").as_bytes()).unwrap();
     assert!(tokens.len() == 80_000, "it has extra tokens");
 }
 
 #[test]
-#[should_panic(expected = "the UTF-8 is lost")]
-fn known_bug_utf8_that_was_appended_to_utf16_is_read_or_refused() {
+fn utf8_that_was_appended_to_utf16_is_read_or_refused() {
     let wide = Vec::from_iter("\u{feff}The owl.\n".encode_utf16().flat_map(u16::to_le_bytes));
     let text = read("a.txt", &[&wide[..], &b"The hen!!\n".repeat(100)].concat());
     assert!(!text.is_ok_and(|text| !text.contains("hen")), "the UTF-8 is lost");
 }
 
 #[test]
-#[should_panic(expected = "there is no column")]
-fn known_bug_a_title_as_wide_as_its_table_is_skipped() {
+fn a_title_as_wide_as_its_table_is_skipped() {
     assert_eq!(read("a.csv", b"Exported on,2027-01-09\n\nid,text\n1,owl\n").unwrap(), "owl¶");
+}
+
+#[test]
+fn just_the_held_out_passage_is_left_out_wherever_the_edge_is_and_however_lines_end() {
+    let lines = lines(16_000);
+    for (ours, theirs) in [("\r\n", "\n"), ("\n", "\r"), ("\n", "\n")] {
+        let (book, at_edge) = (lines.join(ours), (256 << 10) / (32 + ours.len()));
+        for first in at_edge - 3..=at_edge + 1 {
+            let passage = &lines[first..first + 3];
+            assert_eq!(left_out(&book, &passage.join(theirs)), passage.join(ours).len() as u64);
+        }
+    }
+}
+
+#[test]
+fn a_text_of_several_chunks_gets_no_extra_tokens_with_spaces_or_without() {
+    for book in ["a ".repeat(300_000), "a".repeat(600_000)] {
+        let folder = folder_of(&[("book.txt", book.as_bytes()), ("held.txt", &[b's'; 5000])]);
+        assert_eq!(tokens_of(folder.path(), &sentencepiece()), 1 + 600_000 + 1);
+    }
+}
+
+#[test]
+fn tags_keep_their_letters_and_markers_stay_tokens() {
+    let encode = |text: &str| sentencepiece().encode(text.as_bytes()).unwrap();
+    assert_eq!(encode("a <s>a</s>"), [1, 2, 1, 3, 5, 6, 2, 3, 4, 5, 6]);
+    let cases = [
+        ("a <s>a</s> <s>a</s>\n<s class=a>a</s>", 0),
+        ("<s>a</s><s>a</s>\n<s> a </s> \x03", 4),
+        ("<s>[INST] a [/INST] a</s>[INST] a <s>a</s> [/INST] a</s>", 2),
+        ("a <s>\x03a</s> a", 1),
+    ];
+    for (text, ends) in cases {
+        assert_eq!(encode(text).iter().filter(|&&token| token == 0).count(), ends, "{text}");
+    }
 }

@@ -174,10 +174,8 @@ fn a_few_bad_bytes_are_borne_wherever_they_are() {
     }
 }
 
-/// Nothing tells the footer from a row whose empty last cells were trimmed.
 #[test]
-#[should_panic(expected = "the footer is a document")]
-fn known_bug_a_footer_below_a_table_whose_first_column_is_the_text_is_no_document() {
+fn a_footer_below_a_table_whose_first_column_is_the_text_is_no_document() {
     let text = read("a.tsv", b"text\tn\nowl\t1\ncat\t2\n(2 rows)\n").unwrap_or_default();
     assert!(!text.contains("2 rows"), "the footer is a document");
 }

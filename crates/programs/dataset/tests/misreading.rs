@@ -6,16 +6,21 @@ mod common;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, RecordBatch, StringArray};
-use arrow_ipc::writer::StreamWriter;
+use arrow_ipc::MetadataVersion;
+use arrow_ipc::writer::{IpcWriteOptions, StreamWriter};
 use common::{folder_of, read, read_path};
 use hivemesh_dataset::{Tokenizer, load_text};
 
 fn arrow(batches: &[&[&str]]) -> Vec<u8> {
+    arrow_with(IpcWriteOptions::default(), batches)
+}
+
+fn arrow_with(options: IpcWriteOptions, batches: &[&[&str]]) -> Vec<u8> {
     let batch = |rows: &[&str]| {
         RecordBatch::try_from_iter([("text", Arc::new(StringArray::from(rows.to_vec())) as ArrayRef)])
             .unwrap()
     };
-    let mut writer = StreamWriter::try_new(Vec::new(), &batch(&[]).schema()).unwrap();
+    let mut writer = StreamWriter::try_new_with_options(Vec::new(), &batch(&[]).schema(), options).unwrap();
     batches.iter().for_each(|rows| writer.write(&batch(rows)).unwrap());
     writer.into_inner().unwrap()
 }
@@ -175,4 +180,66 @@ fn what_only_resembles_a_header_a_table_or_a_cache_is_read_as_it_is() {
     let tree = folder_of(&[("blobs/a", b"owl"), ("notes/a", b"hen"), ("snapshots/a", b"fox")]);
     let text = read_path(tree.path()).unwrap();
     assert!(["owl", "hen", "fox"].iter().all(|word| text.contains(word)), "{text}");
+}
+
+#[test]
+fn an_arrow_stream_from_before_0_15_is_read_if_it_was_closed() {
+    let old =
+        arrow_with(IpcWriteOptions::try_new(8, true, MetadataVersion::V4).unwrap(), &[&["owl"], &["hen"]]);
+    assert_eq!(read("a.arrow", &old).as_deref(), Ok("owl¶hen¶"));
+    assert!(read("a.arrow", &old[..old.len() - 4]).unwrap_err().contains("never closed"));
+}
+
+#[test]
+fn a_needless_separator_at_a_rows_end_changes_nothing() {
+    for table in ["id,text,by\n1,owl,a,\n2,hen,,\n", "text,by\nowl,a\nhen,b,,\n"] {
+        assert_eq!(read("a.csv", table.as_bytes()).as_deref(), Ok("owl¶hen¶"), "{table}");
+    }
+    assert!(read("a.csv", b"id,text,note\n1,2,000 owls,\n2,hen,\n").unwrap_err().contains("this row has 4"));
+}
+
+#[test]
+fn a_quoted_cell_whose_lines_resemble_rows_is_read_if_the_table_shows_that_they_are_none() {
+    let verse = ["the owl, the hen"; 30].join("\n");
+    assert_eq!(read("a.csv", format!("id,text\n1,\"{verse}\"\n").as_bytes()), Ok(verse + "¶"));
+    assert_eq!(read("a.tsv", b"id\ttext\n1\t\"Birds\nowl\then\"\n").as_deref(), Ok("Birds\nowl\then¶"));
+    let escaping = b"by\ttext\na\t\"Birds\nowl\then\"\nb\t\"5\"\" nails\"\n";
+    assert_eq!(read("a.tsv", escaping).as_deref(), Ok("Birds\nowl\then¶5\" nails¶"));
+}
+
+#[test]
+fn a_footer_is_left_out_and_trimmed_rows_are_not() {
+    let (table, owls) = (format!("text\tn\n{}", "owl\t1\n".repeat(40)), "owl¶".repeat(40));
+    let joined = format!("{table}(40 rows)\n\t\nTime: 2 ms\n").repeat(2);
+    assert_eq!(read("a.tsv", joined.as_bytes()), Ok(owls.repeat(2)));
+    assert_eq!(read("a.tsv", format!("{table}hen\nfox\t2\nelk\n").as_bytes()), Ok(owls + "hen¶fox¶elk¶"));
+}
+
+#[test]
+fn a_wide_title_is_told_from_a_header_by_the_gap_below_it() {
+    for top in ["Exported on,today\r\n\r\n", "Exported on,today\r\nBy,us\r\n,\r\n"] {
+        assert_eq!(read("a.csv", format!("{top}id,text\r\n1,owl\r\n").as_bytes()).as_deref(), Ok("owl¶"));
+    }
+    assert!(read("a.csv", b"kind,body\n\ntext,owl\n\nimage,cat\n").unwrap_err().contains("no column"));
+}
+
+#[test]
+fn utf16_is_refused_only_if_it_goes_on_in_utf8() {
+    for order in [u16::to_le_bytes, u16::to_be_bytes] {
+        let wide = |text: &str| Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(order));
+        for appended in ["The hen.\n".into(), "сова видит кота, ".repeat(20), "猫头鹰看见了母鸡。".repeat(20)]
+        {
+            for (name, start) in
+                [("a.txt", "The owl.\r\n"), ("a.csv", "text\nowl\n"), ("a.jsonl", "{\"text\": \"a\"}\n")]
+            {
+                let error = read(name, &[&wide(start), appended.as_bytes()].concat()).unwrap_err();
+                assert!(error.contains("goes on in UTF-8") && !error.contains("damaged"), "{error}");
+            }
+        }
+        for sound in
+            ["あいうえおかきくけこ…", "╔═══╦═══╗", "ਸਤਿ", "上", "……", "山上有人，天上有月。", "안녕하세요"]
+        {
+            assert_eq!(read("a.txt", &wide(&sound.repeat(50))), Ok(sound.repeat(50)));
+        }
+    }
 }

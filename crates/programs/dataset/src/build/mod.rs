@@ -156,7 +156,8 @@ impl BuildJob<'_> {
             .collect();
         // Earlier releases read some files otherwise, so their work is not gone on with.
         let end = self.tokenizer.end_of_text();
-        let words = format!("by rows {inputs:?} {column} {end:?} {base:?} {replicated_bytes:?} {files:?}");
+        let words =
+            format!("with margins {inputs:?} {column} {end:?} {base:?} {replicated_bytes:?} {files:?}");
         let fingerprint = Digest::of(&[words.as_bytes(), self.tokenizer.json(), &held_out].concat());
         let saved = staging.progress().and_then(|progress| FORMAT.decode(&progress).ok());
         if let Some(state) = saved.filter(|state| state.fingerprint == fingerprint) {

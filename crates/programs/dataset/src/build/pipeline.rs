@@ -9,6 +9,7 @@ use hivemesh_corpus::limits::{PASSAGE_TOKENS, VOLUME_BYTES};
 use hivemesh_corpus::{Tokens, VolumeStorage};
 
 use super::{BuildJob, BuildState, FORMAT};
+use crate::excerpt::Excerpt;
 use crate::files::DataFile;
 use crate::held_out::HeldOut;
 use crate::staging::Staging;
@@ -87,13 +88,18 @@ pub(super) fn find_end(
 fn encode(
     tokenizer: &Tokenizer,
     held_out: &HeldOut,
-    texts: &Mutex<Receiver<(Vec<u8>, SyncSender<Encoded>)>>,
+    texts: &Mutex<Receiver<(Vec<Excerpt>, SyncSender<Encoded>)>>,
 ) {
     let width = tokenizer.token_bytes();
     let next = || texts.lock().ok()?.recv().ok();
-    while let Some((text, result)) = next() {
-        let _unless_the_work_has_failed =
-            result.send(tokenizer.encode(&held_out.remove_from(text)).map(|ids| Tokens::pack(&ids, width)));
+    let encode = |mut ids: Vec<u32>, excerpt: &Excerpt| {
+        let before = &excerpt.with_margins[..excerpt.own.start];
+        ids.extend(tokenizer.encode_after(before, &held_out.remove_from(excerpt))?);
+        Ok(ids)
+    };
+    while let Some((excerpts, result)) = next() {
+        let ids = excerpts.iter().try_fold(Vec::new(), encode);
+        let _unless_the_work_has_failed = result.send(ids.map(|ids| Tokens::pack(&ids, width)));
     }
 }
 

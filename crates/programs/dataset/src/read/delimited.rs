@@ -5,6 +5,7 @@ use std::io::BufRead;
 
 use csv_core::{ReadFieldResult, ReaderBuilder};
 
+use super::habits::Habits;
 use super::{Chunker, ROW_BYTES_MAX, check_no_hole};
 use crate::error::Problem;
 
@@ -16,10 +17,10 @@ const NO_SEPARATOR: u8 = 0xff;
 const TOP_ROWS: usize = 30;
 /// A table without a header has whole documents in its first row, and an error shows only their starts.
 const NAME_CHARS_MAX: usize = 40;
-/// Prose has commas and semicolons, so fewer of its lines may each have a row's number of them by chance.
-const PUNCTUATED_ROWS_MIN: usize = 20;
+/// More short rows at a table's end are data.
+const FOOTER_ROWS_MAX: usize = 5;
 
-type Row = Vec<Vec<u8>>;
+pub(super) type Row = Vec<Vec<u8>>;
 
 struct Header {
     separator: u8,
@@ -40,24 +41,81 @@ pub(super) fn read(
     }
     let mut header = Header::find(start, column).ok_or_else(|| no_column(start, column))?;
     let mut index = header.index_of(column)?;
-    let mut rows = Rows::new(reader, header.separator);
+    let (mut rows, mut habits) = (Rows::new(reader, header.separator), header.habits_below(start));
+    let mut short_rows = ShortRows::default();
     while let Some(row) = rows.next()? {
         chunker.note_position(file)?;
         let width = header.names.len();
-        rows.check_swallowed_none(width)?;
-        if chunker.rows <= header.place as u64 || filled(&row) == 0 {
+        if chunker.rows <= header.place as u64 {
             chunker.row(None)?;
+        } else if filled(&row) == 0 {
+            short_rows.blank(chunker)?;
         } else if header.is_like(&row, column) {
+            short_rows.end_table(width, chunker)?;
+            if row != header.names {
+                habits = Habits::new(header.separator, row.len());
+            }
             header.names = row;
             index = header.index_of(column)?;
             chunker.row(None)?;
-        } else if row.len() <= index || row.len() > width && filled(&row[index + 1..]) > 0 {
-            chunker.skip(Problem::Ragged { expected: width, found: row.len() })?;
         } else {
-            chunker.row_unless_bad(str::from_utf8(&row[index]).map(Some).map_err(|_| Problem::NotUtf8))?;
+            habits.note(&row, rows.has_escaped_quote);
+            habits.check_swallowed_none(&rows.written)?;
+            for row in short_rows.release_with(row, width) {
+                if filled(&row) == 0 {
+                    chunker.row(None)?;
+                } else if row.len() <= index || habits.may_have_spilt(&row, index) {
+                    chunker.skip(Problem::Ragged { expected: width, found: row.len() })?;
+                } else {
+                    chunker.row_unless_bad(
+                        str::from_utf8(&row[index]).map(Some).map_err(|_| Problem::NotUtf8),
+                    )?;
+                }
+            }
         }
     }
-    Ok(())
+    short_rows.end_table(header.names.len(), chunker)
+}
+
+/// Rows with too few cells are a footer if they end a table that has only whole rows above them.
+#[derive(Default)]
+struct ShortRows {
+    /// Those that may yet be one, and the blank rows among them.
+    held: Vec<Row>,
+    has_whole_rows: bool,
+    /// The writer leaves out a row's empty last cells.
+    are_data: bool,
+}
+
+impl ShortRows {
+    /// The rows that are known to be no footer, now that this one has come.
+    fn release_with(&mut self, row: Row, width: usize) -> Vec<Row> {
+        let is_short = row.len() < width;
+        self.are_data |= if is_short {
+            !self.has_whole_rows || self.held.len() >= FOOTER_ROWS_MAX
+        } else {
+            !self.held.is_empty()
+        };
+        self.has_whole_rows |= !is_short;
+        self.held.push(row);
+        if is_short && !self.are_data { Vec::new() } else { std::mem::take(&mut self.held) }
+    }
+
+    fn blank(&mut self, chunker: &mut Chunker) -> Result<(), Problem> {
+        if !(1..FOOTER_ROWS_MAX).contains(&self.held.len()) {
+            return chunker.row(None);
+        }
+        self.held.push(Row::new());
+        Ok(())
+    }
+
+    /// A footer counts as bad rows, so that it is shown.
+    fn end_table(&mut self, width: usize, chunker: &mut Chunker) -> Result<(), Problem> {
+        self.held.drain(..).try_for_each(|row| match row.len() {
+            0 => chunker.row(None),
+            found => chunker.skip(Problem::Footer { expected: width, found }),
+        })
+    }
 }
 
 /// Spreadsheets also save tables as `.txt`. Prose doesn't have this name in a list, and then mostly lists as long.
@@ -84,11 +142,26 @@ impl Header {
         SEPARATORS.into_iter().chain([NO_SEPARATOR]).find_map(|separator| {
             let mut rows = top_rows(start, separator);
             let place = rows.iter().position(|row| row.iter().any(|name| is_named(name, column)))?;
-            // A title is narrower than its table. Otherwise this is a row of data that happens to hold that word.
-            let is_header = rows[..place].iter().all(|above| filled(above) < filled(&rows[place]))
+            // A title is narrower than its table, or set apart. Otherwise this is a row of data that holds that word.
+            let is_widest = rows[..place].iter().all(|above| filled(above) < filled(&rows[place]));
+            let is_header = (is_widest || follows_gap(start, separator, place))
                 && (rows[place].len() > 1 || separator == NO_SEPARATOR);
             is_header.then(|| Self { separator, place, names: rows.swap_remove(place) })
         })
+    }
+
+    /// Those that the file's `start` shows, so that its first rows too are read in the light of others.
+    fn habits_below(&self, start: &[u8]) -> Habits {
+        let whole_lines = &start[..memchr::memrchr2(b'\r', b'\n', start).unwrap_or(0)];
+        let (mut rows, mut place) = (Rows::new(whole_lines, self.separator), 0);
+        let mut habits = Habits::new(self.separator, self.names.len());
+        while let Ok(Some(row)) = rows.next() {
+            if place > self.place && row != self.names {
+                habits.note(&row, rows.has_escaped_quote);
+            }
+            place += 1;
+        }
+        habits
     }
 
     /// Tables that were joined end to end each have their header. A row of data may hold some of its names by chance.
@@ -106,6 +179,23 @@ impl Header {
         }
         if let [index] = indices[..] { Ok(index) } else { Err(Problem::SameColumns(column.into())) }
     }
+}
+
+/// Whether there is a blank line above the row at `place`, and none below. Some writers put one after every row.
+fn follows_gap(start: &[u8], separator: u8, place: usize) -> bool {
+    let mut rows = Rows::new(start, separator);
+    let mut around =
+        std::iter::from_fn(|| Some((filled(&rows.next().ok()??), line_breaks_before(&rows.written))))
+            .skip(place - 1);
+    let [Some((above, _)), Some((_, breaks)), Some((below, breaks_below))] = [(); 3].map(|()| around.next())
+    else {
+        return false;
+    };
+    below > 0 && (above == 0 || breaks > breaks_below)
+}
+
+fn line_breaks_before(written: &[u8]) -> usize {
+    written.iter().take_while(|byte| b"\r\n".contains(byte)).count()
 }
 
 fn is_named(name: &[u8], column: &str) -> bool {
@@ -127,7 +217,7 @@ fn no_column(start: &[u8], column: &str) -> Problem {
     Problem::NoColumn { wanted: column.into(), found: names.into_iter().map(shorten).collect() }
 }
 
-fn filled(cells: &[Vec<u8>]) -> usize {
+pub(super) fn filled(cells: &[Vec<u8>]) -> usize {
     cells.iter().filter(|cell| !cell.trim_ascii().is_empty()).count()
 }
 
@@ -143,6 +233,8 @@ struct Rows<R> {
     separator: u8,
     /// The last row, as the file has it.
     written: Vec<u8>,
+    /// Whether any quoted cell so far had a quote in it.
+    has_escaped_quote: bool,
 }
 
 impl<R: BufRead> Rows<R> {
@@ -152,6 +244,7 @@ impl<R: BufRead> Rows<R> {
             parser: ReaderBuilder::new().delimiter(separator).build(),
             separator,
             written: Vec::new(),
+            has_escaped_quote: false,
         }
     }
 
@@ -175,7 +268,10 @@ impl<R: BufRead> Rows<R> {
                     // All but the file's last cell end with a separator or a line break.
                     let written = &self.written[cell_start..self.written.len() - usize::from(taken > 0)];
                     check_no_hole(written)?;
-                    row.push(self.checked(std::mem::take(&mut cell), written)?);
+                    let written = &written[line_breaks_before(written)..];
+                    let cell = self.checked(std::mem::take(&mut cell), written)?;
+                    self.has_escaped_quote |= written.starts_with(b"\"") && written.len() > cell.len() + 2;
+                    row.push(cell);
                     cell_start = self.written.len();
                     if record_end {
                         return Ok(Some(row));
@@ -185,24 +281,7 @@ impl<R: BufRead> Rows<R> {
         }
     }
 
-    /// In a table without quoting, two stray quotes make one cell of all the rows between them. A few may be ragged.
-    fn check_swallowed_none(&self, width: usize) -> Result<(), Problem> {
-        let lines = || self.written.split(|byte| b"\r\n".contains(byte)).filter(|line| !line.is_empty());
-        // Code is indented with tabs, and verse ends its lines with commas.
-        let is_row = |line: &&[u8]| {
-            let cells = || line.split(|&byte| byte == self.separator);
-            cells().count() == width && cells().filter(|cell| !cell.is_empty()).count() > 1
-        };
-        let (count, least) = (lines().count(), if self.separator == b'\t' { 2 } else { PUNCTUATED_ROWS_MIN });
-        match count >= least && 10 * lines().filter(is_row).count() >= 9 * count {
-            true => Err(Problem::QuotedRows(count - 1)),
-            false => Ok(()),
-        }
-    }
-
     fn checked(&self, cell: Vec<u8>, written: &[u8]) -> Result<Vec<u8>, Problem> {
-        let line_breaks = written.iter().take_while(|byte| b"\r\n".contains(byte)).count();
-        let written = &written[line_breaks..];
         let quoted_bytes = || cell.len() + memchr::memchr_iter(b'"', &cell).count() + 2;
         if !written.starts_with(b"\"") || written.len() == quoted_bytes() && written.ends_with(b"\"") {
             return Ok(cell);

@@ -2,8 +2,10 @@
 
 mod bad_rows;
 mod delimited;
+mod habits;
 mod json;
 mod lines;
+mod mixed_encodings;
 mod tables;
 mod unpack;
 
@@ -12,6 +14,7 @@ use std::io::{BufReader, Read, Seek};
 
 use self::bad_rows::BadRows;
 pub use self::bad_rows::Skipped;
+pub(crate) use self::mixed_encodings::MixedEncodings;
 pub(crate) use self::unpack::decoded;
 use crate::error::Problem;
 use crate::files::{DataFile, TableFormat};

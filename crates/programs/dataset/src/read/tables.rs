@@ -62,6 +62,7 @@ pub(super) fn parquet(file: File, column: &str, chunker: &mut Chunker) -> Result
 
 pub(super) fn arrow_stream(file: &File, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
     let mut bytes = BufReader::new(file);
+    let is_before_0_15 = !bytes.fill_buf().map_err(Problem::damaged)?.starts_with(&STREAM_END[..4]);
     arrow(file, StreamReader::try_new(&mut bytes, None).map_err(Problem::damaged)?, column, chunker)?;
     // Zeros read as the mark that ends a stream.
     if !bytes.fill_buf().map_err(Problem::damaged)?.is_empty() {
@@ -72,7 +73,10 @@ pub(super) fn arrow_stream(file: &File, column: &str, chunker: &mut Chunker) -> 
         .seek_relative(-(end.len() as i64))
         .and_then(|()| bytes.read_exact(&mut end))
         .map_err(Problem::damaged)?;
-    if end == STREAM_END { Ok(()) } else { Err(Problem::damaged("its writer never closed it")) }
+    // The old mark is four zeros, with which a batch may end too. But every batch ends at a multiple of eight.
+    let length = bytes.stream_position().map_err(Problem::damaged)?;
+    let is_closed = if is_before_0_15 { length % 8 == 4 && end[4..] == [0; 4] } else { end == STREAM_END };
+    if is_closed { Ok(()) } else { Err(Problem::damaged("its writer never closed it")) }
 }
 
 pub(super) fn arrow_file(file: &File, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {

@@ -7,6 +7,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use lzma_rust2::XzReader;
 
+use super::mixed_encodings::OneEncoding;
 use crate::error::Problem;
 
 /// Enough to tell a file's kind, and to find a table's header.
@@ -31,7 +32,7 @@ pub(super) fn open<'a>(file: &'a File, head: &[u8]) -> Result<(Vec<u8>, impl Rea
         [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => Box::new(XzReader::new(BufReader::new(file), true)),
         _ => Box::new(file),
     };
-    let mut decoded = decoded(unpacked);
+    let mut decoded = decoded(OneEncoding::new(unpacked));
     let mut start = Vec::new();
     decoded.by_ref().take(START_BYTES).read_to_end(&mut start).map_err(Problem::damaged)?;
     // Prose may begin with the letters that mark a kind, such as "BM", but has no NUL. A PDF may have none either.
