@@ -158,8 +158,7 @@ def test_a_gradient_must_have_its_outputs_shape(swarm):
         swarm.backward(answer.ticket, np.ones((3, 2, WIDTH)))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a host keeps only its newest weights")
-def test_known_bug_an_input_gradient_is_of_the_weights_that_gave_the_output(local):
+def test_an_input_gradient_is_of_the_weights_that_gave_the_output(local):
     with hivemesh.connect(local.invite, bits=32) as swarm:
 
         def twins():

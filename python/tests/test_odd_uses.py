@@ -8,8 +8,7 @@ import hivemesh
 from hivemesh.torch import RemoteMoE
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a buffer is not in the `state_dict`")
-def test_known_bug_a_layer_that_is_built_on_the_meta_device_loads_whole(swarm: hivemesh.Swarm) -> None:
+def test_a_layer_that_is_built_on_the_meta_device_loads_whole(swarm: hivemesh.Swarm) -> None:
     saved = RemoteMoE(swarm)
     with torch.device("meta"):
         loaded = RemoteMoE(swarm)
@@ -19,6 +18,8 @@ def test_known_bug_a_layer_that_is_built_on_the_meta_device_loads_whole(swarm: h
     loaded.load_state_dict(saved.state_dict())
     if not all(ours.equal(theirs) for ours, theirs in zip(loaded.buffers(), saved.buffers(), strict=True)):
         pytest.fail("a buffer is left as garbage")
+    assert eventually(lambda: loaded(torch.randn(8, WIDTH)).any())
+    assert loaded.columns.equal(saved.columns)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the answer is over the client's bound")

@@ -4,6 +4,7 @@ import re
 import subprocess
 import sys
 import time
+from typing import Any
 
 import pytest
 import torch
@@ -153,16 +154,14 @@ def test_a_pull_does_not_make_a_stale_gradient_fresh(two_trainers):
     eventually(lambda: swarm.outcomes().get("stale") == SHARDS_OF_TWO_TRAINERS, timeout_s=20)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="rounding spreads over neighbours")
-def test_known_bug_shared_parameters_without_a_gradient_stay(two_trainers):
+def test_shared_parameters_without_a_gradient_stay(two_trainers):
     train_even_rows(*two_trainers[0], steps=40)
     _, weights, _ = two_trainers[0]
     if weights[1::2].norm() > 0.03 * weights[::2].norm():
         pytest.fail("unused rows moved")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a shard's ticket lasts five minutes")
-def test_known_bug_a_step_of_over_five_minutes_learns(two_trainers):
+def test_a_step_of_over_five_minutes_learns(two_trainers):
     _, weights, shared = two_trainers[0]
     weights.sum().backward()
     time.sleep(310)
@@ -171,3 +170,18 @@ def test_known_bug_a_step_of_over_five_minutes_learns(two_trainers):
     eventually(lambda: shared.pull() or True)
     if not weights.any():
         pytest.fail("no weight moved")
+
+
+def test_step_raises_once_its_gradients_go_on_being_refused(two_trainers: list[Any]) -> None:
+    (_, weights, shared), other = two_trainers
+
+    def step() -> None:
+        weights.sum().backward()
+        shared.step(tokens=4096)
+
+    for steps in (50, 100):
+        train_even_rows(*other, steps=steps)
+        step()
+    with pytest.raises(hivemesh.Stale, match="5 of 5 shards"):
+        step()
+    eventually(lambda: step() or (weights[1::2] < 0).all())

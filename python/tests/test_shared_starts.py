@@ -4,14 +4,14 @@ import contextlib
 
 import pytest
 import torch
+from conftest import eventually
 from torch import nn
 
 import hivemesh
 from hivemesh.torch import SharedParameters
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the swarm holds only the offsets")
-def test_known_bug_a_trainer_that_starts_from_other_weights_is_refused_or_follows() -> None:
+def test_a_trainer_that_starts_from_other_weights_is_refused_or_follows() -> None:
     with (
         hivemesh.local_swarm(3, layers=1, grid=[2, 2], dense_params=1024) as local,
         hivemesh.connect(local.invite) as first,
@@ -23,3 +23,29 @@ def test_known_bug_a_trainer_that_starts_from_other_weights_is_refused_or_follow
             SharedParameters(second, [theirs], timeout_s=120)
             if not torch.allclose(ours, theirs, atol=0.1):
                 pytest.fail("the two train different models")
+
+
+def test_the_start_is_saved_with_what_was_learned_and_bears_rounding() -> None:
+    def weights(seed: int) -> torch.Tensor:
+        return torch.randn(1024, generator=torch.Generator().manual_seed(seed))
+
+    with (
+        hivemesh.local_swarm(5, layers=1, grid=[2, 2], dense_params=1024) as local,
+        hivemesh.connect(local.invite) as swarm,
+    ):
+        ours = nn.Parameter(weights(0))
+        shared = SharedParameters(swarm, [ours], timeout_s=120)
+
+        def step() -> object:
+            ours.grad = torch.randn(1024)
+            shared.step(tokens=4096)
+            return (saved := swarm.saved("trunk.0")) and saved.version.step > 0
+
+        eventually(step, pause_s=1)
+        epoch = eventually(lambda: swarm.pull("trunk.0")).version.epoch
+        local.kill(eventually(lambda: swarm.lookup("trunk.0"))[0])
+        eventually(lambda: swarm.pull("trunk.0").version.epoch > epoch)
+        with pytest.raises(ValueError, match="began from other values"):
+            SharedParameters(swarm, [nn.Parameter(weights(1))], timeout_s=120)
+        for same in (weights(0) * (1 + 1e-7), weights(0).bfloat16()):
+            SharedParameters(swarm, [nn.Parameter(same)], timeout_s=120)

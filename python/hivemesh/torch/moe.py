@@ -50,8 +50,6 @@ class RemoteMoE(nn.Module):
         partial_gradients: count such an expert's share of the input's gradient as zero, and go on.
     """
 
-    columns: Tensor
-
     def __init__(self, swarm: Swarm, layer: int = 0, *, partial_gradients: bool = False) -> None:
         super().__init__()
         if not 0 <= layer < swarm.run.layers:
@@ -61,7 +59,8 @@ class RemoteMoE(nn.Module):
         self.gate = nn.Linear(self.width, swarm._connection.gate_width(layer), bias=False)
         # [experts, axes]: the gate's scores that add up to each expert's.
         columns = [columns for _, columns in swarm._connection.experts_in(layer)]
-        self.register_buffer("columns", torch.tensor(columns), persistent=False)
+        # As a buffer it would be lost on the meta device, and by `to_empty`.
+        self.columns = torch.tensor(columns, device="cpu")
         with contextlib.suppress(Unavailable):
             swarm.wait_for_experts(swarm.experts(layer), timeout_s=FIRST_WAIT_S)
 
@@ -106,7 +105,7 @@ class Pending:
     """A batch that is on its way to the experts."""
 
     def __init__(self, moe: RemoteMoE, calls: _Calls, x: Tensor, scores: Tensor) -> None:
-        self._columns, self._calls, self._scores = moe.columns, calls, scores
+        self._columns, self._calls, self._scores = moe.columns.to(x.device), calls, scores
         self._received: tuple[Tensor, Tensor] | None = None
         # This keeps the call in the graph, so that the experts get gradients even if `x` needs none.
         anchor = torch.empty(0, requires_grad=True)

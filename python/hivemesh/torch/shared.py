@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import math
 import time
 from collections.abc import Iterable
 
@@ -23,7 +24,7 @@ class SharedParameters:
     The run must set `dense_params` to at least their number. The swarm holds what has been learned, as
     an offset from the initial values, so **every trainer must build the same model from the same seed**:
     call `torch.manual_seed(swarm.run.seed)` first. A trainer that starts late then picks up where the
-    others are.
+    others are, and one with other initial values gets `ValueError`.
 
     Args:
         swarm: from `hivemesh.connect`.
@@ -50,7 +51,7 @@ class SharedParameters:
         self._initial = [
             parameter.detach().to("cpu", torch.float32, copy=True) for parameter in self._parameters
         ]
-        self._dense = _native.DenseParameters(swarm._connection)
+        self._dense = _native.DenseParameters(swarm._connection, _start_mark(self._initial))
         self._load(self._first_pull(timeout_s))
 
     def step(self, tokens: int) -> None:
@@ -58,7 +59,9 @@ class SharedParameters:
 
         `tokens` is how many the loss was the mean of; it weighs this batch against other trainers', and
         the swarm takes smaller steps while all bring fewer than a few thousand. Takes one round trip,
-        or as long as the link needs for the parameters. Raises a `CallError` only if no shard answers.
+        or as long as the link needs for the parameters. Raises a `CallError` if no shard answers, if
+        none took the two gradients before this one, or if some shard has taken none for 30 seconds. The
+        next step may be tried all the same.
         """
         if tokens < 1:
             raise ValueError(f"tokens must be at least 1, not {tokens}")
@@ -69,6 +72,7 @@ class SharedParameters:
             parameter.grad = None
         self._dense.push(as_rows(gradient, self._room, "the gradient")[0], tokens)
         self.pull()
+        self._dense.check_learning()
 
     def pull(self) -> None:
         """Loads the swarm's newest parameters without sending anything."""
@@ -81,6 +85,7 @@ class SharedParameters:
         while time.monotonic() < deadline:
             with contextlib.suppress(CallError):
                 if (offsets := self._dense.pull(False)) is not None:
+                    self._dense.check_start()
                     return offsets
             time.sleep(POLL_S)
         raise Unavailable("some of the shared parameters have no running owner; try again in a minute")
@@ -94,3 +99,15 @@ class SharedParameters:
 
     def _split(self, values: Numbers) -> list[Tensor]:
         return list(torch.split(torch.from_numpy(values)[: sum(self._sizes)], self._sizes))
+
+
+def _start_mark(initial: list[Tensor]) -> float:
+    """From 1 to 2: a random projection of the values, which rounding hardly moves."""
+    # NumPy promises that this generator's numbers never change.
+    random, total = np.random.RandomState(0), 0.0
+    for tensor in initial:
+        values = tensor.bfloat16().double().numpy().ravel()
+        direction = random.uniform(-1, 1, values.size)
+        if norm := np.linalg.norm(values):
+            total += float(values @ direction / norm + np.log1p(norm / values.size**0.5))
+    return 1 + total / math.sqrt(len(initial)) % 1

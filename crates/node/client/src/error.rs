@@ -4,7 +4,7 @@ use hivemesh_protocol::calls::Refusal;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
     #[error(
-        "the part's owner is overloaded; try again shortly, or send fewer rows (a paused run takes no gradients)"
+        "the part's owner is overloaded; try again shortly, or send fewer rows (a run takes no gradients while it is paused, over or being rolled back)"
     )]
     Busy,
     #[error("this machine's own link can't carry the call in time; send less at once")]

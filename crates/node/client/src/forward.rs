@@ -10,6 +10,7 @@ use hivemesh_protocol::calls::{
     BOOKMARKS_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, ForwardOutput, ForwardReply,
     OutputBody, Pull, Refusal,
 };
+use hivemesh_protocol::programs::ProgramForward;
 use hivemesh_world::history::Op;
 
 use crate::message::{Destination, GIVE_UP_AFTER, Message, Timing, ended};
@@ -253,7 +254,12 @@ impl Client {
         } else {
             self.shared.owners.lock().note_call(host, self.world().now());
             request.outcomes = self.shared.owners.lock().outcomes(host);
-            self.net().call_expecting(host, &request, reply_bytes, deadline).await
+            match self.is_program {
+                true => {
+                    self.net().call_expecting(host, &ProgramForward(request), reply_bytes, deadline).await
+                }
+                false => self.net().call_expecting(host, &request, reply_bytes, deadline).await,
+            }
         };
         let reply = reply.map_err(CallError::from);
         sent.ended(&reply, self.world().now(), || self.net().is_silent(host));

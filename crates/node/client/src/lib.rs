@@ -14,6 +14,7 @@ mod impostors;
 mod lookup;
 mod message;
 mod owner_cache;
+mod programs;
 mod pull;
 mod replies;
 mod retry;
@@ -41,6 +42,7 @@ use tokio::sync::Semaphore;
 pub use backpressure::Backpressure;
 pub use error::CallError;
 pub use hivemesh_protocol::calls::{CALL_BYTES_MAX, InputGradient, Payload};
+pub use hivemesh_protocol::programs::StartMark;
 pub use pull::{CachedShard, ShardPull};
 pub use replies::{Arrival, Replies, ReplyRelay};
 pub use sampler::CallSample;
@@ -54,6 +56,7 @@ pub struct Client {
     shared: Arc<Shared>,
     bits: CallBits,
     is_probe: bool,
+    is_program: bool,
     is_in_rounds: bool,
     asked: Option<Instant>,
     retries_until: Option<Instant>,
@@ -107,6 +110,7 @@ impl Client {
             shared: Arc::new(shared),
             bits: CallBits { sent: Bits::Eight, replies: Bits::Full },
             is_probe: false,
+            is_program: false,
             is_in_rounds: false,
             asked: None,
             retries_until: None,

@@ -127,6 +127,7 @@ impl Client {
                     shared,
                     bits,
                     is_probe: false,
+                    is_program: false,
                     is_in_rounds: false,
                     asked: None,
                     retries_until: None,

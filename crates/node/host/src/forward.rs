@@ -12,7 +12,9 @@ use crate::serve::{CallCost, answer_all};
 use crate::tickets::TicketRecord;
 
 impl Host {
-    pub(crate) async fn forward(&self, caller: PeerId, message: Forward) -> ForwardReply {
+    pub(crate) async fn forward(&self, caller: PeerId, message: Forward, is_program: bool) -> ForwardReply {
+        // A run without the built-in trunk has no other trainers.
+        let is_program = is_program || self.spec.dense_params.is_some();
         self.count_outcomes(caller, &message);
         self.count_demand(&message);
         if let Some(tokens) = message.swarm_tokens {
@@ -25,7 +27,7 @@ impl Host {
 
         let calls = (0..).zip(message.items.into_iter().zip(costs.clone())).map(|(offset, (item, cost))| {
             let call = CallId { client: message.client, number: message.first_number.wrapping_add(offset) };
-            self.forward_one(caller, call, item, message.reply_bits, cost)
+            self.forward_one(caller, call, item, message.reply_bits, is_program, cost)
         });
         let results = answer_all(admitted, calls).await;
         self.count_answers(&results, &costs);
@@ -38,6 +40,7 @@ impl Host {
         call: CallId,
         ForwardItem { part: id, input }: ForwardItem,
         reply_bits: Bits,
+        is_program: bool,
         cost: CallCost,
     ) -> Result<ForwardOutput, Refusal> {
         let part = self.part(id).ok_or(Refusal::Moved)?;
@@ -47,16 +50,24 @@ impl Host {
         self.fault_hook.before_forward(id)?;
         let (gap, rows) = self.batching(&part, Op::Forward, cost);
         let run = |state, calls| self.forward_batch(&part, state, calls);
-        let ForwardResult { version, weights, body, input } = part
+        let ForwardResult { version, weights, body, input, for_program } = part
             .forwards
-            .serve(&self.world, &part, gap, (QueuedForward { input, reply_bits }, rows), run)
+            .serve(&self.world, &part, gap, (QueuedForward { input, reply_bits, is_program }, rows), run)
             .await?;
 
         let (body, weights) = self.fault_hook.output(caller, &input, (body, weights));
 
         let member = self.net.member_behind(caller);
-        let record =
-            TicketRecord { caller, member, call, part: id, version, input, issued: self.world.now() };
+        let record = TicketRecord {
+            caller,
+            member,
+            call,
+            part: id,
+            version,
+            input,
+            for_program,
+            issued: self.world.now(),
+        };
         let crowding = self.admission.lock().is_crowding(member);
         let ticket = self.tickets_for(id).lock().issue(record, crowding);
         self.note_answer(&part, cost);

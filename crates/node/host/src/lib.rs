@@ -13,6 +13,7 @@ mod delta_log;
 mod delta_rate;
 mod draining;
 mod dropped_rows;
+mod earlier_weights;
 mod fault_hook;
 mod forward;
 mod gradient;
@@ -20,6 +21,7 @@ mod notice;
 mod outcome_totals;
 mod part;
 mod part_host;
+mod programs;
 mod reported_tokens;
 mod serve;
 mod staleness;
@@ -181,10 +183,13 @@ impl Host {
         self.rates.lock().rate_scale = scale;
     }
 
-    /// While the run is paused or over, no message moves a routing bias, whoever sends it. Gradients still count,
-    /// since steps that have begun go on.
+    /// While the run is paused or over, no message moves a routing bias, whoever sends it. Programs' gradients
+    /// are called `Busy`. Those of nodes' trainers still count, since they stop after the steps that they have begun.
     pub fn set_paused(&self, is_paused: bool) {
         self.is_paused.store(is_paused, Ordering::Relaxed);
+        for tickets in [&self.expert_tickets, &self.shard_tickets] {
+            tickets.lock().is_paused = is_paused;
+        }
     }
 
     /// Meanwhile every gradient is called `Busy`.

@@ -10,6 +10,7 @@ use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::calls::{
     Accepted, BackwardItem, ForwardInput, InputGradient, OutputBody, Payload, Refusal,
 };
+use hivemesh_protocol::programs::StartMark;
 use hivemesh_trust::OwnershipCertificate;
 use hivemesh_world::history::Event;
 use hivemesh_world::{Reservation, World};
@@ -19,6 +20,8 @@ use tokio::sync::{Notify, OwnedMutexGuard};
 use crate::admission::USAGE_HALF_LIFE;
 use crate::batcher::Batcher;
 use crate::delta_log::DeltaLog;
+use crate::earlier_weights::{EarlierWeights, KeptWeights};
+use crate::programs::ProposedStart;
 use crate::staleness::RecentStaleness;
 use crate::tickets::TicketRecord;
 use crate::turnaround::Turnaround;
@@ -54,6 +57,7 @@ pub struct Part {
 pub struct QueuedForward {
     pub input: ForwardInput,
     pub reply_bits: Bits,
+    pub is_program: bool,
 }
 
 /// A forward call's result, and the weights that it came from.
@@ -61,6 +65,7 @@ pub struct ForwardResult {
     pub version: Version,
     pub weights: Fingerprint,
     pub body: OutputBody,
+    pub for_program: Option<Arc<KeptWeights>>,
     pub input: ForwardInput,
 }
 
@@ -126,6 +131,8 @@ pub struct TrainingState {
     recent_staleness: RecentStaleness,
     stepped_at: Instant,
     size_mark: Option<SizeMark>,
+    earlier_weights: EarlierWeights,
+    pub proposed_start: Option<ProposedStart>,
 }
 
 /// What the organiser has set for the whole run.
@@ -175,6 +182,8 @@ impl Part {
             turnaround: Turnaround::default(),
             recent_staleness: RecentStaleness::default(),
             stepped_at: now,
+            earlier_weights: EarlierWeights::default(),
+            proposed_start: None,
         };
         Self {
             id,
@@ -236,6 +245,11 @@ impl Part {
         let gradients = std::mem::take(&mut state.pending);
         let behind: u64 = gradients.iter().map(|(_, forward)| parent.step - forward.step).sum();
         let staleness = behind as f32 / gradients.len().max(1) as f32;
+        if state.trainable.is_expert() {
+            state.earlier_weights.leave(parent, state.trainable.quantized(), world.memory());
+        } else if let Some(start) = state.proposed_start.take() {
+            state.trainable.set_start_mark(start.mark.0);
+        }
         state.trainable.step(StepTiming {
             elapsed,
             planned: rates.planned,
@@ -304,7 +318,10 @@ impl TrainingState {
             .into_iter();
 
         let (version, weights) = (self.version, self.weights);
-        let answer = |(QueuedForward { input, .. }, dequantized): (QueuedForward, Option<(_, Vec<f32>)>)| {
+        let answer = |(QueuedForward { input, is_program, .. }, dequantized): (
+            QueuedForward,
+            Option<(_, Vec<f32>)>,
+        )| {
             let body = match &input {
                 ForwardInput::Pull { held } => self.pull(*held, now)?,
                 ForwardInput::Rows(_) => {
@@ -313,7 +330,8 @@ impl TrainingState {
                     OutputBody::Whole(Quantized::new(&output, width, bits))
                 }
             };
-            Ok(ForwardResult { version, weights, body, input })
+            let for_program = is_program.then(|| self.earlier_weights.hold(version));
+            Ok(ForwardResult { version, weights, body, for_program, input })
         };
         calls.into_iter().zip(inputs).map(answer).collect()
     }
@@ -350,11 +368,18 @@ impl TrainingState {
         width: usize,
         now: Instant,
     ) -> Vec<Result<Accumulated, Refusal>> {
-        let rows: Vec<Option<RowGradients>> = gradients.iter().map(|gradient| gradient.rows(width)).collect();
-        let mut input_gradients =
-            self.trainable.backward_batch_with_shares(rows.iter().flatten()).into_iter();
+        let rows = Vec::from_iter(gradients.iter().map(|gradient| {
+            let rows = gradient.rows(width);
+            let earlier_dx = rows.as_ref().and_then(|rows| self.earlier_input_gradient(gradient, rows));
+            Ok((rows, earlier_dx.transpose()?))
+        }));
+        let mut input_gradients = self
+            .trainable
+            .backward_batch_with_shares(rows.iter().flatten().flat_map(|(rows, _)| rows))
+            .into_iter();
 
-        let take = |(gradient, rows): (&CheckedGradient, Option<RowGradients>)| {
+        let take = |(gradient, rows): (&CheckedGradient, Result<(_, Option<Vec<f32>>), Refusal>)| {
+            let (rows, earlier_dx) = rows?;
             let (accumulated, is_nonzero) = match (&gradient.ticket.input, &gradient.payload, rows) {
                 (ForwardInput::Pull { .. }, Payload::Shard(shard), _) => {
                     let values =
@@ -368,7 +393,8 @@ impl TrainingState {
                 (_, _, Some(RowGradients { dy, answer_bits, .. })) => {
                     let visits = dy.chunks(width).filter(|row| row.iter().any(|&value| value != 0.0)).count();
                     let (dx, share) = input_gradients.next().ok_or(Refusal::Invalid)?;
-                    let input_gradient = InputGradient::Rows(Quantized::new(&dx, width, answer_bits));
+                    let input_gradient =
+                        InputGradient::Rows(Quantized::new(&earlier_dx.unwrap_or(dx), width, answer_bits));
                     let learned = visits as f64 * f64::from(share);
                     (Accumulated { input_gradient, visits: visits as u64, learned }, visits > 0)
                 }
@@ -384,6 +410,20 @@ impl TrainingState {
             Ok(accumulated)
         };
         gradients.iter().zip(rows).map(take).collect()
+    }
+
+    /// A program's is of the weights that gave its output. `None` if the present ones will do, as for a node's trainer.
+    fn earlier_input_gradient(
+        &self,
+        gradient: &CheckedGradient,
+        rows: &RowGradients,
+    ) -> Option<Result<Vec<f32>, Refusal>> {
+        let kept = gradient.ticket.for_program.as_ref().filter(|_| gradient.staleness > 0)?;
+        Some(kept.read(|weights| self.trainable.input_gradient_at(weights, rows)).ok_or(Refusal::Expired))
+    }
+
+    pub fn settled_start(&self) -> Option<StartMark> {
+        Some(StartMark(self.trainable.bias())).filter(|mark| mark.is_valid())
     }
 
     pub fn is_reversing(&self, member: PeerId) -> bool {

@@ -13,6 +13,7 @@ use hivemesh_protocol::calls::{
     Backward, CALL_BYTES_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, Pull, Push, Refusal,
     WereTaken,
 };
+use hivemesh_protocol::programs::{AgreeOnStart, ProgramForward};
 use hivemesh_world::Lane;
 use hivemesh_world::history::{Event, Op};
 use parking_lot::Mutex;
@@ -63,8 +64,10 @@ impl Host {
                 });
             }};
         }
-        serve!(Forward, |host, from, message| host.forward(from, message));
-        serve!(Pull, |host, from, message| host.forward(from, message.0));
+        serve!(Forward, |host, from, message| host.forward(from, message, false));
+        serve!(ProgramForward, |host, from, message| host.forward(from, message.0, true));
+        serve!(AgreeOnStart, |host, _from, message| host.agree_on_start(message));
+        serve!(Pull, |host, from, message| host.forward(from, message.0, false));
         serve!(Backward, |host, from, message| host.backward(from, message));
         serve!(Push, |host, from, message| host.backward(from, message.0));
         serve!(WereTaken, |host, _from, message| async {

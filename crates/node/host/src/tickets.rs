@@ -3,16 +3,20 @@
 //! They live only in memory and name their version, so none outlives its epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::{CallId, PartId, PeerId, Version};
 use hivemesh_model::Quantized;
-use hivemesh_protocol::RecentNumbers;
 use hivemesh_protocol::calls::{ForwardInput, Refusal};
+use hivemesh_protocol::{RecentNumbers, STALENESS_MAX};
+
+use crate::earlier_weights::KeptWeights;
 
 /// Longer than a step of `loom` with a round for each layer (about 50 s).
 const EXPERT_TICKET_LIFE: Duration = Duration::from_secs(90);
-/// Longer, since a ticket that came too late for one step may serve the next. These keep no input.
+/// Longer, since a ticket that came too late for one step may serve the next. These keep no input, so a
+/// program's last until they are stale too, however long its step takes.
 const SHARD_TICKET_LIFE: Duration = Duration::from_secs(300);
 /// The inputs that tickets may keep, in rows at one byte a number. A caller's share holds two steps of `tiny`.
 const TICKET_ROWS_PER_CALLER: usize = 16 << 10;
@@ -28,7 +32,6 @@ const SHARD_TICKETS: usize = 64 << 10;
 const CROWDING_DIVISOR: usize = 8;
 
 /// What a host remembers of a forward call.
-#[derive(Debug)]
 pub struct TicketRecord {
     pub caller: PeerId,
     /// Whose share of the table it takes. A member can make any number of pure clients.
@@ -38,6 +41,8 @@ pub struct TicketRecord {
     pub version: Version,
     /// An expert's backward call needs its input again.
     pub input: ForwardInput,
+    /// Only if the caller is a researcher's own program.
+    pub for_program: Option<Arc<KeptWeights>>,
     pub issued: Instant,
 }
 
@@ -88,6 +93,10 @@ pub struct TicketTable {
     taken: RecentNumbers,
     /// The lowest version of each part's tickets. A ticket below it has its number from an earlier life of this host.
     lowest: BTreeMap<PartId, Version>,
+    highest: BTreeMap<PartId, Version>,
+    /// Programs can spend no ticket during either.
+    pub is_paused: bool,
+    is_going_back: bool,
 }
 
 impl TicketTable {
@@ -101,6 +110,9 @@ impl TicketTable {
             last_issued: 0,
             taken: RecentNumbers::default(),
             lowest: BTreeMap::new(),
+            highest: BTreeMap::new(),
+            is_paused: false,
+            is_going_back: false,
         }
     }
 
@@ -127,6 +139,8 @@ impl TicketTable {
         self.last_issued += 1;
         let lowest = self.lowest.entry(record.part).or_insert(record.version);
         *lowest = record.version.min(*lowest);
+        let highest = self.highest.entry(record.part).or_insert(record.version);
+        *highest = record.version.max(*highest);
         let held = self.callers.entry(caller).or_default();
         held.numbers.insert(self.last_issued);
         held.bytes += bytes;
@@ -148,6 +162,9 @@ impl TicketTable {
     ) -> Result<TicketRecord, Refusal> {
         match self.live.get(&number) {
             Some(record) if (record.caller, record.part, record.version) == (caller, part, version) => {
+                if record.for_program.is_some() && (self.is_paused || self.is_going_back) {
+                    return Err(Refusal::Busy);
+                }
                 self.taken.insert(number);
                 self.remove(number).ok_or(Refusal::Duplicate)
             }
@@ -167,12 +184,30 @@ impl TicketTable {
         self.taken.contains(number) && self.lowest.get(&part).is_some_and(|&lowest| lowest <= version)
     }
 
-    pub fn expire(&mut self, now: Instant) {
-        while let Some((&oldest, record)) = self.live.first_key_value()
-            && record.issued + self.limits.life <= now
-        {
-            self.remove(oldest);
+    pub fn set_going_back(&mut self, is_going_back: bool) {
+        if std::mem::replace(&mut self.is_going_back, is_going_back) {
+            let void = self.live.iter().filter(|(_, record)| record.for_program.is_some());
+            Vec::from_iter(void.map(|(&number, _)| number))
+                .into_iter()
+                .for_each(|number| _ = self.remove(number));
         }
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        let old = self.live.iter().take_while(|(_, record)| record.issued + self.limits.life <= now);
+        let expired = old.filter(|(_, record)| !self.is_programs_fresh_pull(record));
+        Vec::from_iter(expired.map(|(&number, _)| number))
+            .into_iter()
+            .for_each(|number| _ = self.remove(number));
+    }
+
+    fn is_programs_fresh_pull(
+        &self,
+        TicketRecord { part, version, input, for_program, .. }: &TicketRecord,
+    ) -> bool {
+        let is_fresh =
+            |highest: &Version| highest.same_epoch(*version) && highest.step <= version.step + STALENESS_MAX;
+        for_program.is_some() && input.rows().is_none() && self.highest.get(part).is_some_and(is_fresh)
     }
 
     fn remove(&mut self, number: u64) -> Option<TicketRecord> {
@@ -221,6 +256,7 @@ mod tests {
             part: PART,
             version: VERSION,
             input: ForwardInput::Pull { held: None },
+            for_program: None,
             issued,
         }
     }
@@ -244,6 +280,19 @@ mod tests {
         tickets.expire(now + LIFE);
         assert_eq!(tickets.spend(spent, ANN, PART, VERSION).err(), Some(Refusal::Duplicate));
         assert_eq!(tickets.spend(unspent, BOB, PART, VERSION).err(), Some(Refusal::Expired));
+    }
+
+    #[test]
+    fn a_programs_pull_lasts_until_it_is_stale() {
+        for (steps, outcome) in [(STALENESS_MAX, None), (STALENESS_MAX + 1, Some(Refusal::Expired))] {
+            let (mut tickets, now) = (tickets(), Instant::now());
+            let slow =
+                tickets.issue(TicketRecord { for_program: Some(Arc::default()), ..record(ANN, now) }, false);
+            let version = Version { step: VERSION.step + steps, ..VERSION };
+            tickets.issue(TicketRecord { version, ..record(BOB, now) }, false);
+            tickets.expire(now + 100 * LIFE);
+            assert_eq!(tickets.spend(slow, ANN, PART, VERSION).err(), outcome);
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 pub mod calls;
 pub mod listing;
+pub mod programs;
 mod recent_numbers;
 pub mod trunk;
 

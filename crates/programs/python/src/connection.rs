@@ -79,7 +79,7 @@ impl Connection {
         let backpressure = Backpressure::new(guest.client.clone());
         Ok(Self {
             worker,
-            client: guest.client.with_bits(bits),
+            client: guest.client.for_program().with_bits(bits),
             backpressure,
             bits,
             guest,

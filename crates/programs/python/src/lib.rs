@@ -8,6 +8,7 @@ mod connection;
 mod dense;
 mod errors;
 mod local;
+mod misses;
 mod moe;
 mod rounds;
 mod shown;

@@ -102,7 +102,7 @@ impl TrainablePart {
         self.spec.full_len(self.served.part, self.served.weights.width())
     }
 
-    pub(crate) fn is_expert(&self) -> bool {
+    pub fn is_expert(&self) -> bool {
         self.spec.is_expert(self.served.part)
     }
 
@@ -207,6 +207,19 @@ impl TrainablePart {
             }
         }
         dx
+    }
+
+    /// The gradient of a call's input under other `weights` of this expert, which learns nothing by it.
+    pub fn input_gradient_at(
+        &self,
+        weights: &Quantized,
+        RowGradients { x, dy, .. }: &RowGradients,
+    ) -> Vec<f32> {
+        // That keeps it from an accelerator, which has only the present weights.
+        let expert = Expert::stored(&self.spec, weights).answering_in(Bits::Full);
+        let len = self.rows_at_once() * self.spec.expert_width;
+        let pieces = x.chunks(len).zip(dy.chunks(len));
+        pieces.flat_map(|(x, dy)| expert.backward(x, dy, &[], &mut GradientFactors::default())).collect()
     }
 
     /// The same weights at 8 bits, as they are sent and saved.
@@ -317,6 +330,11 @@ impl TrainablePart {
     /// What the gate should add to this expert's score when it chooses.
     pub fn bias(&self) -> f32 {
         self.served.bias
+    }
+
+    /// Saves which initial values a shard of `dense_params` is an offset from, where an expert has its [`Self::bias`].
+    pub fn set_start_mark(&mut self, mark: f32) {
+        self.served.bias = mark;
     }
 
     /// Steers the bias, given the expert's rows a second over its layer's mean during `elapsed`.

@@ -11,6 +11,10 @@ use crate::{Guest, Node};
 
 /// A count takes a few seconds. None comes while most experts are away, and the curve's then stands in.
 const COUNT_AWAITED: Duration = Duration::from_secs(60);
+/// After the last host has gone back, programs get this long to load the restored shards. It is a guess.
+const PROGRAMS_STEP: Duration = Duration::from_secs(10);
+/// As long as a node's trainer waits, since a host may be stuck or lie.
+const ROLLBACK_AWAITED: Duration = Duration::from_secs(120);
 
 impl Node {
     /// Takes in the orders, and adds the best model to them. Returns whether this node knows how far the run has come.
@@ -34,8 +38,31 @@ impl Node {
 
     /// From now on the node has no count of tokens from before this rollback.
     pub(super) fn follow_rollback(&self, number: u64) {
+        if number != self.client().rollback().0 {
+            self.host().set_going_back(true);
+            self.net().world().spawn(self.clone().hold_programs_back(number));
+        }
         self.client().set_rollback(number);
         self.host().set_rollback(number);
+    }
+
+    /// A node's own trainer waits while parts go back, and one in Python doesn't.
+    async fn hold_programs_back(self, number: u64) {
+        let (world, client) = (self.net().world(), self.client());
+        // Without trainers among the nodes, none would hear of the other hosts.
+        if self.run().model.dense_params.is_some() || self.run().data.is_none() {
+            client.watch_all();
+        }
+        let (began, mut was_behind) = (world.now(), world.now());
+        while world.since(was_behind) < PROGRAMS_STEP && world.since(began) < ROLLBACK_AWAITED {
+            world.sleep(Duration::from_secs(1)).await;
+            match client.rollback() {
+                (later, _) if later != number => return,
+                (_, false) => was_behind = world.now(),
+                _ => {}
+            }
+        }
+        self.host().set_going_back(false);
     }
 }
 

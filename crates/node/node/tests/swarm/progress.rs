@@ -1,3 +1,4 @@
+use hivemesh_client::{Answer, CallError};
 use hivemesh_custody::SnapshotId;
 use hivemesh_node::Progress;
 use hivemesh_run::{Order, Schedule, Validation};
@@ -229,10 +230,8 @@ fn hosts_count_the_rows_of_a_caller_that_follows_no_experts() {
     });
 }
 
-/// See `journal/bug-python-trained-a-paused-run.md`.
 #[test]
-#[should_panic(expected = "it trains a run that has ended")]
-fn known_bug_a_run_for_python_takes_no_gradient_past_its_length() {
+fn a_run_for_python_takes_no_gradient_past_its_length() {
     run(4, |bed| async move {
         let for_python = |run: RunFile| RunFile {
             model: ModelSpec { dense_params: Some(1000), ..run.model },
@@ -269,5 +268,55 @@ fn known_bug_the_best_snapshot_follows_a_run_that_is_down_to_one_trainer() {
         let (last, (machine, guest)) = (swarm.last_snapshot().await, swarm.guest().await);
         let best_until_s = machine.run(guest.best_until_s()).await.unwrap();
         assert!(best_until_s >= Some(last.0), "an earlier snapshot is called the best");
+    });
+}
+
+#[test]
+fn a_pause_stops_a_program_in_a_run_without_dense_params() {
+    run(4, |bed| async move {
+        let swarm = Swarm::of_run(&bed, 4, |run| run, TrainConfig::default()).await;
+        let ((machine, guest), rows) = (swarm.guest().await, [0.5; 16]);
+        let program = guest.client.for_program();
+        let answer = machine.run(program.forward(hivemesh_ids::PartId(0), &rows)).await.unwrap().unwrap();
+        for (order, refusal) in [(Order::Pause(true), Some(CallError::Busy)), (Order::Pause(false), None)] {
+            swarm.order(&swarm.organiser, order).await;
+            bed.sleep(seconds(10)).await;
+            assert_eq!(machine.run(program.backward(&answer.ticket, &rows)).await.unwrap().err(), refusal);
+        }
+    });
+}
+
+#[test]
+fn a_restored_part_learns_nothing_from_a_programs_step_that_met_a_ruined_one() {
+    run(4, |bed| async move {
+        let swarm = Swarm::of_run(&bed, 5, |run| run, TrainConfig::default()).await;
+        let ((machine, guest), rows) = (swarm.guest().await, [0.5; 16]);
+        let program = guest.client.for_program();
+        let calls = Vec::from_iter((0..8).map(|expert| (hivemesh_ids::PartId(expert), &rows[..])));
+        let forward = async || machine.run(program.forward_many(&calls)).await.unwrap().unwrap();
+        let taken = async |answers: &[Result<Answer, CallError>]| {
+            let calls = Vec::from_iter(answers.iter().flatten().map(|answer| (&answer.ticket, &rows[..])));
+            machine.run(program.backward_many(&calls)).await.unwrap().unwrap().iter().flatten().count()
+        };
+        assert_eq!(taken(&forward().await).await, 8);
+        let snapshot = machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap();
+        let before = Vec::from_iter(forward().await.into_iter().map(|answer| answer.unwrap().version));
+        let steps = async {
+            let (mut mixed_steps, mut last_taken) = (0, 0);
+            for _ in 0..1500 {
+                let answers = forward().await;
+                let is_old =
+                    |answer: &Answer| answer.version.same_epoch(before[answer.ticket.part.0 as usize]);
+                last_taken = taken(&answers).await;
+                if answers.iter().flatten().any(is_old) && !answers.iter().flatten().all(is_old) {
+                    assert_eq!(last_taken, 0, "a step that met both sides was learned from");
+                    mixed_steps += 1;
+                }
+                bed.sleep(std::time::Duration::from_millis(50)).await;
+            }
+            assert!(mixed_steps > 0 && last_taken == 8, "{mixed_steps} mixed steps, and {last_taken} taken");
+        };
+        let rollback = machine.run(guest.roll_back(&swarm.organiser, snapshot.id, false));
+        futures::future::join(rollback, steps).await.0.unwrap().unwrap();
     });
 }
