@@ -39,6 +39,8 @@ pub enum DatasetError {
     Tokens(PathBuf),
     #[error("{0} is a Delta table, whose files also hold deleted rows; write it out as plain parquet")]
     DeltaTable(PathBuf),
+    #[error("{0} has several revisions of a dataset, and none is its main one; name the folder of one")]
+    Revisions(PathBuf),
     #[error(transparent)]
     TooLarge(#[from] TooLarge),
     #[error(transparent)]

@@ -27,7 +27,8 @@ fn below<'a>(root: &'a Path, path: &'a Path) -> impl Iterator<Item = &'a Path> {
 /// What Hugging Face's `datasets` has noted in one folder.
 struct Listing {
     shards: Option<BTreeSet<String>>,
-    splits: Option<BTreeSet<String>>,
+    /// Its splits, or the present one of the revisions in the Hub's cache.
+    subfolders: Option<BTreeSet<String>>,
     may_have_caches: bool,
     /// It is the Hub's cache of a dataset, whose snapshots are links to its blobs.
     has_blobs: bool,
@@ -44,10 +45,9 @@ impl Listing {
         }
         Ok(Self {
             shards,
-            splits: listed(folder, "dataset_dict.json", "splits", "")?,
+            subfolders: listed(folder, "dataset_dict.json", "splits", "")?.or(present_revision(folder)?),
             may_have_caches: folder.join("dataset_info.json").exists(),
-            has_blobs: ["blobs", "refs", "snapshots"].iter().all(|name| folder.join(name).is_dir())
-                || folder.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"datasets--")),
+            has_blobs: is_hubs_cache(folder),
         })
     }
 
@@ -59,8 +59,30 @@ impl Listing {
             true => lacks(&self.shards) || self.may_have_caches && name.starts_with("cache-"),
             false if self.has_blobs => name == "blobs" || name == "refs",
             // Spark and Hadoop keep unfinished tasks' files there.
-            false => (name == "_temporary" || lacks(&self.splits)) && path.is_dir(),
+            false => (name == "_temporary" || lacks(&self.subfolders)) && path.is_dir(),
         }
+    }
+}
+
+fn is_hubs_cache(folder: &Path) -> bool {
+    ["blobs", "refs", "snapshots"].iter().all(|name| folder.join(name).is_dir())
+        || folder.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"datasets--"))
+}
+
+/// The one that `refs/main` names, if `folder` holds several revisions of a dataset.
+fn present_revision(folder: &Path) -> Result<Option<BTreeSet<String>>, DatasetError> {
+    let Some(cache) = folder.parent().filter(|&cache| folder.ends_with("snapshots") && is_hubs_cache(cache))
+    else {
+        return Ok(None);
+    };
+    let entries = fs::read_dir(folder).map_err(DatasetError::unreadable(folder))?;
+    let revisions = Vec::from_iter(
+        entries.flatten().filter(|entry| entry.path().is_dir()).map(|entry| entry.file_name()),
+    );
+    match fs::read_to_string(cache.join("refs/main")) {
+        _ if revisions.len() < 2 => Ok(None),
+        Ok(main) if revisions.contains(&main.trim().into()) => Ok(Some([main.trim().into()].into())),
+        _ => Err(DatasetError::Revisions(folder.into())),
     }
 }
 

@@ -243,3 +243,39 @@ fn utf16_is_refused_only_if_it_goes_on_in_utf8() {
         }
     }
 }
+
+#[test]
+fn only_the_main_revision_in_the_hubs_cache_is_read() {
+    let cache = folder_of(&[
+        ("snapshots/a/rows.csv", b"text\nhen"),
+        ("snapshots/b/rows.csv", b"text\nowl"),
+        ("blobs/1", b"text\nowl"),
+        ("refs/main", b"b"),
+    ]);
+    for path in ["", "snapshots", "snapshots/*/*.csv", "snapshots/b"] {
+        assert_eq!(read_path(&cache.path().join(path)).as_deref(), Ok("owl¶"), "{path}");
+    }
+    assert_eq!(read_path(&cache.path().join("snapshots/a")).as_deref(), Ok("hen¶"));
+    std::fs::remove_file(cache.path().join("refs/main")).unwrap();
+    assert!(read_path(cache.path()).unwrap_err().contains("several revisions"));
+}
+
+#[test]
+fn a_sentence_that_lists_the_columns_name_is_no_header() {
+    for separator in ["\t", ";", "|"] {
+        let table = "id~text\n1~Yes, owls\n2~Images, text, and video\n3~No, hens\n".replace('~', separator);
+        assert_eq!(
+            read("a.tsv", table.as_bytes()).as_deref(),
+            Ok("Yes, owls¶Images, text, and video¶No, hens¶")
+        );
+    }
+}
+
+#[test]
+fn a_second_header_may_have_other_columns() {
+    let joined = |second: &str| read("a.csv", format!("id,text,by\n1,owl,a\n{second}\n").as_bytes());
+    for second in ["text,by\nhen,b", "text,by,url\nhen,b,c", "key,url,text\n2,c,hen", "text\nhen"] {
+        assert_eq!(joined(second).as_deref(), Ok("owl¶hen¶"), "{second}");
+    }
+    assert!(joined("id,by\n2,b").unwrap_err().contains("row 3: there is no column"));
+}

@@ -294,3 +294,19 @@ fn a_line_that_the_held_out_end_has_again_and_again_is_still_trained_on() {
     let built = fixture.build(&fixture.put("notices.txt", text.as_bytes()), "text").unwrap();
     assert!(built.manifest.sources[0].tokens() > text.len() as u64 * 97 / 100);
 }
+
+#[test]
+fn a_hole_in_parquet_that_is_not_packed_is_refused() {
+    let (folder, whole) = (tempfile::tempdir().unwrap(), parquet(Compression::UNCOMPRESSED));
+    let path = folder.path().join("rows.parquet");
+    for start in (1000..whole.len() - 40_000).step_by(20_001) {
+        let mut bytes = whole.clone();
+        bytes[start..start + 32_768].fill(0);
+        fs::write(&path, bytes).unwrap();
+        assert!(
+            hivemesh_dataset::read_text(&path, "text")
+                .is_err_and(|error| error.to_string().contains("damaged")),
+            "{start}"
+        );
+    }
+}

@@ -5,7 +5,7 @@ use std::io::BufRead;
 
 use csv_core::{ReadFieldResult, ReaderBuilder};
 
-use super::habits::Habits;
+use super::habits::{Habits, is_number};
 use super::{Chunker, ROW_BYTES_MAX, check_no_hole};
 use crate::error::Problem;
 
@@ -41,7 +41,7 @@ pub(super) fn read(
     }
     let mut header = Header::find(start, column).ok_or_else(|| no_column(start, column))?;
     let mut index = header.index_of(column)?;
-    let (mut rows, mut habits) = (Rows::new(reader, header.separator), header.habits_below(start));
+    let (mut rows, mut habits) = (Rows::new(reader, header.separator), header.habits_below(start, column));
     let mut short_rows = ShortRows::default();
     while let Some(row) = rows.next()? {
         chunker.note_position(file)?;
@@ -50,7 +50,7 @@ pub(super) fn read(
             chunker.row(None)?;
         } else if filled(&row) == 0 {
             short_rows.blank(chunker)?;
-        } else if header.is_like(&row, column) {
+        } else if header.is_like(&row, column, &habits) {
             short_rows.end_table(width, chunker)?;
             if row != header.names {
                 habits = Habits::new(header.separator, row.len());
@@ -137,9 +137,9 @@ pub(super) fn begins_as_table(start: &[u8], column: &str) -> bool {
 }
 
 impl Header {
-    /// The separator is the one with which the column's name is a cell of its own.
+    /// The separator is the one with which the column's name is first a cell of its own. A later sentence may list that word.
     fn find(start: &[u8], column: &str) -> Option<Self> {
-        SEPARATORS.into_iter().chain([NO_SEPARATOR]).find_map(|separator| {
+        let find_with = |separator| {
             let mut rows = top_rows(start, separator);
             let place = rows.iter().position(|row| row.iter().any(|name| is_named(name, column)))?;
             // A title is narrower than its table, or set apart. Otherwise this is a row of data that holds that word.
@@ -147,16 +147,24 @@ impl Header {
             let is_header = (is_widest || follows_gap(start, separator, place))
                 && (rows[place].len() > 1 || separator == NO_SEPARATOR);
             is_header.then(|| Self { separator, place, names: rows.swap_remove(place) })
-        })
+        };
+        SEPARATORS
+            .into_iter()
+            .filter_map(find_with)
+            .min_by_key(|header| header.place)
+            .or_else(|| find_with(NO_SEPARATOR))
     }
 
     /// Those that the file's `start` shows, so that its first rows too are read in the light of others.
-    fn habits_below(&self, start: &[u8]) -> Habits {
+    fn habits_below(&self, start: &[u8], column: &str) -> Habits {
         let whole_lines = &start[..memchr::memrchr2(b'\r', b'\n', start).unwrap_or(0)];
         let (mut rows, mut place) = (Rows::new(whole_lines, self.separator), 0);
         let mut habits = Habits::new(self.separator, self.names.len());
         while let Ok(Some(row)) = rows.next() {
             if place > self.place && row != self.names {
+                if self.is_like(&row, column, &habits) {
+                    break;
+                }
                 habits.note(&row, rows.has_escaped_quote);
             }
             place += 1;
@@ -165,15 +173,25 @@ impl Header {
     }
 
     /// Tables that were joined end to end each have their header. A row of data may hold some of its names by chance.
-    fn is_like(&self, row: &Row, column: &str) -> bool {
-        let has = |name: &str| name.is_empty() || row.iter().any(|cell| is_named(cell, name));
-        has(column) && self.names.iter().filter_map(|name| name_in(name)).all(has)
+    fn is_like(&self, row: &Row, column: &str, habits: &Habits) -> bool {
+        let has = |name: &&str| row.iter().any(|cell| is_named(cell, name));
+        let names = || self.names.iter().filter_map(|name| name_in(name)).filter(|name| !name.is_empty());
+        let known = names().filter(has).count();
+        if !has(&column) {
+            return known > 1 && known == filled(row);
+        }
+        let has_other_columns = known > 1 && (row.len() != self.names.len() || 2 * known > row.len());
+        let are_names = row.iter().all(|cell| cell.len() <= NAME_CHARS_MAX && !is_number(cell));
+        known == names().count() || are_names && (has_other_columns || habits.has_word_for_number(row))
     }
 
     /// Of `Text` and `text`, the one that is spelled as it was asked for.
     fn index_of(&self, column: &str) -> Result<usize, Problem> {
         let mut indices =
             Vec::from_iter((0..self.names.len()).filter(|&at| is_named(&self.names[at], column)));
+        if indices.is_empty() {
+            return Err(lacks(column, self.names.clone()));
+        }
         if indices.len() > 1 {
             indices.retain(|&at| self.names[at].trim_ascii() == column.as_bytes());
         }
@@ -212,7 +230,10 @@ fn name_in(cell: &[u8]) -> Option<&str> {
 fn no_column(start: &[u8], column: &str) -> Problem {
     let candidates =
         SEPARATORS.into_iter().flat_map(|separator| top_rows(start, separator).into_iter().enumerate());
-    let names = candidates.min_by_key(|(place, row)| (filled(row) < 2, *place)).unwrap_or_default().1;
+    lacks(column, candidates.min_by_key(|(place, row)| (filled(row) < 2, *place)).unwrap_or_default().1)
+}
+
+fn lacks(column: &str, names: Row) -> Problem {
     let shorten = |name: Vec<u8>| String::from_utf8_lossy(&name).chars().take(NAME_CHARS_MAX).collect();
     Problem::NoColumn { wanted: column.into(), found: names.into_iter().map(shorten).collect() }
 }

@@ -40,6 +40,12 @@ impl Habits {
             && (filled(&row[width..]) > 0 || self.leaves_last_cell_empty || goes_on_as_prose())
     }
 
+    pub fn has_word_for_number(&self, row: &Row) -> bool {
+        let is_odd = |(cell, &numeric): (&Vec<u8>, &bool)| numeric && !cell.is_empty() && !is_number(cell);
+        // Before the first row, even the text has had only numbers.
+        self.numeric.contains(&false) && row.iter().zip(&self.numeric).any(is_odd)
+    }
+
     /// In a table without quoting, two stray quotes make one cell of all the rows between them. A few may be ragged.
     pub fn check_swallowed_none(&self, written: &[u8]) -> Result<(), Problem> {
         let lines = || written.split(|byte| b"\r\n".contains(byte)).filter(|line| !line.is_empty());
@@ -64,6 +70,6 @@ impl Habits {
 }
 
 /// Or a date, or a time.
-fn is_number(cell: &[u8]) -> bool {
+pub(super) fn is_number(cell: &[u8]) -> bool {
     cell.iter().all(|byte| b"0123456789+-.,:/ ".contains(byte)) && cell.iter().any(u8::is_ascii_digit)
 }

@@ -6,6 +6,7 @@ mod habits;
 mod json;
 mod lines;
 mod mixed_encodings;
+mod pages;
 mod tables;
 mod unpack;
 

@@ -6,16 +6,17 @@ use std::io::{BufRead, BufReader, Read, Seek};
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef, RecordBatchReader};
 use arrow_ipc::reader::{FileReader as ArrowFileReader, StreamReader};
+use parquet::basic::Compression;
 use parquet::column::reader::ColumnReader;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
-use super::{Chunker, HOLE};
+use super::{Chunker, HOLE, pages};
 use crate::error::Problem;
 
 /// Only the pages of these rows are in memory, however large their row group.
 const ROWS_AT_ONCE: usize = 32;
 /// A disk's sector. Scraped text may have shorter runs of NULs, which Arrow stores as they are.
-const HOLE_IN_CELLS_BYTES_MIN: usize = 512;
+pub(super) const HOLE_IN_CELLS_BYTES_MIN: usize = 512;
 const STREAM_END: [u8; 8] = [0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0];
 
 fn find(column: &str, names: Vec<String>) -> Result<usize, Problem> {
@@ -38,6 +39,9 @@ pub(super) fn parquet(file: File, column: &str, chunker: &mut Chunker) -> Result
             ColumnReader::ByteArrayColumnReader(cells) if columns[index].max_rep_level() == 0 => cells,
             _ => return Err(Problem::ColumnNotText(column.into())),
         };
+        if group.metadata().column(index).compression() == Compression::UNCOMPRESSED {
+            pages::check(group.get_column_page_reader(index).map_err(Problem::damaged)?)?;
+        }
         let end = chunker.rows.saturating_add_signed(group.metadata().num_rows());
         while chunker.rows < end {
             let (mut levels, mut values) = (Vec::new(), Vec::new());

@@ -1,0 +1,44 @@
+//! Finds a download's holes in the pages of a parquet column that is not packed, where no unpacker notices them.
+
+use parquet::basic::Encoding;
+use parquet::column::page::{Page, PageReader};
+
+use super::HOLE;
+use super::tables::HOLE_IN_CELLS_BYTES_MIN;
+use crate::error::Problem;
+
+pub(super) fn check(pages: Box<dyn PageReader>) -> Result<(), Problem> {
+    for page in pages {
+        let page = page.map_err(Problem::damaged)?;
+        let levels_bytes = match page {
+            Page::DataPageV2 { def_levels_byte_len, .. } => def_levels_byte_len as usize,
+            // In the first version they follow their length, as a cell does.
+            _ => 0,
+        };
+        let is_sound = match page.is_dictionary_page() || page.encoding() == Encoding::PLAIN {
+            true => page.buffer().get(levels_bytes..).is_some_and(|bytes| is_cells(bytes, page.num_values())),
+            false => !has_hole(page.buffer()),
+        };
+        if !is_sound {
+            return Err(Problem::damaged(HOLE));
+        }
+    }
+    Ok(())
+}
+
+/// Zeros read as empty cells, which a page may truly have. But the cells that it counts then don't fill it.
+fn is_cells(mut bytes: &[u8], count: u32) -> bool {
+    for _ in 0..=count {
+        let Some((length, rest)) = bytes.split_first_chunk() else { break };
+        match rest.split_at_checked(u32::from_le_bytes(*length) as usize) {
+            Some((cell, rest)) if !has_hole(cell) => bytes = rest,
+            _ => return false,
+        }
+    }
+    // `fastparquet` pads each page with eight zeros.
+    bytes.len() <= 8
+}
+
+fn has_hole(bytes: &[u8]) -> bool {
+    memchr::memmem::find(bytes, &[0; HOLE_IN_CELLS_BYTES_MIN]).is_some()
+}
