@@ -44,16 +44,22 @@ def test_transformers_never_loads_some_files_of_each_of_two_exports(
     assert meanwhile is None or meanwhile.equal(old) or meanwhile.equal(new), "it has some weights of each"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing ties a config to its weights")
-def test_known_bug_one_exports_config_is_not_used_with_anothers_weights(
-    binary: Path, tmp_path_factory: pytest.TempPathFactory
+@pytest.mark.parametrize("change", [["top_k=1"], ["layers=4", "grid=[8,4]"], ["expert_hidden=8"]])
+def test_one_exports_config_is_not_used_with_anothers_weights(
+    binary: Path, tmp_path_factory: pytest.TempPathFactory, change: list[str]
 ) -> None:
-    folder, configs = tmp_path_factory.mktemp("export"), []
-    for top_k in (1, 2):
+    folder = tmp_path_factory.mktemp("export")
+
+    def export(*settings: str) -> Any:
         space = Workspace(binary, tmp_path_factory.mktemp("run"))
-        space.init("--data", CORPUS, settings=[nemotron_h(), "layers=2", "grid=[4,4]", f"top_k={top_k}"])
+        space.init("--data", CORPUS, settings=[nemotron_h(), "layers=2", "grid=[4,4]", *settings])
         with space.swarm("--host-only"):
-            space.run("export", folder, "--dir=founder")
-        configs.append(AutoConfig.from_pretrained(folder))
-    with pytest.raises((OSError, ValueError)):
-        AutoModelForCausalLM.from_pretrained(folder, config=configs[0])
+            return space.attempt("export", folder, "--dir=founder")
+
+    assert export("seed=1").returncode == 0
+    config, old = AutoConfig.from_pretrained(folder), weights(folder)
+    if (second := export("seed=2", *change)).returncode:
+        assert "other settings" in second.stderr and weights(folder).equal(old)
+    else:
+        with pytest.raises((OSError, ValueError, RuntimeError)):
+            AutoModelForCausalLM.from_pretrained(folder, config=config)

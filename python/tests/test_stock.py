@@ -3,6 +3,7 @@
 import json
 import math
 import shutil
+from pathlib import Path
 
 import lm_eval
 import pytest
@@ -233,8 +234,7 @@ def test_transformers_runs_a_model_of_unusual_sizes(binary, tmp_path, settings):
     assert model.generate(TOKENS, max_new_tokens=2)[0, len(TEXT)] == ours.argmax()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DoRA divides by rows that are zero")
-def test_known_bug_dora_leaves_the_loss_as_it_is(stock):
+def test_dora_leaves_the_loss_as_it_is(stock):
     model = load(stock.folder / "model")
     before = model(TOKENS).logits
     lora = LoraConfig(target_modules="all-linear", exclude_modules=["out_proj"], use_dora=True)
@@ -251,3 +251,22 @@ def test_known_bug_packed_examples_stay_apart_in_a_nemotron_h(stock):
     first, second = model(**batch, use_cache=False).logits.chunk(2, 1)
     if not torch.allclose(first, second, atol=1e-3):
         pytest.fail("the second example saw the first")
+
+
+def test_a_model_that_dora_has_tuned_comes_back(stock: Workspace, tmp_path: Path) -> None:
+    lora = LoraConfig(
+        target_modules="all-linear", exclude_modules=["out_proj"], use_dora=True, task_type="CAUSAL_LM"
+    )
+    model = fine_tune(get_peft_model(load(stock.folder / "model"), lora), tmp_path).merge_and_unload()
+    model.save_pretrained(tmp_path / "tuned")
+    assert_same_logits(stock, tmp_path / "tuned", model)
+
+
+def test_examples_in_one_batch_stay_apart_or_are_refused_if_their_edges_are_given(stock: Workspace) -> None:
+    model, examples = load(stock.folder / "model"), [dict(input_ids=TOKENS[0].tolist())] * 2
+    alone = model(TOKENS).logits
+    torch.testing.assert_close(
+        model(torch.cat([TOKENS.flip(1), TOKENS])).logits[1:], alone, atol=1e-3, rtol=0
+    )
+    with pytest.raises((ValueError, NotImplementedError), match="seq_idx"):
+        model(**DataCollatorWithFlattening(return_seq_idx=True)(examples), use_cache=False)

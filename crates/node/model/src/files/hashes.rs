@@ -8,7 +8,7 @@ use std::path::Path;
 use serde_json::Value;
 
 use super::config::CONFIG;
-use super::safetensors::{INDEX, ONLY_FILE, is_weights_file};
+use super::safetensors::{INDEX, ONLY_FILE, can_be_loaded, is_weights_file};
 use super::tensors::FileLayout;
 use super::{FileError, locate, names, read, unreadable};
 
@@ -52,7 +52,9 @@ pub fn check_unchanged(dir: &Path) -> Result<(), FileError> {
             hash => hash.map_err(unreadable(&path))?,
         };
         let is_changed = if hashes.is_object() { hashes[&name] != hash } else { was_saved_again };
-        if is_changed {
+        // One of ours that no program can load is damaged, and nobody's work.
+        let is_broken = || Ok(hashes[&name].is_string() && !was_saved_again && !can_be_loaded(&path)?);
+        if is_changed && !is_broken().map_err(unreadable(&path))? {
             return Err(FileError::Changed { path: dir.into() });
         }
     }

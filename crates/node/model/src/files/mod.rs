@@ -42,6 +42,8 @@ pub enum FileError {
     InUse { path: PathBuf },
     #[error("the weights in {} have been changed since they were exported, and would be lost; name another folder", path.display())]
     Changed { path: PathBuf },
+    #[error("{} holds a model with other settings, which its readers could mix with these weights; move that model's files away, or name another folder", path.display())]
+    OtherSettings { path: PathBuf },
     #[error("{} holds two models, in model.safetensors and in numbered files, and `transformers` reads the first; move the older one away", path.display())]
     TwoModels { path: PathBuf },
     #[error("can't read {}: {source}; give a folder that `hivemesh export` wrote", path.display())]

@@ -197,6 +197,14 @@ pub fn file_names(dir: &Path) -> Result<BTreeSet<String>, FileError> {
     }
 }
 
+/// An error is the disk's, and says nothing of the file.
+pub fn can_be_loaded(path: &Path) -> io::Result<bool> {
+    match read_header(&mut File::open(path)?) {
+        Err(error) if error.raw_os_error().is_some() => Err(error),
+        header => Ok(header.is_ok()),
+    }
+}
+
 /// With the offset at which the data begins.
 fn read_header(file: &mut File) -> io::Result<(Metadata, u64)> {
     let mut length = [0; 8];

@@ -101,7 +101,7 @@ impl ExportWriter {
         let identity = identity.finalize().to_string();
 
         let lock = lock(dir)?;
-        check_replaceable(dir, &layout)?;
+        check_replaceable(dir, spec, &layout)?;
         let resumed = source.and_then(|_| read_journal(&drafts, &identity, &layout));
         let open = || {
             swap::settle(dir)?;
@@ -227,9 +227,14 @@ impl ExportWriter {
         for (derived, (place, len)) in self.layout.locations.derived.clone() {
             self.write(place, &derived.values(&self.spec, len, |saved| self.read_back(saved))?)?;
         }
+        if !is_gguf(&self.layout) {
+            for (place, len) in nemotron_h::padded_rows(&self.spec, &self.layout.locations) {
+                self.write(place, &vec![nemotron_h::NEARLY_ZERO; len])?;
+            }
+        }
         self.sync()?;
         self.check_has_folder()?;
-        check_replaceable(&self.dir, &self.layout)?;
+        check_replaceable(&self.dir, &self.spec, &self.layout)?;
         let hashes = hashes::seal(&self.dir.join(DRAFTS), &mut self.layout);
         let (hashes, is_gguf) = (hashes.map_err(|source| self.unwritable(source))?, is_gguf(&self.layout));
         let mut described = if is_gguf { Vec::new() } else { self.files_for_transformers(&hashes) };
@@ -280,8 +285,12 @@ fn is_gguf(layout: &FileLayout) -> bool {
     layout.files[0].name == GGUF_FILE
 }
 
-fn check_replaceable(dir: &Path, layout: &FileLayout) -> Result<(), FileError> {
-    if is_gguf(layout) { Ok(()) } else { hashes::check_unchanged(dir) }
+fn check_replaceable(dir: &Path, spec: &ModelSpec, layout: &FileLayout) -> Result<(), FileError> {
+    if is_gguf(layout) {
+        return Ok(());
+    }
+    hashes::check_unchanged(dir)?;
+    nemotron_h::replacing::check_settings_fit(dir, spec)
 }
 
 /// The parts that an earlier writer of the same export has synced.
@@ -354,6 +363,20 @@ fn publish(
 mod tests {
     use super::super::SYNCED;
     use super::*;
+
+    #[test]
+    fn an_export_whose_file_was_cut_off_is_replaced() {
+        let (out, spec) = (tempfile::tempdir().unwrap(), ModelSpec::tiny().with_layers(1));
+        let export = || ExportWriter::open(out.path(), &spec, Storage::COMPACT, None)?.finish(&[]);
+        export().unwrap();
+        let path = out.path().join("model.safetensors");
+        let whole = fs::read(&path).unwrap();
+        for damaged in [&whole[..whole.len() / 2], &[], &vec![0; whole.len()]] {
+            fs::write(&path, damaged).unwrap();
+            export().unwrap();
+            assert!(fs::read(&path).unwrap() == whole);
+        }
+    }
 
     #[test]
     fn a_writer_syncs_the_journal_that_it_goes_on_from_before_it_can_put_a_part() {

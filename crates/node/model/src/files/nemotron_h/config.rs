@@ -60,7 +60,7 @@ pub fn to_spec(config: &Value) -> Result<ModelSpec, Why> {
 }
 
 /// The settings on which the logits depend. The order of the blocks shows in the tensors' names.
-fn computation(spec: &ModelSpec) -> Value {
+pub(super) fn computation(spec: &ModelSpec) -> Value {
     let (mamba, experts) = (Dialect::Transformers.padded(spec).mamba(), spec.experts_in(0).len());
     json!({
         "vocab_size": spec.vocab,

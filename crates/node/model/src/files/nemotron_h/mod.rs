@@ -1,17 +1,22 @@
 //! The `nemotron_h` architecture as stock programs store it.
 
 pub mod config;
+pub mod replacing;
 pub mod unfold;
 
 use hivemesh_ids::PartId;
 
 use super::derived::Derived;
-use super::tensors::{Content, EXPERT_WEIGHTS, Saved, Tensor};
+use super::tensors::{Content, EXPERT_WEIGHTS, Locations, Saved, Span, Tensor};
 use crate::architecture::layout::Weight;
 use crate::{Architecture, CONVOLUTION_TAPS, ModelSpec, Sublayer};
 
 /// The hidden width of the shared expert, which is zero: one block of GGUF's 8-bit format.
 pub const SHARED_HIDDEN: usize = 32;
+
+/// Stands for zero in the matrices that a run doesn't have, since DoRA divides by the length of each row. It is 2⁻⁵⁰, whose
+/// square still fits a float, and which changes no output. Its gradients are too small for Adam to move it.
+pub const NEARLY_ZERO: f32 = 1.0 / (1_u64 << 50) as f32;
 
 /// Whose names and shapes the tensors have.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +39,17 @@ impl Dialect {
     fn pick<T>(self, transformers: T, gguf: T) -> T {
         if self == Self::Transformers { transformers } else { gguf }
     }
+}
+
+/// The rows that [`Dialect::padded`] adds to each Mamba block's input.
+pub fn padded_rows(spec: &ModelSpec, locations: &Locations) -> Vec<Span> {
+    let inputs = spec.trunk_weights().into_iter().filter(|weight| matches!(weight, Weight::MambaInput(_)));
+    let padding = |weight: Weight| {
+        let ((place, len), own) =
+            (locations.saved[&Saved::Trunk(weight)], weight.shape(spec).iter().product());
+        (place.after(own), len - own)
+    };
+    inputs.map(padding).collect()
 }
 
 fn with_state(spec: &ModelSpec, state: usize) -> ModelSpec {
