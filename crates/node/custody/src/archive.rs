@@ -433,7 +433,6 @@ impl Archive {
         let first = OnceLock::new();
         let ask = async {
             loop {
-                directory.rank(council).inspect(|&rank| _ = first.set(rank));
                 if let Some(leader) = directory.leader(council)
                     && let Ok(Some(reply)) = directory.call(leader, request, SLOW_CALL_TIME).await
                 {
@@ -442,6 +441,8 @@ impl Archive {
                 let pause = world.sleep(TICK * 4);
                 let known = directory.rank(council);
                 directory.search(council, &[], true).await;
+                // What was known before this search may be from long ago.
+                directory.rank(council).inspect(|&rank| _ = first.set(rank));
                 if directory.rank(council) == known {
                     pause.await;
                 }

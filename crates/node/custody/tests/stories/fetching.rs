@@ -86,10 +86,8 @@ fn a_reader_whose_link_is_too_slow_is_told_so_and_not_that_the_holders_are_away(
     }
 }
 
-/// It waits a second time for any leader that is new to it, even one from before the download began.
 #[test]
-#[should_panic(expected = "the download waited")]
-fn known_bug_a_download_fails_after_40_s_though_the_leader_had_changed_before_the_council_stopped() {
+fn a_download_fails_after_40_s_though_the_leader_had_changed_before_the_council_stopped() {
     run(5, async |bed| {
         let swarm = Swarm::training(bed, 7, 8).await;
         let (reader, part) = (swarm.bed.machine(), PartId(0));
