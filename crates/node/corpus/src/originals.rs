@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use hivemesh_world::Disk;
@@ -15,11 +16,23 @@ pub(crate) struct Originals {
     disk: Arc<dyn Disk>,
     /// It lists only the replicated pieces, since there may be millions of others.
     listed: Mutex<BTreeSet<Digest>>,
+    may_have_any: AtomicBool,
 }
 
 impl Originals {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, listed: Mutex::default() }
+        Self { disk, listed: Mutex::default(), may_have_any: AtomicBool::new(false) }
+    }
+
+    /// False while the folder has been empty at every look, as that of a member with only the keys is.
+    pub fn may_have_any(&self) -> bool {
+        self.may_have_any.load(Ordering::Relaxed)
+    }
+
+    pub async fn look_for_any(&self) {
+        if !self.may_have_any() && !self.disk.list(FILE_PREFIX).await.is_ok_and(|names| names.is_empty()) {
+            self.may_have_any.store(true, Ordering::Relaxed);
+        }
     }
 
     pub async fn scan(&self) {

@@ -20,7 +20,7 @@ impl StoreInner {
         for turn in 1u64.. {
             self.net.world().sleep(SURVEY_EVERY_URGENT).await;
             self.forget_absent_provers(corpus);
-            if self.originals.is_some() || self.is_leaving() {
+            if self.has_originals() || self.is_leaving() {
                 continue;
             }
             let is_sample_steady = self.is_swarm_small() || self.keeps_only_near(corpus);
@@ -63,7 +63,7 @@ impl StoreInner {
 
     /// The copies that others should have of a piece that is here.
     pub(super) fn others_wanted(&self) -> usize {
-        COPIES_WANTED - usize::from(self.originals.is_none() && !self.is_leaving())
+        COPIES_WANTED - usize::from(!self.has_originals() && !self.is_leaving())
     }
 
     /// Of a piece that is here.

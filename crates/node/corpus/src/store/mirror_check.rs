@@ -36,7 +36,7 @@ impl StoreInner {
         let (world, sources) = (self.net.world(), &corpus.manifest.sources);
         let volumes =
             BTreeSet::from_iter(sources.iter().flat_map(|one| one.mirrored()).map(|(index, _)| index));
-        if self.originals.is_none() || volumes.is_empty() {
+        if volumes.is_empty() || !self.await_originals().await {
             return;
         }
         let mut whole = world.disk().load(FILE, &FORMAT).await.ok().flatten().unwrap_or_default();

@@ -262,6 +262,11 @@ impl CorpusStore {
         *self.inner.machine.lock() = Some(machine);
     }
 
+    /// Whether this node reads an organiser's folder that has any text in it now.
+    pub async fn has_originals(&self) -> bool {
+        self.inner.look_for_originals().await
+    }
+
     /// Asks the holders again, now. It is `None` except on the organiser's node.
     pub async fn confirm_replication(&self) -> Option<Replication> {
         let corpus = self.inner.corpus()?;
@@ -334,6 +339,27 @@ impl Batches for CorpusStore {
 }
 
 impl StoreInner {
+    /// Without any, the node keeps copies as a volunteer does.
+    fn has_originals(&self) -> bool {
+        self.originals.as_ref().is_some_and(Originals::may_have_any)
+    }
+
+    /// Text may be added to the folder, or put back, at any time.
+    async fn look_for_originals(&self) -> bool {
+        if let Some(originals) = &self.originals {
+            originals.look_for_any().await;
+        }
+        self.has_originals()
+    }
+
+    /// False if the node has no folder for any.
+    async fn await_originals(&self) -> bool {
+        while self.originals.is_some() && !self.has_originals() {
+            self.net.world().sleep(RETRY_EVERY).await;
+        }
+        self.has_originals()
+    }
+
     async fn run(self: Arc<Self>) {
         self.cache.scan().await;
         self.read_ahead.scan().await;
@@ -411,8 +437,8 @@ impl StoreInner {
         let manifest = Manifest::decode(&file);
         let manifest =
             manifest.inspect_err(|why| tracing::error!("can't use the corpus {digest}: {why}")).ok()?;
-        let availability =
-            Mutex::new(Availability::seen_from(*self.machine.lock(), self.originals.is_some()));
+        let has_originals = self.look_for_originals().await;
+        let availability = Mutex::new(Availability::seen_from(*self.machine.lock(), has_originals));
         let (losses, replication, seeding, in_flight, agreed, disputed) = Default::default();
         Some(Arc::new(Corpus {
             manifest,

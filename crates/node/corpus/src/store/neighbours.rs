@@ -115,7 +115,7 @@ impl StoreInner {
     /// good, leaving no room for its own. So it asks the keepers of each of its pieces in turn, and gives up one that
     /// plenty of nearer members have.
     pub(super) async fn look_near_a_piece(&self, corpus: &Corpus, looked_up: &mut LookedUp) {
-        if self.originals.is_some() {
+        if self.has_originals() {
             return;
         }
         let now = self.net.world().now();

@@ -72,7 +72,7 @@ impl StoreInner {
     /// Returns the members that may be asked to keep the piece. Earlier such copies are among them, so all are counted
     /// before another is made.
     async fn count_copies(&self, corpus: &Corpus, piece: usize) -> Vec<PeerId> {
-        let has_keepers = self.keeps_only_near(corpus) || self.originals.is_some() && !self.is_swarm_small();
+        let has_keepers = self.keeps_only_near(corpus) || self.has_originals() && !self.is_swarm_small();
         if has_keepers {
             self.offer_to_keepers(corpus, vec![piece], 1).await;
         } else if !corpus.disputed.lock().contains(&piece) {
@@ -95,7 +95,7 @@ impl StoreInner {
         let Some(corpus) = self.corpus().filter(|corpus| corpus.digest == manifest) else { return false };
         let piece = piece as usize;
         let can = piece < corpus.manifest.pieces.len()
-            && self.originals.is_none()
+            && !self.has_originals()
             && !self.is_leaving()
             // Pleas come first, so one member that sends nothing could otherwise stop all other copying.
             && !self.is_doubted(from)

@@ -143,7 +143,7 @@ impl StoreInner {
 
     /// The organiser has the text's holders show it, until each piece has been shown often enough.
     pub(super) async fn challenge_forever(&self, corpus: &Corpus) {
-        while self.originals.is_some() {
+        while self.await_originals().await {
             let challenges =
                 self.unproven(corpus).into_iter().map(|(peer, pieces)| self.challenge(peer, pieces));
             futures::stream::iter(Vec::from_iter(challenges))

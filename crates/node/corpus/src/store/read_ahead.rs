@@ -239,7 +239,7 @@ impl StoreInner {
     /// A random mirrored chunk of the source that a peer can fetch from here.
     pub(super) async fn offer(&self, source: usize) -> Option<MirroredChunk> {
         let mut rng = self.net.world().rng();
-        let Some(originals) = &self.originals else {
+        let Some(originals) = self.originals.as_ref().filter(|_| self.has_originals()) else {
             let chunks = self.read_ahead.chunks.lock();
             return chunks
                 .iter()

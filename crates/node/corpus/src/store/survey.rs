@@ -60,7 +60,7 @@ impl StoreInner {
             // A node that keeps only the pieces near to it can't judge the others.
             let members = if self.keeps_only_near(corpus) { self.dht.members() } else { Vec::new() };
             let is_judged =
-                |digest| self.originals.is_some() || self.is_among_nearest(&members, digest, NEAREST_HOLDERS);
+                |digest| self.has_originals() || self.is_among_nearest(&members, digest, NEAREST_HOLDERS);
             let pieces = || corpus.manifest.pieces.iter().copied().enumerate();
             let falsely_claimed = *corpus.falsely_claimed.lock();
             let is_offered =
@@ -89,7 +89,7 @@ impl StoreInner {
     /// A volunteer asks a few peers in turn. The organiser also asks again all whom it counts on, so that
     /// a peer who has died since it last answered never makes a piece look safe.
     pub(super) async fn survey(&self, corpus: &Corpus) {
-        let (mut peers, is_organiser) = (self.dht.peers(), self.originals.is_some());
+        let (is_organiser, mut peers) = (self.look_for_originals().await, self.dht.peers());
         let keeps_only_near = !is_organiser && self.keeps_only_near(corpus);
         let is_searching = is_organiser && !self.is_swarm_small();
         let pinned = if keeps_only_near { self.neighbours(corpus) } else { Vec::new() };
@@ -195,7 +195,7 @@ impl StoreInner {
 
     pub(super) fn own_bitfield(&self, corpus: &Corpus) -> Bitfield {
         let uptime = self.net.world().since(self.began);
-        let mut bitfield = Bitfield::new(self.held(&corpus.manifest), self.originals.is_some(), uptime);
+        let mut bitfield = Bitfield::new(self.held(&corpus.manifest), self.has_originals(), uptime);
         (bitfield.is_leaving, bitfield.has_room) = (self.is_leaving(), self.has_room(corpus));
         bitfield.machine = self.machine.lock().map(|machine| machine.id);
         bitfield

@@ -122,6 +122,11 @@ async fn hand_over_text(life: &Life, node: &Node, reason: Rest) -> bool {
 /// Waits for the organiser's text to be copied, and returns whether it is safe. One who leaves waits for as
 /// long as copies are being made; one who only rests has other uses for the machine, and will be back.
 async fn hand_over_originals(life: &Life, node: &Node, reason: Rest) -> bool {
+    let keeper = node.clone();
+    let has_any = async move { Some(keeper.corpus()?.has_originals().await) };
+    if life::within(&life.world, has_any).await.flatten() == Some(false) {
+        return true;
+    }
     let (mut fewest, mut since) = (usize::MAX, Instant::now());
     loop {
         let node = node.clone();

@@ -442,10 +442,8 @@ fn an_invite_file_that_was_saved_as_utf16_is_read() {
     }
 }
 
-/// `join --key` makes an empty `corpus/`, which counts as the originals. See `journal/bug-keys-taken-for-originals.md`.
 #[test]
-#[should_panic(expected = "it was taken for the holder of the originals")]
-fn known_bug_a_node_with_only_the_keys_leaves_once_three_others_have_the_text() {
+fn a_node_with_only_the_keys_leaves_once_three_others_have_the_text() {
     let workspace = Workspace::new();
     let invite = workspace.init("--data text");
     let founder = workspace.join("founder", "--key run --found --host-only");
