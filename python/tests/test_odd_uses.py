@@ -1,8 +1,11 @@
 """Unusual but sound ways to load a layer and to call an expert."""
 
+from typing import Any
+
 import pytest
 import torch
 from conftest import WIDTH, eventually
+from torch.utils.checkpoint import checkpoint
 
 import hivemesh
 from hivemesh.torch import RemoteMoE
@@ -35,3 +38,37 @@ def test_known_bug_large_inputs_are_not_blamed_on_an_honest_owner(swarm: hivemes
         return True
 
     eventually(call)
+
+
+class FailsOnce:
+    """Native calls, whose first answer is lost to an `error` just as it returns."""
+
+    def __init__(self, calls: Any, error: type[BaseException]) -> None:
+        self.calls, self.errors = calls, [error]
+
+    def wait(self) -> Any:
+        answer = self.calls.wait()
+        if self.errors:
+            raise self.errors.pop()
+        return answer
+
+
+def submit_and_fail(moe: RemoteMoE, x: torch.Tensor, error: type[BaseException]) -> Any:
+    pending: Any = moe.submit(x)
+    pending._calls.forward = FailsOnce(pending._calls.forward, error)
+    return pending
+
+
+def test_a_batch_outlasts_ctrl_c_just_as_its_answer_comes(swarm: hivemesh.Swarm) -> None:
+    pending = submit_and_fail(RemoteMoE(swarm), torch.randn(8, WIDTH), KeyboardInterrupt)
+    with pytest.raises(KeyboardInterrupt):
+        pending.result()
+    assert pending.result().any(1).all()
+
+
+def test_a_checkpointed_batch_can_be_run_again_after_it_has_failed(swarm: hivemesh.Swarm) -> None:
+    moe, x = RemoteMoE(swarm), torch.randn(8, WIDTH, requires_grad=True)
+    with pytest.raises(hivemesh.TimedOut) as _failure:
+        submit_and_fail(moe, x, hivemesh.TimedOut).result()
+    checkpoint(moe, x, use_reentrant=False).square().sum().backward()
+    assert x.grad is not None and x.grad.any(1).all()

@@ -49,3 +49,17 @@ def test_the_start_is_saved_with_what_was_learned_and_bears_rounding() -> None:
             SharedParameters(swarm, [nn.Parameter(weights(1))], timeout_s=120)
         for same in (weights(0) * (1 + 1e-7), weights(0).bfloat16()):
             SharedParameters(swarm, [nn.Parameter(same)], timeout_s=120)
+
+
+def test_a_second_set_of_parameters_and_complex_ones_are_refused() -> None:
+    with (
+        hivemesh.local_swarm(3, layers=1, grid=[2, 2], dense_params=1024) as local,
+        hivemesh.connect(local.invite) as swarm,
+    ):
+        with pytest.raises(TypeError, match="complex64"):
+            SharedParameters(swarm, [nn.Parameter(torch.zeros(64, dtype=torch.complex64))], timeout_s=120)
+        first = SharedParameters(swarm, [nn.Parameter(torch.zeros(64))], timeout_s=120)
+        with pytest.raises(ValueError, match="has a SharedParameters already"):
+            SharedParameters(swarm, [nn.Parameter(torch.zeros(64))])
+        del first
+        SharedParameters(swarm, [nn.Parameter(torch.zeros(64))])

@@ -6,6 +6,7 @@ In the shapes, `N` is tokens, `K` the experts that each visits, `W` their width 
 from __future__ import annotations
 
 import contextlib
+import copy
 import threading
 import time
 import weakref
@@ -153,14 +154,15 @@ class _Calls:
             try:
                 experts, outputs, self.tickets = self.forward.wait()
             except CallError as error:
-                self.outcome = error
+                # A copy has no traceback, which would keep the failed pass's graph alive.
+                self.outcome = copy.copy(error)
                 raise
             self.outcome = torch.from_numpy(experts), torch.from_numpy(outputs)
             with _lock:
                 self.visits.asked += len(experts)
                 self.visits.answered += int((experts >= 0).sum())
         if isinstance(self.outcome, CallError):
-            raise self.outcome
+            raise copy.copy(self.outcome)
         return self.outcome
 
 
@@ -172,6 +174,7 @@ def _first_calls(batch: tuple[int, int]) -> _Calls:
     """Those of the pass that is being recomputed. New calls could reach other experts, or other weights."""
     with _lock:
         found = [calls for calls in _in_graphs if calls.batch == batch and calls.backward is None]
+    found = [calls for calls in found if not isinstance(calls.outcome, CallError)] or found
     if len(found) != 1:
         raise RuntimeError(
             "RemoteMoE can't tell which forward pass is being recomputed. Give `checkpoint` "

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import contextlib
+import gc
 import math
 import time
+import weakref
 from collections.abc import Iterable
 
 import numpy as np
@@ -16,6 +18,9 @@ from .._arrays import Numbers, as_rows
 from ..errors import CallError, Unavailable
 from ..swarm import POLL_S, Swarm
 from .moe import to_numpy
+
+# By the id of its connection.
+_in_use: weakref.WeakValueDictionary[int, SharedParameters] = weakref.WeakValueDictionary()
 
 
 class SharedParameters:
@@ -34,7 +39,16 @@ class SharedParameters:
     """
 
     def __init__(self, swarm: Swarm, parameters: Iterable[nn.Parameter], *, timeout_s: float = 30.0) -> None:
+        if id(swarm._connection) in _in_use:
+            gc.collect()
+        if id(swarm._connection) in _in_use:
+            raise ValueError(
+                "this connection has a SharedParameters already, and a run has only one set of them. Give "
+                "one all the parameters, or `del` the old one, or connect again for a second trainer"
+            )
         self._parameters = list(parameters)
+        if odd := [parameter.dtype for parameter in self._parameters if not parameter.is_floating_point()]:
+            raise TypeError(f"only real floating-point parameters can be shared, not {odd[0]}")
         # The swarm knows a number only by its place, and other trainers may not have frozen the same ones.
         if frozen := sum(not parameter.requires_grad for parameter in self._parameters):
             raise ValueError(
@@ -53,6 +67,7 @@ class SharedParameters:
         ]
         self._dense = _native.DenseParameters(swarm._connection, _start_mark(self._initial))
         self._load(self._first_pull(timeout_s))
+        _in_use[id(swarm._connection)] = self
 
     def step(self, tokens: int) -> None:
         """Sends the gradients, clears them, and loads the swarm's newest parameters.

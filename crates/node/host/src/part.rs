@@ -378,8 +378,8 @@ impl TrainingState {
             .backward_batch_with_shares(rows.iter().flatten().flat_map(|(rows, _)| rows))
             .into_iter();
 
-        let take = |(gradient, rows): (&CheckedGradient, Result<(_, Option<Vec<f32>>), Refusal>)| {
-            let (rows, earlier_dx) = rows?;
+        let take = |(gradient, rows): (&CheckedGradient, Result<_, Refusal>)| {
+            let (rows, earlier_dx): (_, Option<_>) = rows?;
             let (accumulated, is_nonzero) = match (&gradient.ticket.input, &gradient.payload, rows) {
                 (ForwardInput::Pull { .. }, Payload::Shard(shard), _) => {
                     let values =

@@ -3,7 +3,7 @@
 //! A token has `top_k` slots, and the slots of a batch are numbered token by token.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hivemesh_client::{Answer, CallError, Gradient, GradientAck, InputGradient, Payload, Ticket};
 use hivemesh_ids::PartId;
@@ -27,6 +27,8 @@ pub struct ForwardCalls {
     /// The slots that each expert fills, in the order of its rows.
     visits: Vec<Arc<[usize]>>,
     answers: TaskHandle<Results<Answer<Quantized>>>,
+    /// They are kept, since Ctrl-C may come before Python has stored them.
+    arrived: OnceLock<Results<Answer<Quantized>>>,
 }
 
 /// The right to send the experts that answered their gradients.
@@ -90,7 +92,14 @@ impl ForwardCalls {
         let answers = worker.begin_call(asked, async move { client.forward_streamed(calls).all().await });
         let (first_expert, visits) =
             (spec.experts_in(layer).start, chosen.into_values().map(Arc::from).collect());
-        Ok(Self { connection, first_expert, slots: tokens * top_k, visits, answers })
+        Ok(Self {
+            connection,
+            first_expert,
+            slots: tokens * top_k,
+            visits,
+            answers,
+            arrived: OnceLock::new(),
+        })
     }
 
     /// For each slot, its expert's place in the layer (-1 if none answered) and its output.
@@ -99,7 +108,8 @@ impl ForwardCalls {
         py: Python<'py>,
     ) -> PyResult<(Bound<'py, PyArray1<i64>>, Numbers<'py>, BatchTickets)> {
         let client = &self.connection.get().client;
-        let (width, answers) = (client.spec().expert_width, self.answers.wait(py)?);
+        let answers = self.arrived.get().cloned().map_or_else(|| self.answers.wait(py), Ok)?;
+        let (width, answers) = (client.spec().expert_width, self.arrived.get_or_init(|| answers).clone());
         let read = |it: Answer<Quantized>| Ok((client.output_rows(&it.output, &it.ticket)?, it.ticket));
         let answers =
             unless_all_failed(py.detach(|| answers.into_iter().map(|it| it.and_then(read)).collect()))?;
