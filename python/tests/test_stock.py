@@ -268,5 +268,5 @@ def test_examples_in_one_batch_stay_apart_or_are_refused_if_their_edges_are_give
     torch.testing.assert_close(
         model(torch.cat([TOKENS.flip(1), TOKENS])).logits[1:], alone, atol=1e-3, rtol=0
     )
-    with pytest.raises((ValueError, NotImplementedError), match="seq_idx"):
+    with pytest.raises(ValueError, match="packed sequences"):
         model(**DataCollatorWithFlattening(return_seq_idx=True)(examples), use_cache=False)
