@@ -72,6 +72,8 @@ class Run:
     top_k: int
     dense_params: int | None
     """Room for the trainers' own parameters; `None` if the trunk is Hivemesh's transformer."""
+    ranks_by_sigmoid: bool
+    """Whether an expert's routing bias is added to the sigmoid of its score, and not to the score."""
 
 
 def connect(invite: str, *, bits: Literal[4, 8, 32] = 8) -> Swarm:
@@ -81,6 +83,12 @@ def connect(invite: str, *, bits: Literal[4, 8, 32] = 8) -> Swarm:
     block, or close it. Raises `ConnectError` if nobody at the invite's addresses answers.
     """
     return Swarm(_native.Connection(invite, bits))
+
+
+def _expert(name: str) -> str:
+    if name.startswith("trunk."):
+        raise ValueError(f"{name} is a shard of the trunk, not an expert")
+    return name
 
 
 def _shard(name: str) -> str:
@@ -101,7 +109,7 @@ class Swarm:
         self._connection = connection
         name, config = connection.describe()
         model = json.loads(config)
-        same = ("seed", "layers", "expert_width", "expert_hidden", "top_k", "dense_params")
+        same = ("seed", "layers", "expert_width", "expert_hidden", "top_k", "dense_params", "ranks_by_sigmoid")
         self.run = Run(name=name, grid=tuple(model["grid"]), **{key: model[key] for key in same})
 
     def __enter__(self) -> Swarm:
@@ -191,16 +199,18 @@ class Swarm:
 
     def shard_weights(self, shard: str) -> ShardWeights:
         """Downloads a shard of the trunk as it was last saved."""
-        values, version = self._connection.weights(_shard(shard))
+        values, _, version = self._connection.weights(_shard(shard))
         return ShardWeights(values, version and Version(*version))
 
     def expert_weights(self, expert: str) -> ExpertWeights:
         """Downloads an expert as it was last saved."""
-        if expert.startswith("trunk."):
-            raise ValueError(f"{expert} is a shard of the trunk, not an expert")
-        values, version = self._connection.weights(expert)
+        values, _, version = self._connection.weights(_expert(expert))
         first, second = values.reshape(2, -1)
         width = self.run.expert_width
         return ExpertWeights(
             first.reshape(-1, width), second.reshape(width, -1), version and Version(*version)
         )
+
+    def routing_bias(self, expert: str) -> float:
+        """Downloads the last saved bias, which counts when experts are chosen, and not in their mix."""
+        return self._connection.weights(_expert(expert))[1]

@@ -6,6 +6,7 @@ import json
 import socket
 import subprocess
 import urllib.request
+from pathlib import Path
 
 import gguf
 import pytest
@@ -212,3 +213,23 @@ def test_known_bug_llama_cpp_cuts_hindi_as_gpt_4o_does(binary, tmp_path):
     with llama(tmp_path / "model/model.gguf") as ask:
         if ask("tokenize", content=text)["tokens"] != tokenizer.encode(text).ids:
             pytest.fail("the tokens differ")
+
+
+@pytest.mark.parametrize("name", ["gpt-4o", "tekken"])
+def test_llama_cpp_keeps_marks_in_the_words_of_a_run_on_hindi(
+    binary: Path, tmp_path: Path, name: str
+) -> None:
+    text = "बच्चे आज स्कूल में किताब पढ़ रहे हैं।"
+    tokenizer = byte_level(
+        next(one["splits"] for one in SPLITS if one["name"] == name), name == "tekken", text
+    )
+    tokenizer.save(str(tmp_path / "words.json"))
+    (tmp_path / "hindi.txt").write_bytes((text * 200).encode())
+    space = Workspace(binary, tmp_path)
+    flags = ["--tokenizer=words.json", "--held-out=hindi.txt"]
+    space.init("--data", CORPUS, *flags, settings=[*SMALL, nemotron_h()])
+    with space.swarm("--host-only"):
+        space.run("export", "model", "--dir=founder", "--format=gguf")
+    with llama(tmp_path / "model/model.gguf") as ask:
+        for one in (text, PROSE):
+            assert ask("tokenize", content=one)["tokens"] == tokenizer.encode(one).ids

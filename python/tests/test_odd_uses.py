@@ -25,8 +25,7 @@ def test_a_layer_that_is_built_on_the_meta_device_loads_whole(swarm: hivemesh.Sw
     assert loaded.columns.equal(saved.columns)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the answer is over the client's bound")
-def test_known_bug_large_inputs_are_not_blamed_on_an_honest_owner(swarm: hivemesh.Swarm) -> None:
+def test_large_inputs_are_not_blamed_on_an_honest_owner(swarm: hivemesh.Swarm) -> None:
     rows = 10_000 * torch.randn(8, WIDTH, generator=torch.Generator().manual_seed(0))
 
     def call() -> bool:

@@ -31,10 +31,11 @@ def test_the_start_is_saved_with_what_was_learned_and_bears_rounding() -> None:
 
     with (
         hivemesh.local_swarm(5, layers=1, grid=[2, 2], dense_params=1024) as local,
+        hivemesh.connect(local.invite) as first,
         hivemesh.connect(local.invite) as swarm,
     ):
         ours = nn.Parameter(weights(0))
-        shared = SharedParameters(swarm, [ours], timeout_s=120)
+        shared = SharedParameters(first, [ours], timeout_s=120)
 
         def step() -> object:
             ours.grad = torch.randn(1024)

@@ -5,7 +5,7 @@ from os import PathLike
 import torch
 
 from .exported import ExportedModel, LanguageModel, key_of, reading
-from .nemotron_h import NemotronH, pattern_of, state_of
+from .nemotron_h import NemotronH, check_settings, pattern_of, state_of
 
 
 def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32) -> LanguageModel:
@@ -14,6 +14,7 @@ def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32)
     with reading(folder) as (config, tensors):
         with torch.device("meta"):
             if getattr(config, "model_type", None) == "nemotron_h":
+                check_settings(config)
                 config.context = config.max_position_embeddings
                 tensors = state_of(tensors)
                 config.hybrid_override_pattern = pattern_of(tensors)

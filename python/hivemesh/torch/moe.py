@@ -91,7 +91,9 @@ class RemoteMoE(nn.Module):
             return Pending(self, _first_calls(batch), x, scores)
         checked = as_rows(to_numpy(scores), scores.shape[1], "the gate's output")
         connection = self.swarm._connection
-        forward = _native.ForwardCalls(connection, self.layer, rows, checked, time.monotonic() - asked)
+        forward = _native.ForwardCalls(
+            connection, self.layer, rows, checked, time.monotonic() - asked, torch.is_grad_enabled()
+        )
         calls = _Calls(batch, connection, forward, self.visits, self.swarm.run.top_k, self.partial_gradients)
         if torch.is_grad_enabled():
             with _lock:

@@ -10,7 +10,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
-from .exported import Gate, LanguageModel, matrix, project, rms_norm
+from .exported import NORM_EPSILON, Gate, LanguageModel, matrix, project, rms_norm
 
 
 def state_of(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
@@ -24,6 +24,31 @@ def state_of(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
         else:
             state[key] = tensor
     return state
+
+
+def check_settings(config: Any) -> None:
+    """Refuses those that would change the logits in `transformers`, and that this code doesn't read."""
+    fixed = dict(
+        is_causal=True,
+        layer_norm_epsilon=NORM_EPSILON,
+        mamba_hidden_act="silu",
+        mlp_hidden_act="relu2",
+        n_group=1,
+        n_groups=1,
+        norm_topk_prob=True,
+        sliding_window=None,
+        tie_word_embeddings=False,
+        topk_group=1,
+    )
+    for key, ours in fixed.items():
+        theirs = getattr(config, key, ours)
+        are_close = isinstance(theirs, float) and isinstance(ours, float) and abs(theirs / ours - 1) < 1e-6
+        if theirs != ours and not are_close:
+            raise ValueError(f"the model's {key} is {theirs}, and not {ours}; load it with transformers")
+    # Infinity is not a number in JSON.
+    least, most = getattr(config, "time_step_limit", None) or (0, None)
+    if least > 0 or (isinstance(most, int | float) and most < float("inf")):
+        raise ValueError("the model has a time_step_limit; load it with transformers")
 
 
 def pattern_of(state: dict[str, Tensor]) -> str:

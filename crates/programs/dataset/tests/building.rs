@@ -164,7 +164,7 @@ fn tags_keep_their_letters_and_markers_stay_tokens() {
         ("a <s>a</s> <s>a</s>\n<s class=a>a</s>", 0),
         ("<s>a</s><s>a</s>\n<s> a </s> \x03", 4),
         ("<s>[INST] a [/INST] a</s>[INST] a <s>a</s> [/INST] a</s>", 2),
-        ("a <s>\x03a</s> a", 1),
+        ("a <s>\x03a</s> a", 2),
     ];
     for (text, ends) in cases {
         assert_eq!(encode(text).iter().filter(|&&token| token == 0).count(), ends, "{text}");

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hivemesh_client::{Backpressure, CALL_BYTES_MAX, CallError, Client};
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_model::{Bits, Quantized, TrainablePart};
+use hivemesh_model::{Bits, Quantized, SIGMOID_BIAS_SCALE, TrainablePart};
 use hivemesh_net::Identity;
 use hivemesh_node::Guest;
 use hivemesh_run::Invite;
@@ -100,6 +100,7 @@ impl Connection {
     fn describe(&self) -> PyResult<(String, String)> {
         let mut model = serde_json::to_value(&self.guest.run.model).map_err(bad_value)?;
         model["layers"] = self.guest.run.model.expert_layers().into();
+        model["ranks_by_sigmoid"] = self.guest.run.model.nemotron_h().is_some().into();
         Ok((self.guest.run.name.clone(), model.to_string()))
     }
 
@@ -185,8 +186,8 @@ impl Connection {
         }
     }
 
-    /// The last saved weights, or the initial ones and no version.
-    fn weights<'py>(&self, py: Python<'py>, part: &str) -> PyResult<(Numbers<'py>, Option<Triple>)> {
+    /// The last saved weights and routing bias, or the initial ones and no version.
+    fn weights<'py>(&self, py: Python<'py>, part: &str) -> PyResult<(Numbers<'py>, f32, Option<Triple>)> {
         let (part, spec) = (self.part(part)?, self.client.spec());
         let saved = loop {
             let guest = self.guest.clone();
@@ -202,7 +203,9 @@ impl Connection {
             })?,
             None => TrainablePart::initial(spec, part),
         };
-        Ok((trainable.weights().into_pyarray(py), saved.map(|saved| triple(saved.version))))
+        let skew = spec.skew_biases().get(part.0 as usize).copied().unwrap_or(0.0);
+        let bias = (trainable.bias() + skew) * spec.nemotron_h().map_or(1.0, |_| SIGMOID_BIAS_SCALE);
+        Ok((trainable.weights().into_pyarray(py), bias, saved.map(|saved| triple(saved.version))))
     }
 
     /// Refuses what no message could carry, before the time is spent that would make other threads' calls late.

@@ -56,8 +56,10 @@ impl ForwardCalls {
         rows: PyReadonlyArray2<f32>,
         scores: PyReadonlyArray2<f32>,
         ago_s: f64,
+        is_training: bool,
     ) -> PyResult<Self> {
         let Connection { worker, client, bits, .. } = connection.get();
+        let client = if is_training { client.clone() } else { client.probing() };
         let asked = worker.asked(ago_s)?;
         let (spec, layer) = (client.spec(), connection.get().layer(layer)?);
         let (rows, scores) = (rows.to_vec()?, scores.to_vec()?);

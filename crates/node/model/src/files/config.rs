@@ -67,6 +67,16 @@ pub fn generation_config_json(spec: &ModelSpec, end_of_text: Option<u32>) -> Val
     json!({ "use_cache": has_cache(spec), "eos_token_id": end_of_text, "pad_token_id": end_of_text })
 }
 
+/// Whether this is a file of settings for sampling or for the tokenizer, to which someone has added their own.
+pub fn has_users_settings(dir: &Path, name: &str, ours: &[u8]) -> bool {
+    let settings = |bytes: &[u8]| serde_json::from_slice::<Map<_, _>>(bytes);
+    name.ends_with("_config.json")
+        && settings(ours).is_ok_and(|ours| {
+            read(dir, name, |bytes| Ok(settings(bytes)?))
+                .is_ok_and(|old| old.keys().any(|key| !ours.contains_key(key)))
+        })
+}
+
 pub fn read_config(dir: &Path) -> Result<(ModelSpec, Vocabulary), FileError> {
     let config = Value::Object(read(dir, CONFIG, |bytes| Ok(serde_json::from_slice(bytes)?))?);
     let spec = match (&config["format"], &config["model_type"]) {

@@ -241,6 +241,7 @@ impl ExportWriter {
         described.push((VERSIONS, config::versions_json(&self.spec, &self.versions).to_string()));
         let mut small_files = attachments.to_vec();
         small_files.extend(described.iter().map(|(name, text)| (*name, text.as_bytes())));
+        small_files.retain(|(name, ours)| !config::has_users_settings(&self.dir, name, ours));
         if is_gguf && locate(&self.dir, CONFIG).exists() {
             small_files.clear();
         }

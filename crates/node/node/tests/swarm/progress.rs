@@ -249,7 +249,8 @@ fn a_run_for_python_takes_no_gradient_past_its_length() {
             machine.run(guest.client.backward(&answer.ticket, &rows)).await.unwrap()
         };
         for expert in 0..8 {
-            teach(expert).await.unwrap();
+            let is_past_length = u64::from(10 * expert) >= 5 * guest.run.model.visits_per_token() as u64;
+            assert!(teach(expert).await.is_ok() || is_past_length, "it was refused before its length");
         }
         swarm.until("ended", |node| node.progress().has_ended).await;
         bed.sleep(seconds(60)).await;
@@ -298,6 +299,8 @@ fn a_restored_part_learns_nothing_from_a_programs_step_that_met_a_ruined_one() {
             let calls = Vec::from_iter(answers.iter().flatten().map(|answer| (&answer.ticket, &rows[..])));
             machine.run(program.backward_many(&calls)).await.unwrap().unwrap().iter().flatten().count()
         };
+        guest.follow_experts();
+        bed.sleep(seconds(10)).await;
         assert_eq!(taken(&forward().await).await, 8);
         let snapshot = machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap();
         let before = Vec::from_iter(forward().await.into_iter().map(|answer| answer.unwrap().version));

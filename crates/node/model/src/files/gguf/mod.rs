@@ -30,6 +30,8 @@ pub struct Gguf<'a> {
     pub licence: Option<&'a str>,
     /// A Hugging Face `tokenizer.json`.
     pub tokenizer: &'a [u8],
+    /// It shows which scripts the run's text is in.
+    pub held_out: &'a [u8],
     pub end_of_text: Option<u32>,
     pub float_type: FloatType,
 }
@@ -41,7 +43,7 @@ impl Gguf<'_> {
             (ARCHITECTURE, hyperparameters(spec).map_err(FileError::Gguf)?),
             (
                 "tokenizer.ggml",
-                vocabulary::metadata(self.tokenizer, spec.vocab, self.end_of_text)
+                vocabulary::metadata(self.tokenizer, self.held_out, spec.vocab, self.end_of_text)
                     .map_err(|why| FileError::Gguf(format!("it can't follow this run's tokenizer, {why}")))?,
             ),
         ];

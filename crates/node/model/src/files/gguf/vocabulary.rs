@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use data_encoding::BASE64;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
+use unicode_categories::UnicodeCategories;
 
 use super::{Metadata, Value};
 use crate::files::Why;
@@ -19,6 +20,8 @@ const SPACE: &str = "▁";
 #[derive(Deserialize)]
 struct KnownSplits {
     name: String,
+    /// llama.cpp cuts words at marks in that way, though it shouldn't. This one doesn't, and errs in rarer things.
+    keeping_marks: Option<String>,
     /// Whether a word that is a token is taken whole, whatever the merges would make of it.
     ignore_merges: bool,
     /// Regular expressions, in order. `ByteLevel` stands for the one that is built into that step.
@@ -41,15 +44,32 @@ struct Token {
     score: f32,
 }
 
-/// A `tokenizer.json` in which each byte is the token of its number, for programs that must have one.
-pub fn byte_tokenizer_json(end_of_text: u8) -> String {
-    // Byte-level files write a byte that isn't a visible character as one from U+0100 on.
+/// Byte-level files write a byte that isn't a visible character as one from U+0100 on.
+fn letters_of_bytes() -> Vec<char> {
     let mut stand_ins = '\u{100}'..;
     let letters = (0..=u8::MAX).map(|byte| match byte {
         b'!'..=b'~' | 0xA1..=0xAC | 0xAE.. => char::from(byte),
         _ => stand_ins.next().expect("there are enough characters"),
     });
-    let mut letters = Vec::from_iter(letters);
+    letters.collect()
+}
+
+/// Whether the run's text or its tokenizer is of scripts that write vowels as marks, such as Hindi's and Thai's.
+fn is_rich_in_marks(file: &Json, held_out: &[u8]) -> bool {
+    // Those have one in five or more.
+    const LETTERS_PER_MARK_MAX: usize = 20;
+    let bytes = BTreeMap::from_iter(letters_of_bytes().into_iter().zip(0..=u8::MAX));
+    let letters =
+        file["model"]["vocab"].as_object().into_iter().flatten().flat_map(|(token, _)| token.chars());
+    let tokens = Vec::from_iter(letters.filter_map(|letter| bytes.get(&letter).copied()));
+    [held_out, &tokens].map(String::from_utf8_lossy).iter().any(|text| {
+        LETTERS_PER_MARK_MAX * text.chars().filter(|letter| letter.is_mark()).count() > text.chars().count()
+    })
+}
+
+/// A `tokenizer.json` in which each byte is the token of its number, for programs that must have one.
+pub fn byte_tokenizer_json(end_of_text: u8) -> String {
+    let mut letters = letters_of_bytes();
     letters[usize::from(end_of_text)] = end_of_text.into();
     let step =
         json!({ "type": "ByteLevel", "add_prefix_space": false, "trim_offsets": false, "use_regex": true });
@@ -67,13 +87,18 @@ pub fn byte_tokenizer_json(end_of_text: u8) -> String {
 }
 
 /// An error ends the sentence "it can't follow this run's tokenizer, ...".
-pub fn metadata(tokenizer: &[u8], vocab: usize, end_of_text: Option<u32>) -> Result<Metadata, Why> {
+pub fn metadata(
+    tokenizer: &[u8],
+    held_out: &[u8],
+    vocab: usize,
+    end_of_text: Option<u32>,
+) -> Result<Metadata, Why> {
     let file: Json = serde_json::from_slice(tokenizer).map_err(|_| "which can't be had")?;
     let (model, mut tokens) = (&file["model"], tokens(&file, vocab)?);
     // Older files don't name the model's type.
     let mut metadata = match (model["merges"].is_array(), model["byte_fallback"] == true) {
         (true, _) if has_affixes(model) => return Err("whose tokens mark where words end or go on".into()),
-        (true, false) => byte_level(&file)?,
+        (true, false) => byte_level(&file, held_out)?,
         (true, true) => sentencepiece(&file, &mut tokens)?,
         (false, false) if model["vocab"].is_array() => unigram(&file)?,
         _ => return Err("which is neither BPE nor Unigram without byte fallback".into()),
@@ -131,7 +156,7 @@ fn tokens(file: &Json, vocab: usize) -> Result<Vec<Token>, Why> {
 }
 
 /// As GPT-2, Llama 3 and Qwen have.
-fn byte_level(file: &Json) -> Result<Metadata, Why> {
+fn byte_level(file: &Json, held_out: &[u8]) -> Result<Metadata, Why> {
     // llama.cpp normalizes nothing, but keyboards write NFC anyway.
     if let Some(step) = steps(&file["normalizer"]).into_iter().find(|step| step["type"] != "NFC") {
         return Err(unknown_step(step));
@@ -157,10 +182,13 @@ fn byte_level(file: &Json) -> Result<Metadata, Why> {
     let (merges, ignore_merges) = (merges(file), file["model"]["ignore_merges"] == true);
     let found = known.iter().find(|known| known.ignore_merges == ignore_merges);
     let found = found.or_else(|| known.first().filter(|_| merges_reach_every_token(file, &merges)));
+    let found = found.ok_or("which cuts text into words in a way of its own")?;
+    let name =
+        found.keeping_marks.as_ref().filter(|_| is_rich_in_marks(file, held_out)).unwrap_or(&found.name);
     let pairs = Vec::from_iter(merges.iter().map(|(left, right)| format!("{left} {right}")));
     Ok(vec![
         ("model", "gpt2".into()),
-        ("pre", found.ok_or("which cuts text into words in a way of its own")?.name.as_str().into()),
+        ("pre", name.as_str().into()),
         ("merges", Value::list(pairs.iter().map(String::as_str))),
     ])
 }

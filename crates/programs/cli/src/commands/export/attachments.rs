@@ -20,7 +20,7 @@ pub struct Attachments {
     pub tokenizer: Vec<u8>,
     /// With this, `transformers.AutoTokenizer` takes the tokenizer as it is.
     tokenizer_config: String,
-    held_out: Vec<u8>,
+    pub held_out: Vec<u8>,
     pub vocabulary: Vocabulary,
     /// The list of the export that the run started from.
     pub earlier_contributors: Vec<u8>,
