@@ -15,3 +15,7 @@ pass leaves no graph to keep them.
 
 **Cost.** Each input is hashed, and checkpointing doesn't free the experts' outputs. It asks PyTorch's private
 `_current_graph_task_id`, as `checkpoint` does.
+
+**A batch that is run again.** The second tester of clients found that a failed pass was taken for a second graph of its
+batch. Its error's traceback kept it alive. Now a copy of the error is kept, and a pass that failed gives way to one
+that didn't: `test_a_checkpointed_batch_can_be_run_again_after_it_has_failed`.

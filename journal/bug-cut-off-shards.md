@@ -11,4 +11,5 @@ between two batches, and packed files of no bytes.
 
 **Cost.** A stream that was never closed is refused even if it has all its rows.
 
-The tester of this fix found that streams in Arrow's form from before 0.15, whose last mark is shorter, are refused too.
+The tester of this fix found that streams in Arrow's form from before 0.15, whose last mark is shorter, were refused
+too. That mark is now known by the file's length: `an_arrow_stream_from_before_0_15_is_read_if_it_was_closed`.

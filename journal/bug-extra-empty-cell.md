@@ -8,5 +8,9 @@ Found by the second tester of Python, exports and data, at the start of the roun
 
 **Test.** `an_unquoted_separator_cuts_no_text_short`.
 
-**Cost.** The tester of this fix found that rows that end in a needless separator look the same, and are refused unless the
-text is their last column.
+**It refused too much.** The tester of this fix found that rows that end in a needless separator were refused. They are
+read again, unless the next cell begins with a space, as prose does, or a whole row of the table has an empty last cell.
+The test is `a_needless_separator_at_a_rows_end_changes_nothing`.
+
+**Cost.** If every text has one unquoted separator with no space after it, and the last column is empty, the two look
+the same, and the texts are cut.

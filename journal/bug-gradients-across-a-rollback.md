@@ -13,4 +13,4 @@ and it has pulled every shard since. Pausing instead would have left it to hear 
 
 **The cost.** No training while parts go back, for two minutes at most.
 
-**What is left.** After those two minutes a trainer goes on, or one absent part or lying host would stop the run. Trainers in Python don't wait.
+**What is left.** After those two minutes a trainer goes on, or one absent part or lying host would stop the run. Hosts [hold Python back](bug-python-during-a-rollback.md).

@@ -12,3 +12,7 @@ a `dataset_info.json`. A listed shard that is missing is an error.
 **Test.** `a_saved_dataset_is_the_shards_and_splits_that_it_lists`.
 
 **Cost.** None known.
+
+**Old revisions.** The second tester of clients found that every revision in the Hub's cache was read. Now only the one
+that `refs/main` names is, and several without that are refused. The test is
+`only_the_main_revision_in_the_hubs_cache_is_read`.

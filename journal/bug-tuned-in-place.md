@@ -10,5 +10,6 @@ are none, it goes by the `transformers_version` that `save_pretrained` writes.
 **Test.** `test_export_keeps_a_model_that_was_tuned_in_place` and
 `test_export_keeps_weights_that_another_program_wrote_in_place`.
 
-**Cost.** The earlier export is read twice. One whose weights are damaged is kept too, so it takes another folder. An
+**Cost.** The earlier export is read twice. A file that no program can load is replaced
+(`an_export_whose_file_was_cut_off_is_replaced`). One whose numbers alone are damaged looks like one that was edited, and is kept. An
 earlier release's export that was changed without `save_pretrained` can't be told from a sound one.
