@@ -306,8 +306,12 @@ fn a_restored_part_learns_nothing_from_a_programs_step_that_met_a_ruined_one() {
         let before = Vec::from_iter(forward().await.into_iter().map(|answer| answer.unwrap().version));
         let steps = async {
             let (mut mixed_steps, mut last_taken) = (0, 0);
-            for _ in 0..1500 {
-                let answers = forward().await;
+            for _ in 0..16 {
+                let mut answers = Vec::new();
+                for &(expert, rows) in &calls {
+                    answers.push(machine.run(program.forward(expert, rows)).await.unwrap());
+                    bed.sleep(seconds(1)).await;
+                }
                 let is_old =
                     |answer: &Answer| answer.version.same_epoch(before[answer.ticket.part.0 as usize]);
                 last_taken = taken(&answers).await;
@@ -315,7 +319,6 @@ fn a_restored_part_learns_nothing_from_a_programs_step_that_met_a_ruined_one() {
                     assert_eq!(last_taken, 0, "a step that met both sides was learned from");
                     mixed_steps += 1;
                 }
-                bed.sleep(std::time::Duration::from_millis(50)).await;
             }
             assert!(mixed_steps > 0 && last_taken == 8, "{mixed_steps} mixed steps, and {last_taken} taken");
         };
