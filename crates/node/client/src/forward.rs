@@ -8,7 +8,7 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::Quantized;
 use hivemesh_protocol::calls::{
     BOOKMARKS_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, ForwardOutput, ForwardReply,
-    OutputBody, Pull, Refusal,
+    OutputBody, Refusal,
 };
 use hivemesh_protocol::programs::ProgramForward;
 use hivemesh_world::history::Op;
@@ -250,7 +250,7 @@ impl Client {
             return Err(CallError::Busy);
         };
         let reply = if is_pull {
-            self.net().call_expecting(host, &Pull(request), reply_bytes, deadline).await
+            self.call_pull(host, request, reply_bytes, deadline).await
         } else {
             self.shared.owners.lock().note_call(host, self.world().now());
             request.outcomes = self.shared.owners.lock().outcomes(host);
@@ -272,6 +272,7 @@ impl Client {
         for (part, version, certificate) in notice.certificates.iter().take(certificates_wanted) {
             if certificate.grants(&mut self.shared.trust.lock(), *part, host, *version) {
                 self.shared.owners.lock().prove(*part, host, *version);
+                self.keep_certificate(*part, *version, certificate);
             } else {
                 refused.push(*part);
             }

@@ -15,6 +15,7 @@ mod lookup;
 mod message;
 mod owner_cache;
 mod programs;
+mod provenance;
 mod pull;
 mod replies;
 mod retry;
@@ -77,6 +78,7 @@ struct Shared {
     dht: Dht,
     spec: Arc<ModelSpec>,
     owners: Mutex<OwnerCache>,
+    provenances: Mutex<provenance::Provenances>,
     throttle: throttle::Throttle,
     sampler: sampler::CallSampler,
     next_number: AtomicU64,
@@ -94,6 +96,7 @@ impl Client {
         let shared = Shared {
             id: ClientId(net.world().rng().random()),
             owners: Mutex::new(OwnerCache::new(spec.parts())),
+            provenances: Mutex::default(),
             throttle: Default::default(),
             sampler: Default::default(),
             next_number: AtomicU64::new(0),

@@ -10,10 +10,11 @@ use hivemesh_model::offload::offering;
 use hivemesh_model::{Bits, Quantized};
 use hivemesh_net::Class;
 use hivemesh_protocol::calls::{
-    Backward, CALL_BYTES_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, Pull, Push, Refusal,
+    Backward, CALL_BYTES_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, Push, Refusal,
     WereTaken,
 };
 use hivemesh_protocol::programs::{AgreeOnStart, ProgramForward};
+use hivemesh_protocol::provenance::{Pull, Served};
 use hivemesh_world::Lane;
 use hivemesh_world::history::{Event, Op};
 use parking_lot::Mutex;
@@ -67,7 +68,12 @@ impl Host {
         serve!(Forward, |host, from, message| host.forward(from, message, false));
         serve!(ProgramForward, |host, from, message| host.forward(from, message.0, true));
         serve!(AgreeOnStart, |host, _from, message| host.agree_on_start(message));
-        serve!(Pull, |host, from, message| host.forward(from, message.0, false));
+        serve!(Pull, |host, from, message| async {
+            let parts = message.parts();
+            let reply = host.forward(from, message.0, false).await;
+            let signature = Served::sign(host.net.identity(), &parts, &reply);
+            (reply, signature)
+        });
         serve!(Backward, |host, from, message| host.backward(from, message));
         serve!(Push, |host, from, message| host.backward(from, message.0));
         serve!(WereTaken, |host, _from, message| async {

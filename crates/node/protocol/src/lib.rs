@@ -3,6 +3,7 @@
 pub mod calls;
 pub mod listing;
 pub mod programs;
+pub mod provenance;
 mod recent_numbers;
 pub mod trunk;
 
