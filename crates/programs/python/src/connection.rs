@@ -5,9 +5,9 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hivemesh_client::{Backpressure, CALL_BYTES_MAX, CallError, Client};
+use hivemesh_client::{Answer, Backpressure, CALL_BYTES_MAX, CallError, Client};
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_model::{Bits, Quantized, SIGMOID_BIAS_SCALE, TrainablePart};
+use hivemesh_model::{Bits, DequantizeError, Quantized, SIGMOID_BIAS_SCALE, TrainablePart};
 use hivemesh_net::Identity;
 use hivemesh_node::Guest;
 use hivemesh_run::Invite;
@@ -138,7 +138,7 @@ impl Connection {
         let calls = vec![(part, py.detach(|| client.quantize(part, &rows)).map_err(raise)?)];
         let call = async move { client.forward_quantized(calls).all().await };
         let answer = only(self.worker.begin_call(asked, call).wait(py)?)?;
-        let output = py.detach(|| self.client.output_rows(&answer.output, &answer.ticket)).map_err(raise)?;
+        let output = py.detach(|| self.output_rows(&answer)).map_err(raise)?;
         self.shown.show_answer(part, answer.version).map_err(raise)?;
         Ok((output.into_pyarray(py), triple(answer.version), Ticket(answer.ticket)))
     }
@@ -234,6 +234,19 @@ impl Connection {
 }
 
 impl Connection {
+    /// An expert squares its input, so a true answer to large rows may be too large to travel.
+    pub fn output_rows(
+        &self,
+        Answer { output, ticket, .. }: &Answer<Quantized>,
+    ) -> Result<Vec<f32>, CallError> {
+        self.client.output_rows(output, ticket).map_err(|error| match output.dequantize(output.width()) {
+            Err(why @ DequantizeError::Enormous) => {
+                CallError::Invalid(format!("in the expert's output {why}; normalise its input"))
+            }
+            _ => error,
+        })
+    }
+
     pub fn layer(&self, layer: usize) -> PyResult<usize> {
         let layers = self.client.spec().expert_layers();
         (layer < layers)

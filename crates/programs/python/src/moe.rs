@@ -112,7 +112,7 @@ impl ForwardCalls {
         let client = &self.connection.get().client;
         let answers = self.arrived.get().cloned().map_or_else(|| self.answers.wait(py), Ok)?;
         let (width, answers) = (client.spec().expert_width, self.arrived.get_or_init(|| answers).clone());
-        let read = |it: Answer<Quantized>| Ok((client.output_rows(&it.output, &it.ticket)?, it.ticket));
+        let read = |it: Answer<Quantized>| Ok((self.connection.get().output_rows(&it)?, it.ticket));
         let answers =
             unless_all_failed(py.detach(|| answers.into_iter().map(|it| it.and_then(read)).collect()))?;
         let (mut experts, mut outputs) = (vec![-1; self.slots], vec![0.0; self.slots * width]);
