@@ -139,6 +139,18 @@ impl ExportWriter {
         &self.versions
     }
 
+    /// The parts of which the export that it would replace has later saves.
+    pub fn behind_the_folder(&self) -> Result<Vec<PartId>, FileError> {
+        let is_replaced =
+            |name: &String| if is_gguf(&self.layout) { name == GGUF_FILE } else { is_weights_file(name) };
+        if !names(&self.dir).iter().any(is_replaced) {
+            return Ok(Vec::new());
+        }
+        let mut earlier = config::read_versions(&self.dir, &self.spec)?;
+        earlier.retain(|part, version| self.versions.get(part) < Some(version));
+        Ok(earlier.into_keys().collect())
+    }
+
     pub fn put(&mut self, part: PartId, version: Version, checkpoint: &[u8]) -> Result<(), FileError> {
         let saved = Checkpoint::decode(&self.spec, part, checkpoint)
             .map_err(|why| FileError::Checkpoint { part: self.spec.part_name(part), why })?;

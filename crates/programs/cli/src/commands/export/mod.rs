@@ -17,6 +17,7 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use hivemesh_custody::SnapshotName;
 use hivemesh_ids::PartId;
+use hivemesh_model::ModelSpec;
 use hivemesh_model::files::{
     ExportWriter, FileError, FloatType, GGUF_FILE, Gguf, Storage, is_free_for_export,
 };
@@ -183,6 +184,7 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
     writer.sync()?;
     fetched?;
     ensure!(source.is_unchanged().await?, RolledBack);
+    outcome.check_loses_no_save(&writer, spec)?;
     let attachments = Attachments::fetch(source).await;
     if attachments.lacks_tokenizer {
         ensure!(
@@ -290,6 +292,23 @@ async fn fetch_into(
 }
 
 impl Outcome {
+    /// The folder's export may have the last copies of the saves that can't be had.
+    fn check_loses_no_save(&self, writer: &ExportWriter, spec: &ModelSpec) -> Result<()> {
+        if self.older.is_empty() && self.missed.is_empty() {
+            return Ok(());
+        }
+        let behind = writer.behind_the_folder().context("a partial export needs another folder")?;
+        let mut lost = Vec::from_iter(behind.into_iter().map(|part| spec.part_name(part)));
+        lost.retain(|name| self.older.contains(name) || self.missed.contains(name));
+        ensure!(
+            lost.is_empty(),
+            "{} has later saves of {} than can be had now, which may be their last copies; name another folder",
+            self.out.display(),
+            words::list(&lost)
+        );
+        Ok(())
+    }
+
     fn explain(&self, out: &Path) {
         let Self { out: _, snapshot, parts, saved, resumed, older, missed, contributors } = self;
         let source = snapshot.as_ref().map_or("their last saves".into(), |name| format!("snapshot {name}"));

@@ -85,3 +85,20 @@ fn folders_of_both_halves_of_a_split_are_refused_and_all_of_the_later_half_are_n
     let refusal = folders::refuse_a_split(&dirs, &[0, 3, 4, 5, 6, 7, 8, 11]).unwrap_err().to_string();
     assert!(refusal.ends_with("give them alone: v0, v3, v4, v5, v6, v7, v8, v11"), "{refusal}");
 }
+
+#[test]
+fn a_partial_export_replaces_no_save_that_it_lacks() {
+    let out = tempfile::tempdir().unwrap();
+    let words = Args::augment_args(clap::Command::new("export")).get_matches_from(["export", "--partial"]);
+    let args = Args { out: out.path().into(), ..Args::from_arg_matches(&words).unwrap() };
+    let run = RunFile::new("test", ModelSpec { grid: vec![4, 4], ..ModelSpec::tiny().with_layers(1) });
+    let attempt = |step, parts_fewer| {
+        let source = BriefSource { run: run.clone(), step, fetched: Cell::new(parts_fewer) };
+        guest::block_on(export(&source, &args)).map(drop)
+    };
+    attempt(1, 0).and_then(|()| attempt(2, 0)).unwrap();
+    let versions = || std::fs::read(out.path().join("versions.json")).unwrap();
+    let before = versions();
+    assert!(attempt(3, 2).is_err_and(|error| error.to_string().contains("their last copies")));
+    assert_eq!(versions(), before);
+}
