@@ -109,7 +109,15 @@ class Swarm:
         self._connection = connection
         name, config = connection.describe()
         model = json.loads(config)
-        same = ("seed", "layers", "expert_width", "expert_hidden", "top_k", "dense_params", "ranks_by_sigmoid")
+        same = (
+            "seed",
+            "layers",
+            "expert_width",
+            "expert_hidden",
+            "top_k",
+            "dense_params",
+            "ranks_by_sigmoid",
+        )
         self.run = Run(name=name, grid=tuple(model["grid"]), **{key: model[key] for key in same})
 
     def __enter__(self) -> Swarm:
