@@ -2,7 +2,8 @@
 //!
 //! The card is opened at the first step that is offered. It must agree with the processor on small models of noise, and
 //! then on one of the node's own steps, on which it must also be the faster. Only then does a step depend on it, and
-//! now and then one is checked again. After any failure the node trains on the processor, and later starts over.
+//! now and then one is checked again. Every result must also match a second run (`checksum.rs`).
+//! After any failure the node trains on the processor, and later starts over.
 //!
 //! While it is in use it is also offered the experts' jobs (`experts.rs`), and a failure there ends both.
 
@@ -15,6 +16,7 @@ use hivemesh_model::offload::ExpertJob;
 use hivemesh_model::{Footprint, ModelSpec, Pass};
 use parking_lot::Mutex;
 
+use crate::checksum::SEAL_WORDS;
 use crate::experts::{EXPERTS_BYTES, Experts};
 use crate::{Checked, Comparison, Failure, Gpu, Trial};
 
@@ -369,11 +371,15 @@ impl Needs {
         let (footprint, bytes) = (Footprint::of(spec), |floats: usize| 4 * floats as u64);
         let (logits, probabilities) = (bytes(tokens * spec.vocab), bytes(tokens * spec.heads * spec.context));
         let head = bytes(spec.vocab * spec.width);
+        let largest_buffer = logits.max(probabilities).max(head) + bytes(SEAL_WORDS);
         Self {
             // Error feedback as floats, the latest weights at 8 bits, the head as floats, and two such gradients.
             shared: 5 * spec.trunk_params() as u64 + 3 * head + SLACK_BYTES,
-            step: tokens.div_ceil(spec.context) as u64 * footprint.sequence + logits.max(2 * probabilities),
-            largest_buffer: logits.max(probabilities).max(head),
+            // A kernel has a second copy of its output while it runs.
+            step: tokens.div_ceil(spec.context) as u64 * footprint.sequence
+                + logits.max(2 * probabilities)
+                + largest_buffer,
+            largest_buffer,
         }
     }
 }

@@ -65,7 +65,9 @@ impl Difference {
         let error = (self.of_errors / (self.of_expected + 1e-50)).sqrt();
         let error = if error.is_nan() { f64::INFINITY } else { error };
         if error > ERROR_MAX {
-            gpu.session.process.end(Failure::Disagreed(error));
+            gpu.session
+                .process
+                .end(Failure::Disagreed(format!("the processor's, by {error:.1e} of their size")));
         }
         error
     }

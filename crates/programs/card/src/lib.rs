@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | when a node uses its card, and when it stops | `card.rs` |
 //! | the comparison with the processor | `checked.rs` |
+//! | the check of every result | `checksum.rs` |
 //! | which of the experts' jobs it takes | `experts.rs` |
 //! | the shaders | `arithmetic/` |
 //! | the child process that loads the driver | `driver/` |
@@ -13,6 +14,7 @@
 mod arithmetic;
 mod card;
 mod checked;
+mod checksum;
 mod driver;
 mod experts;
 mod session;

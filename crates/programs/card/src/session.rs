@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::driver::commands::{Adapter, Command, Run};
+use crate::checksum::{SEAL_WORDS, Tally, sealed};
+use crate::driver::commands::{Adapter, Command, LEDGER, Run};
 use crate::driver::process::{DriverProcess, Failure, Message};
 
 /// Buffers that nothing uses, by their size in words. Commands take effect in order, so one can be used again at once.
@@ -18,6 +20,8 @@ type Spares = Arc<Mutex<BTreeMap<usize, Vec<u32>>>>;
 pub struct Buffer {
     id: u32,
     words: usize,
+    /// From when it is first written.
+    is_sealed: AtomicBool,
     spares: Spares,
 }
 
@@ -56,6 +60,29 @@ struct State {
     is_paused: bool,
 }
 
+impl State {
+    fn run(&mut self, shader: &Shader, buffers: [&[u32]; 2], arguments: Vec<u32>, workgroups: [usize; 3]) {
+        let shader = self.shaders.iter().position(|name| name == shader.name).unwrap_or_else(|| {
+            let [inputs, outputs] = buffers.map(|buffers| buffers.len() as u32);
+            let compile =
+                Command::Compile { source: (shader.source)(), entry: shader.entry.into(), inputs, outputs };
+            self.unsent.push((compile, Vec::new()));
+            self.shaders.push(shader.name.into());
+            self.shaders.len() - 1
+        });
+        let (buffers, workgroups) = (buffers.concat(), workgroups.map(|count| count as u32));
+        self.unsent.push((Command::Run(Run { shader, buffers, arguments, workgroups }), Vec::new()));
+    }
+
+    fn tally(&mut self, tally: Tally, buffers: [&[u32]; 2], words: Range<usize>) {
+        tally.over(words, |shader, arguments, workgroups| self.run(shader, buffers, arguments, workgroups));
+    }
+
+    fn audit(&mut self, buffer: &Buffer) {
+        self.tally(Tally::Audit, [&[buffer.id], &[LEDGER]], 0..buffer.words);
+    }
+}
+
 impl Session {
     pub fn start(
         command: std::process::Command,
@@ -63,12 +90,13 @@ impl Session {
         memory_limit_bytes: u64,
     ) -> Result<Self, Failure> {
         let (process, adapter) = DriverProcess::start(command, timeout)?;
+        let unsent = vec![(Command::Allocate { buffer: LEDGER, words: 1 }, Vec::new())];
         Ok(Self {
             process,
             adapter,
             memory_limit_bytes,
             spares: Spares::default(),
-            state: Mutex::default(),
+            state: Mutex::new(State { unsent, ..State::default() }),
             resumed: Condvar::new(),
         })
     }
@@ -76,9 +104,14 @@ impl Session {
     /// Ends the session rather than pass its limit.
     pub fn allocate(&self, words: usize) -> Buffer {
         // Sizes are rounded up by at most an eighth, so that there are few of them.
-        let words = words.next_multiple_of((words.next_power_of_two() / 16).max(64));
+        let words = words.next_multiple_of((words.next_power_of_two() / 16).max(64)) + SEAL_WORDS;
         let spare = self.spares.lock().get_mut(&words).and_then(Vec::pop);
-        Buffer { id: spare.unwrap_or_else(|| self.allocate_anew(words)), words, spares: self.spares.clone() }
+        Buffer {
+            id: spare.unwrap_or_else(|| self.allocate_anew(words)),
+            words,
+            is_sealed: false.into(),
+            spares: self.spares.clone(),
+        }
     }
 
     fn allocate_anew(&self, words: usize) -> u32 {
@@ -100,10 +133,13 @@ impl Session {
 
     pub fn upload(&self, words: Vec<u32>) -> Buffer {
         let buffer = self.allocate(words.len());
+        let words = sealed(words, buffer.words);
+        buffer.is_sealed.store(true, Ordering::Relaxed);
         self.state.lock().unsent.push((Command::Write { buffer: buffer.id, words: words.len() }, words));
         buffer
     }
 
+    /// It runs twice, and so must give the same bits each time.
     pub fn run(
         &self,
         shader: Shader,
@@ -111,18 +147,21 @@ impl Session {
         arguments: Vec<u32>,
         workgroups: [usize; 3],
     ) {
+        let twins = Vec::from_iter(outputs.iter().map(|output| self.allocate(output.words - SEAL_WORDS)));
         let state = &mut *self.state.lock();
-        let shader = state.shaders.iter().position(|name| name == shader.name).unwrap_or_else(|| {
-            let [inputs, outputs] = [inputs, outputs].map(|buffers| buffers.len() as u32);
-            let compile =
-                Command::Compile { source: (shader.source)(), entry: shader.entry.into(), inputs, outputs };
-            state.unsent.push((compile, Vec::new()));
-            state.shaders.push(shader.name.into());
-            state.shaders.len() - 1
-        });
-        let buffers = inputs.iter().chain(outputs).map(|buffer| buffer.id).collect();
-        let workgroups = workgroups.map(|count| count as u32);
-        state.unsent.push((Command::Run(Run { shader, buffers, arguments, workgroups }), Vec::new()));
+        for (output, twin) in outputs.iter().zip(&twins) {
+            let was_sealed = output.is_sealed.swap(true, Ordering::Relaxed);
+            let copy = if was_sealed { Tally::AuditAndCopy } else { Tally::CopyUnsealed };
+            state.tally(copy, [&[], &[LEDGER, output.id, twin.id]], 0..output.words);
+        }
+        let ids = |buffers: &[&Buffer]| Vec::from_iter(buffers.iter().map(|buffer| buffer.id));
+        for outputs in [outputs, &Vec::from_iter(&twins)] {
+            state.run(&shader, [&ids(inputs), &ids(outputs)], arguments.clone(), workgroups);
+        }
+        for (output, twin) in outputs.iter().zip(&twins) {
+            state.tally(Tally::Seal, [&[twin.id], &[output.id]], 0..output.words);
+        }
+        inputs.iter().for_each(|input| state.audit(input));
     }
 
     /// Waits for all the commands so far. Gives NaN if the session has ended.
@@ -148,6 +187,8 @@ impl Session {
     }
 
     fn send_read(&self, state: &mut State, buffer: &Buffer, range: Range<usize>) -> Receiver<Vec<f32>> {
+        state.tally(Tally::Enter, [&[buffer.id], &[LEDGER]], range.clone());
+        state.audit(buffer);
         let read = Command::Read { buffer: buffer.id, offset: range.start, words: range.len() };
         state.unsent.push((read, Vec::new()));
         self.process.ask(std::mem::take(&mut state.unsent), range.len())

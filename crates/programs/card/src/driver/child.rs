@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use pollster::block_on;
 use wgpu::{BufferUsages, DeviceType};
 
-use super::commands::{Adapter, Command, Run, read_message, write_message, write_reply};
+use super::commands::{Adapter, Command, LEDGER, Run, read_message, write_message, write_reply};
 
 /// A shader's inputs are bound from 0 on, and its outputs from here on.
 const FIRST_OUTPUT: u32 = 3;
@@ -206,12 +206,14 @@ impl Executor {
         encoder
     }
 
-    fn download(&mut self, buffer: u32, offset: u64, bytes: u64) -> Outcome {
+    fn download(&mut self, buffer: u32, offset: u64, wanted_bytes: u64) -> Outcome {
+        let bytes = wanted_bytes + 4;
         let spare = self.spare_staging.try_iter().find(|spare| spare.size() >= bytes);
         let staging =
             spare.unwrap_or_else(|| self.allocate(bytes, BufferUsages::MAP_READ | BufferUsages::COPY_DST));
         let (mut encoder, (sender, mapped)) = (self.record(), mpsc::channel());
-        encoder.copy_buffer_to_buffer(&self.buffers[&buffer], offset, &staging, 0, bytes);
+        encoder.copy_buffer_to_buffer(&self.buffers[&buffer], offset, &staging, 0, wanted_bytes);
+        encoder.copy_buffer_to_buffer(&self.buffers[&LEDGER], 0, &staging, wanted_bytes, 4);
         encoder.map_buffer_on_submit(&staging, wgpu::MapMode::Read, ..bytes, move |result| {
             _ = sender.send(result)
         });

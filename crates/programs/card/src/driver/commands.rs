@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 /// first byte.
 const MARK: [u8; 8] = *b"\xffcard\0\x01\x02";
 
+/// A buffer of one word, which the first command allocates (`checksum.rs`).
+pub const LEDGER: u32 = 0;
+
 /// Commands take effect in order. Sizes and offsets are in words of 32 bits.
 #[derive(Serialize, Deserialize)]
 pub enum Command {
@@ -19,6 +22,7 @@ pub enum Command {
         inputs: u32,
         outputs: u32,
     },
+    /// It holds zeros.
     Allocate {
         buffer: u32,
         words: usize,
@@ -32,7 +36,7 @@ pub enum Command {
         words: usize,
     },
     Run(Run),
-    /// The only command that has a reply, which is those words.
+    /// The only command that has a reply, which is those words and then the [`LEDGER`].
     Read {
         buffer: u32,
         offset: usize,

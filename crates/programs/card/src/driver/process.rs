@@ -5,13 +5,14 @@
 
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Stdio};
-use std::sync::OnceLock;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use super::commands::{Adapter, Command, read_message, read_reply, write_message};
+use crate::checksum::checksum;
 
 /// Why a card is of no more use, until a new process is started for it.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -26,8 +27,8 @@ pub enum Failure {
     Hung,
     #[error("a step needs more of the graphics card's memory than it may use")]
     OverLimit,
-    #[error("the graphics card's results differed from the processor's, by {0:.1e} of their size")]
-    Disagreed(f64),
+    #[error("the graphics card's results differed from {0}")]
+    Disagreed(String),
     #[error("the graphics card is no faster than one core")]
     Slower,
     #[error("the graphics card was let go")]
@@ -44,7 +45,7 @@ pub struct DriverProcess {
     messages: Sender<Vec<Message>>,
     expected: Sender<Expected>,
     timeout: Duration,
-    failure: OnceLock<Failure>,
+    failure: Arc<OnceLock<Failure>>,
 }
 
 impl DriverProcess {
@@ -64,10 +65,11 @@ impl DriverProcess {
         let ((messages, to_write), (expected, to_read), (greeter, greeting)) =
             (channel(), channel(), channel());
         std::thread::spawn(move || write_commands(input, to_write));
-        std::thread::spawn(move || read_replies(output, &greeter, to_read));
+        let failure = Arc::<OnceLock<_>>::default();
+        let verdict = failure.clone();
+        std::thread::spawn(move || read_replies(output, &greeter, to_read, &verdict));
         std::thread::spawn(move || log(errors));
-        let process =
-            Self { child: Some(child).into(), messages, expected, timeout, failure: OnceLock::new() };
+        let process = Self { child: Some(child).into(), messages, expected, timeout, failure };
         let adapter = process.wait_for(&greeting)?.ok_or(Failure::NoCard)?;
         Ok((process, adapter))
     }
@@ -132,12 +134,20 @@ fn read_replies(
     output: ChildStdout,
     greeter: &Sender<Option<Adapter>>,
     expected: Receiver<Expected>,
+    failure: &OnceLock<Failure>,
 ) -> io::Result<()> {
     let mut output = BufReader::new(output);
     let _unless_it_was_late = greeter.send(read_reply(&mut output, read_message)?);
+    let mut sum = 0_u32;
     for (len, waiter) in expected {
-        let mut numbers = vec![0.0; len];
+        let mut numbers = vec![0.0_f32; len + 1];
         read_reply(&mut output, |from| from.read_exact(bytemuck::cast_slice_mut(&mut numbers)))?;
+        let ledger = numbers.pop().map(f32::to_bits);
+        sum = sum.wrapping_add(checksum(bytemuck::cast_slice(&numbers)));
+        if ledger != Some(sum) {
+            failure.get_or_init(|| Failure::Disagreed("their checksums".into()));
+            break;
+        }
         let _unless_it_was_late = waiter.send(numbers);
     }
     Ok(())

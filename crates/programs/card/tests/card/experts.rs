@@ -154,8 +154,7 @@ fn a_card_that_miscalculates_only_for_experts_is_never_relied_on() {
 }
 
 #[test]
-#[should_panic(expected = "a wrong answer")]
-fn known_bug_an_expert_answers_rightly_on_a_card_that_begins_to_miscalculate_between_checks() {
+fn an_expert_answers_rightly_on_a_card_that_begins_to_miscalculate_between_checks() {
     let mut host = Host::on_card(&turncoat());
     host.node.signal("KILL");
     host.node.wait_for_the_process_to_end();

@@ -135,8 +135,7 @@ fn a_card_that_begins_to_miscalculate_is_caught_by_the_next_check() {
 }
 
 #[test]
-#[should_panic(expected = "a wrong gradient counts")]
-fn known_bug_no_step_counts_on_a_card_that_begins_to_miscalculate_between_checks() {
+fn no_step_counts_on_a_card_that_begins_to_miscalculate_between_checks() {
     let node = Node::new(&turncoat(), |config| config.first_wait = Duration::from_secs(1800));
     node.train_until(in_use);
     node.signal("KILL");

@@ -9,6 +9,8 @@ mod experts;
 #[cfg(unix)]
 mod faults;
 mod pushes;
+#[cfg(unix)]
+mod slips;
 
 use std::process::Command;
 use std::time::Duration;

@@ -1,0 +1,32 @@
+//! One slip of a card that is otherwise sound. A filter between the node and the real driver plays it.
+
+use std::process::Command;
+use std::time::Duration;
+
+use hivemesh_card::{Failure, Gpu};
+use hivemesh_model::device::{Device, WeightGradient};
+
+/// Has the card multiply 1.5 by 3. In the script, `$SLIP` makes this substitution once.
+fn product_with(script: &str, substitution: &str) -> Result<Vec<f32>, Failure> {
+    let slip =
+        format!("perl -e '$| = 1; while (sysread STDIN, $_, 1 << 20) {{ $done ||= {substitution}; print }}'");
+    let script = script.replace("$SLIP", &slip).replace("$DRIVER", r#""$0" --driver --software"#);
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, crate::DRIVER]);
+    let gpu = Gpu::open(command, Duration::from_secs(300), 1 << 30).unwrap();
+    let product = gpu.weight_gradient(&gpu.upload(&[1.5], 1), &gpu.upload(&[3.0], 1)).rows(0..1);
+    gpu.failure().map_or(Ok(product), Err)
+}
+
+#[test]
+fn one_wrong_bit_in_memory_in_a_kernel_or_in_a_reply_is_caught_before_the_result_is_used() {
+    assert_eq!(product_with("$SLIP | $DRIVER", "s/no such bytes//"), Ok(vec![4.5]));
+    for (place, script, substitution) in [
+        ("the 1.5", "$SLIP | $DRIVER", r"s/\x00\x00\xc0\x3f/\x04\x00\xc0\x3f/"),
+        ("the kernel's factor of 1", "$SLIP | $DRIVER", r"s/\x80\x80\x80\xfc\x03/\x81\x80\x80\xfc\x03/"),
+        ("the 4.5", "$DRIVER | $SLIP", r"s/\x00\x00\x90\x40/\x01\x00\x90\x40/"),
+    ] {
+        let product = product_with(script, substitution);
+        assert!(matches!(product, Err(Failure::Disagreed(_))), "a slip in {place} gives {product:?}");
+    }
+}
