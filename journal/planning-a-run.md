@@ -23,7 +23,7 @@ Arithmetic is from `hivemesh bench` on a quiet EPYC core, scaled by the number o
 
 The first version had no cost for a message. It forecast a third more for each node among 1,000 than among 200, since each has fewer experts to save. But a round then goes to five times as many hosts, in messages that are mostly overhead.
 Even now it is level where the stand-in falls by a fifth, so it probably flatters thousands.
-It still ignores the trainers' limit on their rate of messages, which holds `tiny` back among thousands, and relays. A test holds it within a quarter of the published stand-ins, so it must be fitted again when they change.
+It still ignores the trainers' limit on their rate of messages, which holds `tiny` back among thousands, and relays. The table is of the roofline alone, before [its correction for large swarms](bug-forecast-too-high.md).
 
 ## Which model
 

@@ -31,20 +31,15 @@ fn one_card_beats_a_club_and_not_thousands_for_a_week() {
 }
 
 #[test]
-fn the_forecast_is_within_a_quarter_of_the_published_stand_ins() {
+fn the_forecast_is_within_a_quarter_of_the_real_run_of_a_hundred_nodes() {
     let plan =
-        Workspace::new().json("plan --volunteers 200 --tokens 20B --preset loom --cores 2 --memory-mb 6000");
+        Workspace::new().json("plan --volunteers 100 --tokens 20B --preset loom --cores 3 --memory-mb 6000");
     let number = |value: &Value| value.as_f64().unwrap();
-    let (mut rate, mut upload_gb) = (0.0, 0.0);
-    for seed in 1..=3 {
-        let path = format!("{}/../../../docs/results/stand-in-{seed}.json", env!("CARGO_MANIFEST_DIR"));
-        let report: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
-        let scale = number(&report["stands_for_nodes"]) / number(&report["nodes"]);
-        let sent: f64 = report["bytes"].as_object().unwrap().values().map(number).sum();
-        let months = number(&report["nodes"]) * number(&report["train_s"]) / (30.0 * 86_400.0);
-        rate += number(&report["useful_tokens_per_s"]) / 3.0;
-        upload_gb += sent * scale / months / 1e9 / 3.0;
-    }
+    let report: Value =
+        serde_json::from_str(include_str!("../../../../../docs/results/loom-half-1601.json")).unwrap();
+    let sent: f64 = report["bytes"].as_object().unwrap().values().map(number).sum();
+    let months = number(&report["nodes"]) * number(&report["train_s"]) / (30.0 * 86_400.0);
+    let (rate, upload_gb) = (number(&report["useful_tokens_per_s"]), sent / months / 1e9);
     for (key, measured) in
         [("useful_tokens_per_s", rate), ("upload_gb_per_month", upload_gb), ("days", 20e9 / rate / 86_400.0)]
     {
@@ -91,8 +86,7 @@ fn init_warns_only_of_a_corpus_that_would_be_read_many_times() {
 
 /// See `journal/the-whole-loom-again.md`.
 #[test]
-#[should_panic(expected = "the forecast is too high")]
-fn known_bug_the_forecast_is_within_a_quarter_of_the_whole_looms_real_rate() {
+fn the_forecast_is_within_a_quarter_of_the_whole_looms_real_rate() {
     let plan =
         Workspace::new().json("plan --volunteers 200 --tokens 20B --preset loom --cores 3 --memory-mb 6000");
     let rate = |line: &str| line.split_once(" tokens/s")?.0.rsplit(' ').next()?.parse::<u32>().ok();
@@ -102,4 +96,5 @@ fn known_bug_the_forecast_is_within_a_quarter_of_the_whole_looms_real_rate() {
     let median = f64::from(rates[rates.len() / 2]);
     let forecast = plan["useful_tokens_per_s"].as_f64().unwrap();
     assert!(forecast < 1.25 * median, "the forecast is too high: {forecast} tokens/s, and not {median}");
+    assert!(forecast > 0.75 * median, "the forecast is too low: {forecast} tokens/s, and not {median}");
 }

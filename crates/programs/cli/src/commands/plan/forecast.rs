@@ -32,6 +32,10 @@ const ROW_S: f64 = 29e-12;
 const STEP_S: f64 = 28e-9;
 /// The time between an expert's steps.
 const STEP_INTERVAL_S: f64 = 6.5;
+/// Real swarms have reached their links' and processors' limit with up to this many hosts. Larger ones fell short of
+/// it about as the square of their size, which is the number of their connections, down to this share.
+const HOSTS_AT_FULL_RATE: f64 = 100.0;
+const LARGE_SWARM_SHARE: f64 = 1.0 / 3.0;
 
 #[derive(Clone, Debug)]
 pub struct Volunteers {
@@ -86,7 +90,9 @@ impl Forecast {
             |link: f64| left(link * LINK_SHARE, steady) / token_bytes / f64::midpoint(1.0, crowding);
         let mean =
             |of: &dyn Fn(f64) -> f64| links.iter().map(|&link| of(link)).sum::<f64>() / links.len() as f64;
-        let tokens_per_s = mean(&|link| by_link(link).min(by_processor));
+        let attained =
+            (HOSTS_AT_FULL_RATE / volunteers.online.min(experts)).powi(2).clamp(LARGE_SWARM_SHARE, 1.0);
+        let tokens_per_s = attained * mean(&|link| by_link(link).min(by_processor));
         let footprint = Footprint::of(spec);
         Self {
             useful_tokens_per_s: volunteers.online * tokens_per_s * USEFUL_SHARE,
