@@ -12,4 +12,7 @@
 
 **The cost.** A scorer asks up to thirty members for the date, at most once a minute. Two liars together can now date scores ahead.
 
-**What is left.** A swarm of two has no majority to say which clock is wrong.
+**A swarm of two** has no majority to say which clock is wrong. But a member knows its own counts. Where an interval has under three scores, it leaves out one whose count is below what it had itself an interval earlier, if its own count has risen since
+(`a_fast_clock_takes_no_point_off_the_curve_in_a_swarm_of_two`).
+
+**What is left.** A guest has no scores of its own, so its curve of such a swarm can still lack points.

@@ -9,6 +9,8 @@ use super::{Point, RISE_SHARE, Rise};
 /// A loss is far above the best once it is higher by both of these. Calls that fail under overload add up to 13%.
 const FAR_SHARE: f32 = 0.25;
 const FAR_BITS: f32 = 0.5;
+/// Ruin raises the training loss about as much as the held-out one. Overfitting, or forgetting a source, doesn't raise it.
+const TRAINING_RISE_SHARE: f32 = 0.5;
 /// So many readings in a row must be that high, which lets a spike pass. A guess.
 pub const DIVERGED_READINGS: usize = 5;
 
@@ -22,6 +24,8 @@ pub struct Reading {
     pub at_most: f32,
     /// Whether nearly all experts were in reach. Without them a sound model scores badly too.
     pub is_whole: bool,
+    /// The scorers' loss on their own batches, unless the run had stopped.
+    pub training_bits: Option<f32>,
 }
 
 /// It is not smoothed: the text is always the same, so chance can only raise a reading.
@@ -35,11 +39,14 @@ pub fn divergence(readings: &[Reading], guess_bits: f32) -> Option<Rise> {
     let latest = last.last()?.point;
     // One with more tokens than the last few was scored before a rollback took effect.
     let standing = earlier.iter().filter(|one| last.iter().all(|late| one.point.tokens <= late.point.tokens));
+    let least_training = standing.clone().filter_map(|one| one.training_bits).reduce(f32::min);
     let best = best(standing)?;
     let is_ruined = |reading: &Reading| {
         let rise = reading.at_least - best.at_most;
         let is_far = reading.at_least > guess_bits || (reading.is_whole && rise > FAR_SHARE * best.at_most);
-        (rise > FAR_BITS && is_far) || reading.at_least >= LOSS_BITS_MAX
+        let training_rise = reading.training_bits.zip(least_training).map(|(now, least)| now - least);
+        let still_learns = training_rise.is_some_and(|own_rise| own_rise < TRAINING_RISE_SHARE * rise);
+        (rise > FAR_BITS && is_far && !still_learns) || reading.at_least >= LOSS_BITS_MAX
     };
     last.iter().all(is_ruined).then_some(Rise { best: best.point, latest })
 }
@@ -190,12 +197,25 @@ mod tests {
 
     /// See `journal/stopping-a-diverged-run.md`.
     #[test]
-    #[should_panic(expected = "it is stopped as diverged")]
-    fn known_bug_a_run_whose_training_loss_still_falls_is_not_called_diverged() {
+    fn a_run_whose_training_loss_still_falls_is_not_called_diverged() {
         let curve = Curve::of_two(&RUINED, |score| {
             score.details.as_mut().unwrap().figures.training_bits = Some(4.0 / score.interval as f32);
         });
         assert_eq!(curve.verdict(0), None, "it is stopped as diverged");
+    }
+
+    #[test]
+    fn a_run_whose_training_loss_rises_too_is_stopped_and_stays_so_without_one() {
+        let verdict = |training: fn(u64, f32) -> Option<f32>| {
+            let edit = |score: &mut Score| {
+                let bits = training(score.interval, score.loss.unwrap().bits_per_token);
+                score.details.as_mut().unwrap().figures.training_bits = bits;
+            };
+            Curve::of_two(&RUINED, edit).verdict(0)
+        };
+        assert_eq!(verdict(|_, held_out| Some(held_out - 0.5)), Some((3.0, 6.0)));
+        assert_eq!(verdict(|interval, held_out| (interval < 7).then_some(held_out)), Some((3.0, 6.0)));
+        assert_eq!(verdict(|interval, _| Some(2.0 + 0.2 * (interval % 2) as f32)), None);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! What scorers note beside the held-out loss, for `monitor`'s log. Only the sources' losses steer anything.
+//! What scorers note beside the held-out loss, for `monitor`'s log. Only the losses steer anything.
 
 use hivemesh_corpus::SOURCES_MAX;
 use serde::{Deserialize, Serialize};

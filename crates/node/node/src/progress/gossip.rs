@@ -100,10 +100,10 @@ impl ScoreGossip {
     pub fn new(net: Net, dht: Dht, validation: Validation) -> Arc<Self> {
         Arc::new(Self {
             started: net.world().now(),
+            scores: Scores::held_by(net.id()).into(),
             net,
             dht,
             validation,
-            scores: Mutex::default(),
             has_caught_up: false.into(),
             histories: 0.into(),
             behind_s: 0.into(),

@@ -160,11 +160,27 @@ pub fn latest_shown(
     Some(if first.scorer == own { first } else { latest_but(Some(first.scorer))? }.score.interval)
 }
 
-/// By interval, and then by the scorer's distance from it.
+/// By interval, and then by the scorer's distance from it. With them is the member that holds them, if it scores.
 #[derive(Default)]
-pub struct Scores(BTreeMap<u64, BTreeMap<u64, SignedScore>>);
+pub struct Scores(BTreeMap<u64, BTreeMap<u64, SignedScore>>, Option<PeerId>);
 
 impl Scores {
+    pub fn held_by(member: PeerId) -> Self {
+        Self(BTreeMap::new(), Some(member))
+    }
+
+    /// Whether the score is of an earlier time than it says, as when its scorer's clock is fast and too few others run to
+    /// correct that. The holder had counted more an interval before, and its count has risen since.
+    fn is_misdated(&self, score: &Score) -> bool {
+        let earlier =
+            self.0.range(..=score.interval).rev().take(RECENT_INTERVALS).flat_map(|(_, all)| all.values());
+        let mut own =
+            earlier.filter(|one| Some(one.scorer) == self.1 && one.score.rollback == score.rollback);
+        own.next().zip(own.next()).is_some_and(|(last, before)| {
+            score.tokens < before.score.tokens && before.score.tokens < last.score.tokens
+        })
+    }
+
     /// Returns whether any was news. It stops at a forgery.
     pub fn merge(
         &mut self,
@@ -254,7 +270,11 @@ impl Scores {
         // A large swarm may yet have only a trainer or two.
         let loss_quorum = quorum.min(self.0.values().map(|scores| losses(scores).len()).max().unwrap_or(0));
         let point = |(&interval, scores): (&u64, &BTreeMap<u64, SignedScore>)| {
-            let scores = Vec::from_iter(of_one_side(scores.values()).into_iter().map(|signed| &signed.score));
+            let mut scores =
+                Vec::from_iter(of_one_side(scores.values()).into_iter().map(|signed| &signed.score));
+            if scores.len() < QUORUM {
+                scores.retain(|score| !self.is_misdated(score));
+            }
             point_of(interval * every_s, &scores, loss_quorum).filter(|_| scores.len() >= quorum)
         };
         self.0.iter().filter_map(point).collect()
@@ -302,6 +322,9 @@ impl Scores {
                 at_least: point.bits_per_token?,
                 at_most: -median(negated)?,
                 is_whole: median(is_whole)?,
+                training_bits: median(
+                    scores.iter().filter_map(|score| score.details.as_ref()?.figures.training_bits),
+                ),
             })
         };
         self.0.iter().filter_map(reading).collect()
