@@ -123,5 +123,10 @@ We had taken a step without a large expert's save for a short wait. In two cases
 
 First fetches and later ones now have 3% of the downlink each, where they shared that.
 
-We kept the step's wait of 3 s. If steps waited for every save, one host's noise would stop all training while a council is down. So steps still go without an expert until its save has come,
-and without those for which 32 MB has no room. The penalty needs no save, and shrinks these meanwhile (`an_expert_that_is_far_outside_the_filter_comes_back`).
+## Steps that went without it
+
+A reading of the project's records found that a step waited only 3 s for a first save, and then trained without the expert. It now waits 30 s, and is dropped if the save hasn't come
+(`no_step_goes_without_a_large_expert_whose_save_is_slow_to_come`). That costs the time of each first fetch, which a noisy host can cause too.
+
+If steps did so for ever, one host's noise would stop all training while a council is down. So after two minutes they go without the expert, as they do without those for whose saves there is no memory, or no share of the link.
+The penalty needs no save, and shrinks these meanwhile (`an_expert_that_is_far_outside_the_filter_comes_back`).

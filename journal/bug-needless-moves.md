@@ -65,3 +65,12 @@ The unused share is now kept from the start of the oldest running job. The runs 
 Could such moves be why [its rate fell](the-whole-loom-again.md)? They fit in kind: its cores were busy, and a false measure lasts until a fast burst clears it, so they add up over a run.
 But that run left no report, so its moves can't be counted. Its lab delivered packets on time, unlike ours above. And half of the model
 had only 0.3% of its calls end as `moved`, against 1.5 to 1.9% here. So this is a candidate, and no more.
+
+## Still open: shards move among hundreds
+
+`known_bug_no_part_moves_in_a_calm_run_on_home_links`. The leader's log of two seeds shows two causes, both for shards.
+
+- One member's share of shards fell to a fortieth, and was back at a half 30 s later. It lost four shards and got three back.
+- On the other seed the swarm took 131 s to form. No shard had been saved for two minutes, so any two trainers' complaints were believed, and a quarter of the members were shunned.
+
+We tried keeping every member's share of shards as it began. Beside a narrow downlink no call then ended as `moved`, but on the second seed 0.3% still did. Slow hosts need those moves, so we took it out.

@@ -12,7 +12,16 @@
 
 **The cost.** None. The bound still discards what an honest member sends beyond three times the median, and the figure now shows that.
 
-**What it uncovered.** With three slow trainers of five, one host's experts learn from 58% of their rows, where three quarters are promised. That is open, as
-`known_bug_experts_learn_from_most_of_their_rows_though_most_trainers_are_slow`. The old figure stays as `rows_taken`, by which that scenario's first test and the simulator's judge still go.
+## Fast trainers' rows were discarded
 
-We tried having hosts say when a member is over three medians, and its trainer slow down. On four seeds the worst host then learned from 77, 33, 88 and 62%, and the seed with 88% learned a quarter as many rows as the others. We took it out.
+With three slow trainers of five, one host's experts learned from 58% of their rows, where three quarters are promised. The old figure stays as `rows_taken`, by which that scenario's first test and the simulator's judge still go.
+
+**The fix.** The reply to each gradient says how much of it counted, and whether its member is far faster than most. Such a trainer spaces its steps out until the median host discards only a tenth (`restraint.rs`).
+
+**Test.** `experts_learn_from_most_of_their_rows_though_most_trainers_are_slow`.
+
+**The cost.** The fast trainers there take a fifth as many steps, or fewer. Half of the hosts together can slow a trainer by up to 32 times.
+
+**What is left.** On four seeds the worst host learned from 78, 85, 65 and 57%. In the last, the slow hosts still had experts. Links of 0.5 Mbps train in fits, so the median member's rate swings faster than a trainer follows it.
+
+Slowing for any discards failed: after a partition, a swarm of equals fell to 43% of its rate. The four seeds were run with that rule. An earlier attempt had hosts say only whether a member is over three medians. That gave 77, 33, 88 and 62%.

@@ -36,7 +36,10 @@ const CENTRING_BIAS: f32 = 2.0;
 /// The most that this changes fair rows, as a logarithm. Hosts hear of it at different times, so it must act slowly.
 const CENTRING_MAX: f32 = 1.5;
 
-/// A small set of hosts, in which each expires at its own time.
+/// A small set of hosts, in which each expires at its own time./// In a large swarm some experts are always between owners, and guessing so few does no harm. A survey is a line
+/// for every part, and a node needs only one.
+const UNCOUNTED_SHARE_MAX: f32 = 0.005;
+
 #[derive(Clone, Default)]
 struct ExpiringHosts(Vec<(PeerId, Instant)>);
 
@@ -87,6 +90,8 @@ struct PartEntry {
     /// The rows that it would have had from this client so far, on an idle host, had the gate spread them evenly.
     fair_rows: f64,
     visits: u64,
+    /// The rows that it has learned from this client, since the last rollback.
+    rows_taught: f64,
 }
 
 impl PartEntry {
@@ -140,6 +145,8 @@ pub struct OwnerCache {
     hosts: BTreeMap<PeerId, HostEntry>,
     /// The tokens that the swarm has trained on, as of the last [`Self::count_tokens`].
     pub swarm_tokens: Option<u64>,
+    /// Whether the councils are yet to be asked about the experts that have no owner.
+    pub awaits_survey: bool,
     /// What the swarm is known to have counted before.
     pub tokens_before: u64,
     row_count: RowCount,
@@ -160,6 +167,7 @@ impl OwnerCache {
             parts: vec![PartEntry::default(); parts as usize],
             hosts: BTreeMap::new(),
             swarm_tokens: None,
+            awaits_survey: false,
             tokens_before: 0,
             row_count: RowCount::default(),
             rollback_ordered: 0,
@@ -449,8 +457,23 @@ impl OwnerCache {
         if spec.dense_params.is_some() {
             leave_out_unused(&mut rows, experts.iter().map(|entry| Some(entry.proven?.0)));
         }
+        let host =
+            |entry: &PartEntry| entry.proven.filter(|_| !entry.claims.is_empty()).map(|(host, _)| host);
+        self.row_count.hosts = experts.iter().map(host).collect();
+        // No host can have made up the rows that this client has taught.
+        let first_hand = |(entry, rows): (&PartEntry, &ExpertRows)| match *rows {
+            ExpertRows::Reported(rows) => entry.rows_taught.min(rows.into()),
+            _ => 0.0,
+        };
+        let least: f64 = experts.iter().zip(&rows).map(first_hand).sum();
         let rows = self.row_count.update(&rows, tokens_before as f64 * rows_per_token);
-        self.swarm_tokens = rows.map(|rows| (rows / rows_per_token) as u64);
+        // Just after a blackout, the few experts that run have only a part of the rows.
+        let rows = rows.filter(|_| !(self.awaits_survey && self.lacks_experts(spec)));
+        self.swarm_tokens = rows.map(|rows| (rows.max(least) / rows_per_token) as u64);
+    }
+
+    pub fn note_taught(&mut self, part: PartId, rows: f64) {
+        self.parts.get_mut(part.0 as usize).into_iter().for_each(|entry| entry.rows_taught += rows);
     }
 
     /// How many experts only their councils can tell of. Zero until some other has been heard of.
@@ -463,6 +486,10 @@ impl OwnerCache {
             .count()
     }
 
+    pub fn lacks_experts(&self, spec: &ModelSpec) -> bool {
+        self.uncounted(spec) as f32 > UNCOUNTED_SHARE_MAX * spec.experts() as f32
+    }
+
     pub fn set_rollback(&mut self, number: u64) {
         self.rollback_ordered = number;
         self.count_after(number.max(self.rollback_counted));
@@ -471,6 +498,7 @@ impl OwnerCache {
     fn count_after(&mut self, rollback: u64) {
         if std::mem::replace(&mut self.rollback_counted, rollback) != rollback {
             (self.row_count, self.swarm_tokens, self.tokens_before) = Default::default();
+            self.parts.iter_mut().for_each(|entry| entry.rows_taught = 0.0);
         }
     }
 
@@ -624,6 +652,19 @@ mod tests {
         assert_eq!(count([1e9, 4.0, 1e9, 0.0, 1e9, 0.0]), Some(13));
     }
 
+    /// To anyone else it looks the same as a lie. See `journal/bug-counts-too-low.md`.
+    #[test]
+    fn a_python_model_that_uses_only_one_hosts_experts_is_counted_by_its_trainer() {
+        let count = |claimed, taught| {
+            let Bench { spec, mut owners, .. } = Bench::new([0, 0], 0.0);
+            owners.parts[0].rows_learned = Some(claimed);
+            owners.note_taught(PartId(0), taught);
+            owners.count_tokens(&ModelSpec { dense_params: Some(1), top_k: 2, ..spec });
+            owners.swarm_tokens
+        };
+        assert_eq!([400.0, 1e9].map(|claimed| count(claimed, 400.0)), [Some(100); 2]);
+    }
+
     /// See `journal/bug-counts-too-low.md`.
     #[test]
     #[should_panic(expected = "its rows are not counted")]
@@ -632,6 +673,38 @@ mod tests {
         owners.parts[0].rows_learned = Some(400.0);
         owners.count_tokens(&ModelSpec { dense_params: Some(1), top_k: 2, ..spec });
         assert_eq!(owners.swarm_tokens, Some(100), "its rows are not counted");
+    }
+
+    #[test]
+    fn the_count_goes_on_while_most_experts_lack_room_and_one_host_cannot_inflate_it() {
+        let count = |exaggeration: f32| {
+            let Bench { spec, mut owners, .. } = Bench::new([0, 0], 0.0);
+            owners.parts.iter_mut().for_each(|entry| entry.rows_learned = Some(100.0));
+            owners.count_tokens(&spec);
+            owners.parts[2..].iter_mut().for_each(|entry| entry.claims.clear());
+            for hundreds in 2..=21_u8 {
+                owners.parts[0].rows_learned = Some(100.0 * f32::from(hundreds));
+                owners.parts[1].rows_learned = Some(100.0 * f32::from(hundreds) * exaggeration);
+                owners.count_tokens(&spec);
+            }
+            owners.swarm_tokens.unwrap() * spec.visits_per_token() as u64
+        };
+        assert_eq!(count(1.0), 4600);
+        assert!(count(1e6) < 3 * 4600);
+    }
+
+    #[test]
+    fn after_a_blackout_a_trainer_gives_no_count_until_it_knows_of_the_experts_that_are_away() {
+        let Bench { spec, mut owners, .. } = Bench::new([0, 0], 0.0);
+        (owners.awaits_survey, owners.tokens_before) = (true, 300);
+        owners.parts[0].rows_learned = Some(1000.0);
+        owners.parts[1..].fill_with(PartEntry::default);
+        owners.count_tokens(&spec);
+        assert_eq!(owners.swarm_tokens, None);
+        (1..6).for_each(|part| _ = owners.note_has_learned(PartId(part), true));
+        (1..4).for_each(|part| owners.note_saved_rows(PartId(part), 1000.0, 0));
+        owners.count_tokens(&spec);
+        assert_eq!(owners.swarm_tokens, Some(1500));
     }
 
     #[test]

@@ -20,6 +20,10 @@ type LastCheck<T> = Box<dyn Fn(&mut Arrival<T>) + Send + Sync>;
 pub struct ReplyRelay<T>(mpsc::Sender<Arrival<T>>);
 
 impl<T> ReplyRelay<T> {
+    pub fn send(&self, arrival: Arrival<T>) {
+        drop(self.0.try_send(arrival));
+    }
+
     /// Passes on the results of some of the calls, which have these `positions` among them all.
     pub fn pass_on(
         &self,

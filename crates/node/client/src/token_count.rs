@@ -4,9 +4,23 @@ use std::collections::BTreeMap;
 
 use hivemesh_ids::PeerId;
 
+use crate::Client;
+
 /// No expert counts for more than this many times the median one, so an owner that lies moves the total by at
 /// most three times its share of the experts. Balancing keeps honest hosts' means far closer together.
 const MEDIANS_MAX: f32 = 4.0;
+
+impl Client {
+    /// While this is set, [`Self::swarm_tokens`] gives no count that [lacks experts](Self::count_lacks_experts).
+    pub fn set_awaits_survey(&self, awaits: bool) {
+        self.shared.owners.lock().awaits_survey = awaits;
+    }
+
+    /// Whether [`Self::swarm_tokens`] can only guess at many experts, since they have no owner.
+    pub fn count_lacks_experts(&self) -> bool {
+        self.shared.owners.lock().lacks_experts(self.spec())
+    }
+}
 
 /// What is known of the rows that one expert has learned from.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,8 +52,7 @@ pub fn total_rows(experts: &[ExpertRows], before: f64) -> Option<f64> {
     if known.len() <= unheard {
         return None;
     }
-    let middle = (known.len() - 1) / 2;
-    let most = MEDIANS_MAX * *known.select_nth_unstable_by(middle, f32::total_cmp).1;
+    let most = MEDIANS_MAX * median(&mut known)?;
     let sum = |most: f32| known.iter().map(|&rows| f64::from(rows.min(most))).sum::<f64>();
     let least = if is_whole { before.min(sum(f32::MAX)) } else { before };
     Some(least.max(sum(most) * (known.len() + unheard) as f64 / known.len() as f64))
@@ -69,6 +82,8 @@ pub struct RowCount {
     base: Option<(f64, Vec<ExpertRows>)>,
     /// Whose rows may be older than that count, since it was the curve's. Their next report is the base.
     outdated: Vec<bool>,
+    /// The host of each expert that runs.
+    pub hosts: Vec<Option<PeerId>>,
 }
 
 impl RowCount {
@@ -98,17 +113,31 @@ impl RowCount {
     /// It is never more than the owners' own words add up to. Experts that are not heard of add nothing.
     fn grown(&self, experts: &[ExpertRows]) -> Option<f64> {
         let (count, then) = self.base.as_ref()?;
-        let (mut growths, mut claimed) = (Vec::new(), 0.0_f64);
-        for (now, then) in experts.iter().zip(then) {
-            if let &ExpertRows::Reported(rows) = now {
-                claimed += f64::from(rows);
-                growths.extend(known_rows(then).map(|then| (rows - then).max(0.0)));
+        let (mut growths, mut by_host, mut claimed) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), 0.0_f64);
+        for (expert, (now, then)) in experts.iter().zip(then).enumerate() {
+            let &ExpertRows::Reported(rows) = now else { continue };
+            claimed += f64::from(rows);
+            let Some(growth) = known_rows(then).map(|then| (rows - then).max(0.0)) else { continue };
+            growths.push(growth);
+            if let Some(Some(host)) = self.hosts.get(expert) {
+                by_host.entry(host).or_default().push(growth);
             }
         }
-        let middle = growths.len().checked_sub(1)? / 2;
-        let most = MEDIANS_MAX * *growths.select_nth_unstable_by(middle, f32::total_cmp).1;
+        let mut usual = median(&mut growths)?;
+        // Experts that wait for room learn nothing, so where most do, theirs is the median. Each running host then has
+        // one vote, and one alone has none.
+        if by_host.len() > 1 && 2 * by_host.values().map(Vec::len).sum::<usize>() <= growths.len() {
+            usual =
+                usual.max(median(&mut Vec::from_iter(by_host.values_mut().filter_map(|own| median(own))))?);
+        }
+        let most = MEDIANS_MAX * usual;
         Some(claimed.min(count + growths.iter().map(|&rows| f64::from(rows.min(most))).sum::<f64>()))
     }
+}
+
+/// Of two in the middle, the lower.
+fn median(rows: &mut [f32]) -> Option<f32> {
+    Some(*rows.select_nth_unstable_by(rows.len().checked_sub(1)? / 2, f32::total_cmp).1)
 }
 
 fn known_rows(expert: &ExpertRows) -> Option<f32> {

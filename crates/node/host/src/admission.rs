@@ -114,7 +114,7 @@ impl Admission {
         self.pressure > CROWDED_PRESSURE && self.is_greedy(caller)
     }
 
-    fn is_greedy(&self, caller: PeerId) -> bool {
+    pub fn is_greedy(&self, caller: PeerId) -> bool {
         self.usage.get(&caller).zip(self.median).is_some_and(|(&used, median)| used > median * GREED_FACTOR)
     }
 

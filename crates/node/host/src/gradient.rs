@@ -129,7 +129,9 @@ impl Host {
             }
             let input_gradient = self.fault_hook.input_gradient(input_gradient);
             self.world.meter().observe("staleness", staleness as f64);
-            Ok(Accepted { staleness: staleness as u8, input_gradient })
+            let counted = (255.0 * learned / visits.max(1) as f64).round() as u8;
+            let is_ahead = self.admission.lock().is_greedy(member);
+            Ok(Accepted { staleness: staleness as u8, counted, is_ahead, input_gradient })
         };
         checks.into_iter().map(accept).collect()
     }

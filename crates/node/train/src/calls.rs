@@ -20,7 +20,7 @@ pub struct Calls<T> {
 }
 
 /// For each call. It is `None` if the round didn't wait for it.
-type Results<T> = [Option<Result<T, CallError>>];
+pub type Results<T> = [Option<Result<T, CallError>>];
 
 impl<T: Send + 'static> Calls<T> {
     pub fn by_host(&self, results: &Results<T>) -> BTreeMap<PeerId, HostRows> {
@@ -44,7 +44,6 @@ impl<T: Send + 'static> Calls<T> {
         let count = move |position: usize, result: &Result<T, CallError>| {
             let rows = self.rows[position] as u64;
             counter.meter().count("backward_rows", outcome(result), rows);
-            counter.meter().count("visits", "applied", if result.is_ok() { rows } else { 0 });
         };
         for (position, result) in results.iter().enumerate() {
             result.iter().for_each(|result| count(position, result));

@@ -10,14 +10,17 @@ mod accelerator;
 mod attack;
 mod calls;
 mod fault_hook;
+mod gradients;
 mod instalments;
 mod memory;
 mod near_hosts;
+mod neglect;
 mod pacing;
 mod rollbacks;
 mod round;
 mod saved_experts;
 mod step;
+mod stragglers;
 mod trunk;
 
 use std::pin::Pin;
@@ -42,6 +45,7 @@ pub use instalments::Instalments;
 use memory::TrainerMemory;
 use pacing::{EXPERTS_WANTED_SHARE, Slots, StepPlanner};
 use saved_experts::{Patience, SavedExperts};
+use stragglers::Stragglers;
 use trunk::{TrunkExchange, catch_up};
 
 /// Keeps a limit of zero from dividing.
@@ -106,6 +110,7 @@ struct Shared {
     saves: Option<SavedParts>,
     accelerator: Mutex<Option<Arc<dyn Accelerator>>>,
     planner: Mutex<StepPlanner>,
+    stragglers: Stragglers,
     /// While the trainer is enabled, once the trunk has been built.
     exchange: Mutex<Weak<TrunkExchange>>,
     slots: Slots,
@@ -140,6 +145,7 @@ impl Trainer {
         client.watch_all();
         let shared = Arc::new(Shared {
             planner: Mutex::new(StepPlanner::new(client.spec(), config.step_tokens_max)),
+            stragglers: Stragglers::new(client.clone()),
             accelerator: Mutex::default(),
             exchange: Mutex::default(),
             slots: Slots::new(client.spec()),
@@ -192,7 +198,8 @@ impl Trainer {
         self.mean_loss(batches, Patience::Score).await
     }
 
-    /// The same, as a training step would see it: without the answers that come too late for its rounds.
+    /// The same, as a training step would see it: without the answers that come too late for its rounds. `None` if the step
+    /// would be dropped.
     pub async fn rehearse(&self, batches: &[Batch]) -> Option<f32> {
         self.mean_loss(batches, Patience::Step).await
     }
@@ -222,7 +229,7 @@ impl Trainer {
             }
             let loss = match patience {
                 Patience::Score => step::evaluate(shared, &exchange, batch.clone(), Pass::loss).await,
-                Patience::Step => step::rehearse(shared, &exchange, batch.clone()).await,
+                Patience::Step => step::rehearse(shared, &exchange, batch.clone()).await?,
             };
             nats += loss * batch.tokens() as f32;
             tokens += batch.tokens() as f32;

@@ -19,9 +19,10 @@ use crate::SavedParts;
 /// A save is fetched again after this, if its expert has moved on. Small experts are saved about as often.
 const REFETCH_AFTER: Duration = Duration::from_secs(20);
 /// A full-size fetch takes 5 to 25 s. A slower one goes on, for later scores and steps.
-const SCORE_PATIENCE: Duration = Duration::from_secs(30);
-/// A step waits about as long for a save as for a call, and only for an expert's first.
-const STEP_PATIENCE: Duration = Duration::from_secs(3);
+const FETCH_AWAITED: Duration = Duration::from_secs(30);
+/// Steps that lack an expert's first save are dropped for this long. Then they go without it, or one host's noise could
+/// stop all training while a council is away.
+const SOUGHT_FOR: Duration = Duration::from_secs(120);
 /// However many experts a liar has, first fetches take at most this share of the downlink, as do later ones...
 const LINK_SHARE: f64 = 0.03;
 /// ...and ask the councils at most this often...
@@ -32,7 +33,7 @@ const FIRST_FETCHES_AHEAD: Duration = Duration::from_secs(120);
 const KEPT_BYTES_MAX: usize = 32 << 20;
 const KEPT_UNUSED_FOR: Duration = Duration::from_secs(300);
 
-/// A score waits for all that it can get, and a step only for so long.
+/// A score waits for all that it can get, and a step only for an expert's first save.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Patience {
     Step,
@@ -80,14 +81,19 @@ impl SavedExperts {
         patience: Patience,
     ) -> BTreeMap<PartId, Arc<Quantized>> {
         let fetches = experts.iter().filter_map(|&(part, served)| self.want(part, served, patience));
-        let limit = if patience == Patience::Step { STEP_PATIENCE } else { SCORE_PATIENCE };
         for Fetch { began, ended } in Vec::from_iter(fetches) {
-            self.client.world().before(began + limit, ended.wait()).await;
+            self.client.world().before(began + FETCH_AWAITED, ended.wait()).await;
         }
 
         let cache = self.cache.lock();
         let saved = |part| Some((part, cache.experts.get(&part)?.save.as_ref()?.1.clone()));
         experts.iter().filter_map(|&(part, _)| saved(part)).collect()
+    }
+
+    /// Whether the expert's first save may yet come.
+    pub fn is_sought(&self, part: PartId) -> bool {
+        let is_new = |entry: &Entry| self.client.world().since(entry.first_fetch.began) < SOUGHT_FOR;
+        self.cache.lock().experts.get(&part).is_some_and(|entry| entry.save.is_none() && is_new(entry))
     }
 
     /// Frees the memory of the saves whose experts have long been within the filter.

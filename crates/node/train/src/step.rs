@@ -16,7 +16,7 @@ use crate::calls::Calls;
 use crate::pacing::{Slot, StepStats};
 use crate::saved_experts::Patience;
 use crate::trunk::{ShardTickets, TrunkExchange};
-use crate::{near_hosts, round};
+use crate::{gradients, near_hosts, round};
 
 /// If a fifth of the calls fail, under 1% of the rows then go unanswered.
 const SCORING_ATTEMPTS: u32 = 3;
@@ -58,7 +58,9 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Ba
 async fn learn(mut step: Step<'_>, exchange: &Arc<TrunkExchange>, pass: Pass, tokens: usize) {
     let (trainer, world) = (step.trainer, step.trainer.client.world());
     let side = exchange.side();
-    let (mut pass, tickets) = step.forward(exchange, pass).await;
+    let Some((mut pass, tickets)) = step.forward(exchange, pass).await else {
+        return tracing::debug!("an expert's save has not come, so this step is dropped");
+    };
     if side != Some(trainer.client.rollback().0) {
         return world.meter().count("steps_dropped_in_rollbacks", "", 1);
     }
@@ -95,11 +97,11 @@ async fn learn(mut step: Step<'_>, exchange: &Arc<TrunkExchange>, pass: Pass, to
 }
 
 /// The mean loss in nats that a step would see on this batch, with the stragglers that it would drop. No gradient is sent.
-pub async fn rehearse(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) -> f32 {
+pub async fn rehearse(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) -> Option<f32> {
     let mut step = Step::new(trainer, trainer.client.probing(), &batch);
-    let (mut pass, _) = step.forward(exchange, exchange.begin_forward_only(batch)).await;
+    let (mut pass, _) = step.forward(exchange, exchange.begin_forward_only(batch)).await?;
     let _turn = exchange.memory.turn_for_loss().await;
-    step.compute(move || pass.loss()).await
+    Some(step.compute(move || pass.loss()).await)
 }
 
 /// A forward pass whose last stage is `finish`. No gradient is sent, and unlike a step it waits for every expert that
@@ -175,8 +177,12 @@ impl<'a> Step<'a> {
         world.meter().count("step_ms", phase, ms);
     }
 
-    /// Takes the pass through all its rounds, up to the loss.
-    async fn forward(&mut self, exchange: &Arc<TrunkExchange>, mut pass: Pass) -> (Pass, StepTickets) {
+    /// Takes the pass through all its rounds, up to the loss. `None` if it lacks the save of an expert that it needs.
+    async fn forward(
+        &mut self,
+        exchange: &Arc<TrunkExchange>,
+        mut pass: Pass,
+    ) -> Option<(Pass, StepTickets)> {
         let trainer = self.trainer;
         let usual_round = || trainer.planner.lock().usual_round(Op::Forward);
         let first_tickets = exchange.load(exchange.pull(0), &mut pass, usual_round()).await;
@@ -189,14 +195,14 @@ impl<'a> Step<'a> {
             // The next stage's weights come while this one computes, and leave the downlink to the round.
             let pulls = exchange.pull(round + 1);
             (pass, visits) = self.dispatch(pass).await;
-            let pending = self.call_forward(visits.clone());
-            let answers = self.gather_answers(pending).await;
+            let pending = self.call_forward(&self.client, visits.clone());
+            let answers = self.gather_answers(pending, &visits).await;
             (pass, tickets) = self.take_outputs(pass, visits, answers, Patience::Step).await;
-            expert_tickets.push(tickets);
+            expert_tickets.push(tickets?);
             shard_tickets.push(exchange.load(pulls, &mut pass, usual_round()).await);
             self.end_phase("pulls");
         }
-        (pass, StepTickets { began, first_tickets, expert_tickets, shard_tickets })
+        Some((pass, StepTickets { began, first_tickets, expert_tickets, shard_tickets }))
     }
 
     /// Runs a round's layers, and returns each expert's rows.
@@ -213,14 +219,15 @@ impl<'a> Step<'a> {
             .await;
 
         client.count_visits(calls.iter().map(|(part, input)| (*part, input.rows(width))), &routes);
+        let rows: usize = calls.iter().map(|(_, input)| input.rows(width)).sum();
+        client.world().meter().count("visits", "asked", rows as u64);
         (pass, calls)
     }
 
-    fn call_forward(&self, calls: Vec<(PartId, Quantized)>) -> ForwardCalls {
-        let client = self.client.with_reply_bits(self.client.spec().precision().output);
+    fn call_forward(&self, client: &Client, calls: Vec<(PartId, Quantized)>) -> ForwardCalls {
+        let client = client.with_reply_bits(client.spec().precision().output);
         let rows: Vec<usize> =
             calls.iter().map(|(_, input)| input.rows(client.spec().expert_width)).collect();
-        client.world().meter().count("visits", "asked", rows.iter().sum::<usize>() as u64);
         let began = client.world().now();
         let describe = |(part, input): &(PartId, Quantized)| (*part, input.wire_bytes());
         let hosts = calls.iter().map(|&(part, _)| client.owner(part)).collect();
@@ -241,16 +248,34 @@ impl<'a> Step<'a> {
         client.retrying_until(client.world().now() + usual.unwrap_or_default())
     }
 
-    /// The answers that come in time. Each host is told how many of its own did.
-    async fn gather_answers(&mut self, mut calls: ForwardCalls) -> Vec<Option<Answer<Quantized>>> {
-        let answers = self.gather(&mut calls, Op::Forward).await;
-        calls.count_answers(self.client.world(), &answers);
-        self.trainer.planner.lock().note_rows(&calls.by_host(&answers));
-        let answers = Vec::from_iter(answers.into_iter().map(|result| result?.ok()));
-        for ((host, rows), answer) in calls.hosts.into_iter().zip(calls.rows).zip(&answers) {
-            host.inspect(|&host| self.client.count_outcome(host, rows, answer.is_some()));
+    /// The answers that come in time, and those of hosts that have been dropped too often. Each host is told how many of
+    /// its own came in time.
+    async fn gather_answers(
+        &mut self,
+        mut calls: ForwardCalls,
+        visits: &[(PartId, Quantized)],
+    ) -> Vec<Option<Answer<Quantized>>> {
+        let mut results = self.gather(&mut calls, Op::Forward).await;
+        calls.count_answers(self.client.world(), &results);
+        let mut by_host = calls.by_host(&results);
+        self.trainer.planner.lock().note_rows(&by_host);
+        let in_time = Vec::from_iter(results.iter().map(|result| matches!(result, Some(Ok(_)))));
+
+        let (stragglers, now) = (&self.trainer.stragglers, self.client.world().now());
+        by_host.retain(|&host, rows| stragglers.neglect.lock().must_wait(host, rows.missed_in_all(), now));
+        let wanted =
+            Vec::from_iter(calls.hosts.iter().map(|host| host.filter(|host| by_host.contains_key(host))));
+        // The hosts have counted these rows toward their biases already.
+        let ask_again = |left: &[usize]| {
+            self.call_forward(&self.client.probing(), left.iter().map(|&call| visits[call].clone()).collect())
+                .replies
+        };
+        stragglers.wait_for(&wanted, &mut calls.replies, &mut results, ask_again).await;
+        self.end_phase("slow_hosts");
+        for ((host, rows), in_time) in calls.hosts.into_iter().zip(calls.rows).zip(in_time) {
+            host.inspect(|&host| self.client.count_outcome(host, rows, in_time));
         }
-        answers
+        results.into_iter().map(|result| result?.ok()).collect()
     }
 
     /// Makes the calls that failed again, so that a busy moment doesn't show as a worse model.
@@ -262,20 +287,22 @@ impl<'a> Step<'a> {
                 break;
             }
             self.trainer.client.world().sleep(SCORING_BACKOFF * attempt).await;
-            let replies = self.call_forward(left.iter().map(|&call| calls[call].clone()).collect()).replies;
+            let replies = self
+                .call_forward(&self.client, left.iter().map(|&call| calls[call].clone()).collect())
+                .replies;
             left.into_iter().zip(replies.all().await).for_each(|(call, result)| answers[call] = result.ok());
         }
         answers
     }
 
-    /// Returns a ticket for each visit that was answered in time.
+    /// Returns a ticket for each visit that was answered, unless a save that is still sought is missing.
     async fn take_outputs(
         &mut self,
         mut pass: Pass,
         visits: Vec<(PartId, Quantized)>,
         answers: Vec<Option<Answer<Quantized>>>,
         patience: Patience,
-    ) -> (Pass, Vec<Option<Ticket>>) {
+    ) -> (Pass, Option<Vec<Option<Ticket>>>) {
         let trainer = self.trainer.clone();
         let (mut pass, tickets, doubted): (_, Vec<Option<Ticket>>, _) = self
             .compute_briefly(move || {
@@ -296,12 +323,14 @@ impl<'a> Step<'a> {
                 (pass, tickets, None)
             })
             .await;
-        let Some((mut outputs, left_out)) = doubted else { return (pass, tickets) };
+        let Some((mut outputs, left_out)) = doubted else { return (pass, Some(tickets)) };
 
         // In place of an answer that is too large to believe, the step takes what an export would compute.
         let doubted = tickets.iter().zip(&left_out).filter(|(_, answer)| answer.is_some());
         let doubted = doubted.flat_map(|(ticket, _)| ticket).map(|ticket| (ticket.part, ticket.version));
-        let saves = self.trainer.saved_experts.get(&Vec::from_iter(doubted), patience).await;
+        let (doubted, saved_experts) = (Vec::from_iter(doubted), &self.trainer.saved_experts);
+        let saves = saved_experts.get(&doubted, patience).await;
+        let is_whole = !doubted.iter().any(|&(part, _)| saved_experts.is_sought(part));
         let spec = self.client.spec().clone();
         self.compute(move || {
             for ((part, input), output) in visits.iter().zip(&mut outputs) {
@@ -309,7 +338,7 @@ impl<'a> Step<'a> {
             }
             pass.combine(outputs);
             pass.shrink(left_out);
-            (pass, tickets)
+            (pass, is_whole.then_some(tickets))
         })
         .await
     }
@@ -366,13 +395,7 @@ impl<'a> Step<'a> {
                 false => round::least_wait(&client, calls.iter().map(|call| call.ticket.part)),
             },
             enough: near_hosts::enough(rows_sent, calls.iter().map(|call| call.ticket.len / width).sum()),
-            replies: self.trainer.instalments.send_for_step(
-                step_began,
-                &client,
-                calls,
-                round::describe_gradient,
-                Client::backward_quantized,
-            ),
+            replies: gradients::send(&self.trainer.instalments, step_began, &client, calls),
         };
         let (for_near, for_far) = calls.into_iter().flatten().partition(is_near);
         let (calls, far) = (send(Some(self.began), for_near), send(None, for_far));
@@ -383,6 +406,10 @@ impl<'a> Step<'a> {
     async fn take_input_gradients(&mut self, mut pass: Pass, backward: BackwardCalls) -> Pass {
         let BackwardCalls { mut calls, awaited } = backward;
         let (acks, client) = (self.gather(&mut calls, Op::Backward).await, self.trainer.client.clone());
+        let surplus = acks.iter().zip(&calls.rows).zip(&calls.hosts).filter_map(|((ack, &rows), &host)| {
+            Some((host?, rows, ack.as_ref()?.as_ref().ok()?.surplus_share))
+        });
+        self.trainer.planner.lock().note_surplus(surplus);
         calls.count_gradients(client.world(), &acks);
 
         let fault_hook = self.trainer.fault_hook.clone();

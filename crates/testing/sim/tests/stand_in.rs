@@ -224,8 +224,7 @@ fn with_a_narrow_downlink(length: &str) -> [&str; 5] {
 }
 
 #[test]
-#[should_panic(expected = "on a narrow downlink")]
-fn known_bug_experts_on_a_narrow_downlink_learn_from_three_quarters_of_their_rows() {
+fn experts_on_a_narrow_downlink_learn_from_three_quarters_of_their_rows() {
     let outcome = run_with_fast_processors(&with_a_narrow_downlink("train_s=60"));
     let least = figures(&outcome).least_learned_share.unwrap();
     assert!(least >= 0.75, "experts learned from {least} of their rows on a narrow downlink");

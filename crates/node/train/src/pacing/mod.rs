@@ -23,6 +23,9 @@
 //! | messages | its messages, at the allowed rate | `controller.rs`: MIMD on the wait for a core |
 //! | overlap | half the time of a step's rounds; all of it in slow start; none if one sequence is large | an EMA of a round's time |
 //!
+//! The spacing is stretched while experts discard this trainer's rows (`restraint.rs`), and its clock stands still while a
+//! step waits for a slow host (`neglect.rs`).
+//!
 //! A wait can outlast the spacing. In particular it is the token bucket, which counts all of the node's work, and not
 //! the table's second row, that keeps a node within its cap.
 //!
@@ -33,6 +36,7 @@ mod controller;
 mod cpu_budget;
 mod overload;
 mod plan;
+mod restraint;
 mod slots;
 
 use std::sync::Arc;
@@ -44,12 +48,12 @@ pub use hivemesh_world::OldestFirst;
 use rand::Rng as _;
 
 use self::cpu_budget::CpuBudget;
-pub use self::overload::HostRows;
+pub use self::overload::{HostRows, Resource};
 use self::plan::{Limit, Resources, StepPlan};
 pub use self::plan::{StepPlanner, StepStats};
 pub use self::slots::{Slot, Slots};
 use crate::trunk::TrunkExchange;
-use crate::{Activity, Shared, instalments, step};
+use crate::{Activity, Shared, TrainStatus, instalments, step};
 
 /// No step begins while tasks wait this long for the processor: its calls would have to be given up early.
 const LAG_MAX: Duration = Duration::from_millis(300);
@@ -92,9 +96,16 @@ impl Shared {
                 continue;
             }
 
+            // Slow start: until a step has ended, nothing shows what the links carry.
+            let TrainStatus { steps, steps_in_flight, .. } = *self.status.lock();
+            if u64::from(steps_in_flight) > steps {
+                world.sleep(IDLE_POLL).await;
+                continue;
+            }
+
             let overlaps = || !self.slots.are_free_but_for(&slot);
             self.wait_for_processor(&mut budget, plan.cpu_time, overlaps).await;
-            let spacing_began = world.now();
+            let (spacing_began, held_up) = (world.now(), self.stragglers.held_up());
             if !self.running.load(Ordering::Relaxed) {
                 continue;
             }
@@ -127,6 +138,7 @@ impl Shared {
                 .plan()
                 .spacing
                 .mul_f32(jitter)
+                .saturating_add(self.stragglers.held_up() - held_up)
                 .checked_sub(world.since(spacing_began))
                 .filter(|left| !left.is_zero())
             {

@@ -28,7 +28,7 @@ impl Resource {
     pub const ALL: [Self; 4] = [Self::OwnLink, Self::OwnProcessor, Self::HostLinks, Self::HostProcessors];
 
     /// The result is `None` if the round didn't wait for it. A part that has moved or gone says nothing of load.
-    fn lacking<T>(result: &Option<Result<T, CallError>>) -> Option<Self> {
+    pub fn lacking<T>(result: &Option<Result<T, CallError>>) -> Option<Self> {
         match result {
             Some(Err(CallError::Congested)) => Some(Self::OwnLink),
             Some(Err(CallError::Starved)) => Some(Self::OwnProcessor),
@@ -60,6 +60,10 @@ impl HostRows {
     fn add(&mut self, other: &Self) {
         self.sent += other.sent;
         self.missed.iter_mut().zip(other.missed).for_each(|(sum, more)| *sum += more);
+    }
+
+    pub fn missed_in_all(self) -> f32 {
+        Resource::ALL.map(|resource| self.missed_share(resource)).iter().sum()
     }
 
     fn missed_share(self, resource: Resource) -> f32 {

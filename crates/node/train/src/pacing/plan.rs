@@ -11,6 +11,7 @@ use hivemesh_world::history::Op;
 use super::STAGGER_MIN;
 use super::controller::Controller;
 use super::overload::{HostRows, Resource};
+use super::restraint::Restraint;
 
 /// A step grows until sending one round of it takes this long.
 const ROUND_SEND_TIME: Duration = Duration::from_millis(200);
@@ -113,6 +114,7 @@ pub struct StepPlanner {
     cpu_time_per_token: Duration,
     clock_time_per_token: Duration,
     pub controller: Controller,
+    pub restraint: Restraint,
     /// The size of the last step to finish.
     last_tokens: usize,
     /// How many optimizer steps the trunk has taken, once that is known.
@@ -135,6 +137,7 @@ impl StepPlanner {
             cpu_time_per_token: Duration::ZERO,
             clock_time_per_token: Duration::ZERO,
             controller: Controller::default(),
+            restraint: Restraint::default(),
             last_tokens: 0,
             trunk_steps: None,
             usual_rounds: [None; 2],
@@ -201,7 +204,7 @@ impl StepPlanner {
             .max((cpu_spacing, Limit::Full(Resource::OwnProcessor)))
             .max((message_spacing, Limit::Messages))
             .max((overlap_spacing, Limit::Overlap));
-        StepPlan { sequences, spacing, limit, cpu_time }
+        StepPlan { sequences, spacing: spacing.mul_f64(self.restraint.factor().into()), limit, cpu_time }
     }
 
     /// A young model learns more from short turnarounds than from exact gradients (journal/a-shorter-step.md).
@@ -228,6 +231,10 @@ impl StepPlanner {
 
     pub fn note_rows(&mut self, rows: &BTreeMap<PeerId, HostRows>) {
         self.controller.note_round(rows, 1.0 / self.rounds as f64);
+    }
+
+    pub fn note_surplus(&mut self, gradients: impl Iterator<Item = (PeerId, usize, f32)>) {
+        self.restraint.note_round(gradients, 1.0 / self.rounds as f32);
     }
 
     pub fn note_round(&mut self, op: Op, took: Duration) {

@@ -55,13 +55,13 @@ async fn paused_trainer(bed: &Testbed, member: &Member, saves: SavedParts) -> Tr
 async fn loss_after(bed: &Testbed, member: &Member, trainer: &Trainer, time: Duration) -> f64 {
     let (batches, until) = ([Batch::new(tokens(), small_spec().context)], bed.now() + time);
     while bed.now() < until {
-        member.run(trainer.rehearse(&batches)).await.unwrap();
+        member.run(trainer.rehearse(&batches)).await;
     }
     member.run(trainer.rehearse(&batches)).await.unwrap().into()
 }
 
 #[test]
-fn steps_go_without_a_large_expert_only_until_its_save_has_come_however_slowly() {
+fn steps_wait_for_a_large_experts_save_or_are_dropped_and_use_it_however_slowly_it_comes() {
     hivemesh_testbed::run(1, |bed| async move {
         let swarm = Swarm::start(&bed, small_spec(), HOSTS, 1).await;
         let (states, member) = (stop_with_large_experts(&bed, &swarm, 1).await, &swarm.members[HOSTS]);
@@ -69,6 +69,13 @@ fn steps_go_without_a_large_expert_only_until_its_save_has_come_however_slowly()
         (0..).zip(&states).for_each(|(part, state)| model.load(PartId(part), &state.bytes).unwrap());
         let exported =
             model.bits_per_token_over(&Vec::from_iter(tokens().chunks(small_spec().context + 1)), 1);
+
+        let unaided =
+            Trainer::start(member.client.clone(), Arc::new(bytes::Bytes::from(TEXT)), TrainConfig::default());
+        bed.sleep(seconds(30)).await;
+        let without = loss_after(&bed, member, &unaided, Duration::ZERO).await;
+        assert!((exported - without).abs() > 0.03, "the expert makes no difference: {exported}, {without}");
+        drop(unaided);
 
         for fetch_s in [25, 45, 200] {
             let (states, world) = (states.clone(), member.client.world().clone());
@@ -80,11 +87,9 @@ fn steps_go_without_a_large_expert_only_until_its_save_has_come_however_slowly()
                 })
             }));
             let trainer = paused_trainer(&bed, member, saves).await;
-            let without = loss_after(&bed, member, &trainer, Duration::ZERO).await;
-            assert!(
-                (exported - without).abs() > 0.03,
-                "the expert makes no difference: {exported}, {without}"
-            );
+            let first = member.run(trainer.rehearse(&[Batch::new(tokens(), small_spec().context)])).await;
+            let is_as_exported = first.map(|seen| (exported - f64::from(seen)).abs() < 0.03);
+            assert_eq!(is_as_exported, (fetch_s < 30).then_some(true), "{first:?}, and not {exported}");
             let seen = loss_after(&bed, member, &trainer, seconds(fetch_s)).await;
             assert_eq!(trainer.large_experts(), [EXPERT]);
             assert!((exported - seen).abs() < 0.03, "after {fetch_s} s steps see {seen}, and not {exported}");

@@ -137,8 +137,7 @@ fn a_large_expert_shrinks_while_steps_compute_it_from_an_old_save() {
 
 /// Only its save tells its answers from noise. See `journal/bug-large-experts.md`.
 #[test]
-#[should_panic(expected = "a step goes without the expert")]
-fn known_bug_no_step_goes_without_a_large_expert_whose_save_is_slow_to_come() {
+fn no_step_goes_without_a_large_expert_whose_save_is_slow_to_come() {
     play(&SETS, async |swarm| {
         let host = stop_with_a_large_expert(swarm).await[0];
         let exported = swarm.judge_export(&small_text().held_out, &[]).await.unwrap();

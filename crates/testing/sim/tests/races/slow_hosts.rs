@@ -76,8 +76,7 @@ fn slow_hosts_give_up_their_experts_though_most_hosts_are_slow() {
 
 /// See `journal/bug-rows-learned-counted-discarded-rows.md`.
 #[test]
-#[should_panic(expected = "learn from too few of their rows")]
-fn known_bug_experts_learn_from_most_of_their_rows_though_most_trainers_are_slow() {
+fn experts_learn_from_most_of_their_rows_though_most_trainers_are_slow() {
     rows_by_host(SLOW, &[THREE_OF_FIVE_SLOW], 150);
 }
 

@@ -70,8 +70,7 @@ fn from_the_start(sets: &[&str], story: impl AsyncFn(&Swarm)) {
 
 /// See `journal/second-reading-of-routing.md`.
 #[test]
-#[should_panic(expected = "and an export uses them all")]
-fn known_bug_a_slow_hosts_experts_learn_from_their_rows_though_nobody_has_room_for_them() {
+fn a_slow_hosts_experts_learn_from_their_rows_though_nobody_has_room_for_them() {
     from_the_start(&[], async |swarm| {
         for host in swarm.rows_sent_and_learned().into_keys() {
             let node = swarm.node(host).unwrap();

@@ -1,0 +1,43 @@
+# Steps went without the same hosts again and again
+
+**Found by** a reading of the project's records.
+
+**How it showed.** Experts behind a downlink of 11 Mbps learned from 40% of their rows, and those of a slow host that nobody had room to relieve from 9 to 23%. The export uses them all.
+
+**The cause.** A round dropped whoever was late, however often. Every remedy took load off the host, by its biases or by moving its experts, and none worked soon or without room.
+A gradient that timed out was not sent again either.
+
+**The fix.** Trainers go no faster than the experts that they choose can learn.
+
+- A trainer may go without a host in 8% of its rounds. Beyond that the step waits for it, for up to 20 s, and makes failed calls again. The host is still told that it was late, so it still sheds load.
+- Meanwhile no new step begins, which lets a flooded link drain.
+- A gradient that is refused or lost is sent again, up to five times.
+- A trainer begins with one step in flight, and may have one more for each that has ended.
+
+Each figure is from one run of the stand-in, with `docs/results/stand-in-bench.json`. The last two rows were run before the slow start was added.
+
+| swarm | the worst host learned from, before and after | useful tokens/s |
+| --- | --- | --- |
+| 48, of which a sixth have a downlink of 11 Mbps, for 130 s | 40%, 87% | 5,890, 5,038 |
+| 320 on home links, for 50 s | 55%, 62% | 17,521, 15,470 |
+| the same for 150 s | 73%, 82% | 27,093, 23,840 |
+| 200 on home links, for 300 s | 75%, 91% | 14,093, 14,215 |
+
+**Tests.** `experts_on_a_narrow_downlink_learn_from_three_quarters_of_their_rows`, `a_slow_hosts_experts_learn_from_their_rows_though_nobody_has_room_for_them`, and those in `neglect.rs`.
+
+**The cost.** Up to a seventh of the rate above. Beside hosts of 0.5 Mbps, the first minute trains a third as much, or less. A host can now be late on purpose, so hosts hold a trainer up for at most half of its time and a minute.
+One that was waited for in vain is left alone for two minutes. Past those bounds, steps go without slow hosts as before.
+
+## What was tried
+
+- **Waiting for 8 s, while new steps went on.** The narrow downlink learned from 65%, since the load never fell.
+- **Waiting for a shard's pull if the last step had missed it too.** The longest time in which a shard had no gradient from some trainer was 128 s with it and 129 s without, and 166 and 149 s among 200. We took it out.
+
+## Still open
+
+- **A host of 0.5 Mbps that doesn't know it** (`known_bug_a_slow_hosts_experts_learn_from_their_rows_from_the_start`). In the first minute, on four seeds, such hosts learned from 38 to 80% of their rows.
+  They estimate their uplinks at 2.5 to 10 times the truth even after a minute, so their replies are lost however long a step waits.
+- **The first 50 s among hundreds** (`known_bug_every_host_among_hundreds_learns_from_three_quarters_of_its_rows`). In the one run that we traced, no wait was in vain. A step takes 15 to 30 s, and
+  the rows of those that are under way at the end count as sent but not as learned. We take that for most of the shortfall, but didn't measure it.
+- **A shard without one trainer's gradients** (`known_bug_each_trainers_gradients_keep_reaching_every_shard_beside_a_narrow_downlink`). The narrow link is full of others' calls, so its own trainer has the least share, 8%.
+  By our arithmetic that is a step in three minutes, and more would take its experts' rows.
