@@ -12,4 +12,8 @@
 
 **The cost.** Such a host then stays connected to all the others, as a trainer does. Two lying hosts can set the count of a run for Python while few honest experts have learned.
 
-**What is left.** If all the experts in use are on one host of several, the count stays at zero, since that looks the same as a lie.
+**One host's experts.** If all the experts in use are on one host of several, the median is zero. So no count is less than the rows that the client has taught those experts itself
+(`a_python_model_that_uses_only_one_hosts_experts_is_counted_by_its_trainer`).
+
+**What is left.** A member that doesn't train those experts still counts zero by itself, and one of several trainers only its own rows. To them, one host that reports rows while all others report none looks the same whether it has been trained or lies.
+We tried letting a host believe its own experts' rows. But it may have inherited them from a liar, and `an_owners_false_count_of_rows_does_not_spread_to_its_heirs_other_experts` failed.

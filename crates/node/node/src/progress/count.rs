@@ -18,9 +18,6 @@ const CURVE_READ_EVERY: Duration = Duration::from_secs(1);
 
 /// The DHT has told of every running expert by then.
 const SURVEY_AFTER: Duration = Duration::from_secs(5);
-/// In a large swarm some experts are always between owners, and guessing so few does no harm. A survey is a line
-/// for every part, and a node needs only one.
-const UNCOUNTED_SHARE_MAX: f32 = 0.005;
 /// A few seconds of the slowest link, once for each trainer.
 const SAVES_READ_BYTES_MAX: usize = 2 << 20;
 
@@ -36,15 +33,15 @@ pub(crate) async fn follow_curve(client: Client, curve: Arc<ScoreGossip>, orders
 
 /// Only its council knows whether an expert without an owner is away with its rows, or has never had room.
 pub(crate) async fn find_untrained(client: Client, archive: Archive) {
-    let is_guessing =
-        || client.experts_uncounted() as f32 > UNCOUNTED_SHARE_MAX * client.spec().experts() as f32;
+    client.set_awaits_survey(true);
     loop {
-        let was_guessing = is_guessing();
+        let was_guessing = client.count_lacks_experts();
         client.world().sleep(SURVEY_AFTER).await;
-        if was_guessing
-            && is_guessing()
-            && let Ok(survey) = archive.survey().await
-        {
+        if was_guessing && client.count_lacks_experts() {
+            let survey = archive.survey().await;
+            // A council may stay away for long, and the run's schedule must go on.
+            client.set_awaits_survey(survey.is_ok());
+            let Ok(survey) = survey else { continue };
             let mut absent = Vec::new();
             for PartSurvey { part, saved, .. } in survey {
                 let has_learned = saved.is_some_and(|saved| saved.version.step > 0);
