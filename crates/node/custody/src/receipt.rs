@@ -17,6 +17,8 @@ pub const CLOCK_SLACK: u32 = 2;
 /// An owner may carry over this much time that has passed and that it has not claimed. It may also carry over the whole
 /// wait for its last save, because that checkpoint may have been taken before the wait began.
 pub const CREDIT_MAX: Duration = Duration::from_secs(120);
+/// What is believed of a part that nobody has watched: for the save that was under way, and for the next.
+pub const FIRST_CREDIT: Duration = CREDIT_MAX.saturating_mul(2);
 
 /// One checkpoint on a receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,13 +81,5 @@ impl Voucher {
     pub fn names(&self, part: PartId, label: Label) -> bool {
         let digest = label.hash(part);
         self.receipt.entries.iter().any(|entry| entry.digest == digest)
-    }
-
-    /// Whether its signer has checked this very checkpoint against the same base.
-    pub fn shows_check_of(&self, wanted: ReceiptEntry) -> bool {
-        let is_it = |one: &ReceiptEntry| {
-            one.elapsed_s.is_some() && ReceiptEntry { elapsed_s: wanted.elapsed_s, ..*one } == wanted
-        };
-        self.receipt.entries.iter().any(is_it)
     }
 }

@@ -99,5 +99,8 @@ calls! {
     156: AskVoucher [SMALL] => Option<Voucher> [SMALL], Call, Custody;
     216: Complain [SMALL] => bool [SMALL], Call, Custody;
     224: AskGiven [SMALL] => bool [SMALL], Control, Custody;
+    157: AskUnsaved [LIST] => Vec<Unsaved> [LIST], Control, Custody;
+    158: ShowReceipts [LIST] => () [SMALL], Control, Custody;
+    159: AskReceipts [LIST] => Vec<Voucher> [LIST], Control, Custody;
     225: Unseat [SMALL] => bool [SMALL], Control, Custody;
 }

@@ -1,7 +1,7 @@
 //! A holder's side of a save (`owner/save.rs`). It takes a checkpoint only from the part's owner, and only if honest
 //! training could have made it from the last save.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hivemesh_ids::{PartId, PeerId};
@@ -11,8 +11,10 @@ use super::CopyHolder;
 use crate::checkpoint::{Checkpoint, Digest, hashing};
 use crate::checkpoint_store::Bundle;
 use crate::limits::{BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX, CHECKPOINT_SLACK_BYTES};
-use crate::receipt::StorageReceipt;
-use crate::wire::{AskSaveStatus, CopyOffer, PartCopy, SaveStatus, StoreCopies, StoreReply};
+use crate::receipt::{CLOCK_SLACK, FIRST_CREDIT, StorageReceipt};
+use crate::wire::{
+    AskSaveStatus, AskUnsaved, CopyOffer, PartCopy, SaveStatus, StoreCopies, StoreReply, Unsaved,
+};
 use crate::{IMPORTED, PartHost};
 
 /// The nearest replica may be behind, and the next may be dead. Asking all would make each refusal cost a dozen calls.
@@ -53,7 +55,10 @@ impl CopyHolder {
             return keep(copies, request.vouchers).await;
         }
         // The council is asked first, so that nothing large is held while a peer is waited for.
-        if !self.is_well_formed(from, &request) || !self.council_confirms(from, &copies).await {
+        if !self.is_well_formed(from, &request)
+            || !self.council_confirms(from, &copies).await
+            || !self.has_time_passed(from, &request.offers).await
+        {
             return StoreReply::Refused;
         }
         let rebuild_and_keep = async {
@@ -80,14 +85,10 @@ impl CopyHolder {
         let net = &self.context.directory.net;
         // An owner may have heard of a higher rate first, so that is no reason to accuse it.
         let (rate, now) = (self.context.orders.lock().rate_scale, self.world().now());
-        let is_checkable = |offer: &CopyOffer| match offer.training {
-            Some(training) => self.context.past_rates.lock().believes(rate, training, now),
-            None => vouchers
-                .iter()
-                .find(|voucher| {
-                    voucher.receipt.holder != from && voucher.shows_check_of(offer.receipt_entry())
-                })
-                .is_some_and(|voucher| voucher.is_from_a_member(net)),
+        let is_checkable = |offer: &CopyOffer| {
+            offer
+                .training
+                .is_some_and(|training| self.context.past_rates.lock().believes(rate, training, now))
         };
         // A few bytes of deltas must not cause more work than an honest bundle does.
         let is_within_limits = offers.len() == 1
@@ -126,6 +127,36 @@ impl CopyHolder {
             copies.iter().all(|copy| statuses.iter().any(|status| status.confirms(from, copy)))
         };
         directory.ask_any(replicas, 1, &question, |_, statuses| statuses.filter(confirms_all)).await.is_some()
+    }
+
+    /// Whether a replica other than the sender's bears out the times that it claims, since they lift the bound on movement. The
+    /// leader's check is not enough: the sender may lead, or leave the copies for a census to find.
+    async fn has_time_passed(&self, from: PeerId, offers: &[CopyOffer]) -> bool {
+        let is_within = |offer: &CopyOffer, unsaved_s: u32| {
+            let believed_s = FIRST_CREDIT.as_secs() + u64::from(CLOCK_SLACK) * u64::from(unsaved_s);
+            offer.training.is_none_or(|training| u64::from(training.elapsed_s) <= believed_s)
+        };
+        let long = Vec::from_iter(offers.iter().filter(|offer| !is_within(offer, 0)));
+        let parts: BTreeSet<_> = long.iter().map(|offer| offer.copy.checkpoint.part).collect();
+        let Some(council) = parts.first().map(|&part| self.context.layout.council_of(part)) else {
+            return true;
+        };
+        let directory = &self.context.directory;
+        let replicas = if directory.signs_alone(council, from) {
+            vec![from]
+        } else {
+            directory.signers(council, &[from])
+        };
+        let bears_out = |_, times: Vec<Unsaved>| {
+            let is_borne_out = |offer: &&CopyOffer| {
+                let PartCopy { checkpoint, .. } = &offer.copy;
+                let is_its = |one: &&Unsaved| (one.part, one.saved) == (checkpoint.part, offer.copy.base());
+                times.iter().find(is_its).is_some_and(|one| is_within(offer, one.time_s))
+            };
+            long.iter().all(is_borne_out).then_some(())
+        };
+        let question = AskUnsaved { council, generation: directory.generation(council), parts };
+        directory.ask_any(replicas, 1, &question, bears_out).await.is_some()
     }
 
     /// Rebuilds the offers as whole checkpoints, and accuses the sender if one is implausible.

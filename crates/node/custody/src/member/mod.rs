@@ -9,6 +9,7 @@ mod other_copies;
 mod polls;
 mod report;
 mod room;
+mod save_checks;
 mod serve;
 mod starvation;
 
@@ -82,6 +83,7 @@ impl Member {
     /// Starts answering calls, and starts the tasks that last as long as the node.
     pub fn run(self: &Arc<Self>) {
         self.serve();
+        self.serve_save_checks();
         let world = self.world();
         world.spawn(self.context.store.clone().keep_scrubbing());
         world.spawn(self.context.store.clone().keep_compacting());

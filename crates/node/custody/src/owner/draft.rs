@@ -50,8 +50,7 @@ pub struct Draft {
     /// Those who were chosen to hold it, and those of them who have synced it.
     pub asked: Vec<PeerId>,
     pub holders: Vec<PeerId>,
-    /// From the holders other than this node, each in the form in which it is kept beside a copy. Those who have
-    /// checked it come first.
+    /// From the holders other than this node, each in the form in which it is kept beside a copy.
     pub vouchers: Vec<Voucher>,
 }
 
@@ -324,7 +323,7 @@ impl Draft {
     }
 
     pub fn can_be_committed(&self) -> bool {
-        self.holders.len() >= COPIES_MIN && self.checker_receipt().is_some()
+        self.holders.len() >= COPIES_MIN
     }
 
     /// Forgets these holders, and all who were asked in vain, so that others may be asked.
@@ -332,17 +331,7 @@ impl Draft {
         self.heir.take_if(|heir| peers.contains(heir));
         self.holders.retain(|holder| !peers.contains(holder));
         self.vouchers.retain(|voucher| !peers.contains(&voucher.receipt.holder));
-        // The rest relied on the check of a holder that is struck out, so they must be asked to make it themselves.
-        if self.checker_receipt().is_none() {
-            (self.holders, self.vouchers) = Default::default();
-        }
         self.asked.clone_from(&self.holders);
-    }
-
-    /// The receipt of a holder that has checked it against its base. The leader refuses a save without one.
-    pub fn checker_receipt(&self) -> Option<&Voucher> {
-        let entry = self.unchecked_offer().receipt_entry();
-        self.vouchers.first().filter(|voucher| voucher.shows_check_of(entry))
     }
 
     /// An offer for `peer` to check, with the base if it never had that or has lost it.
@@ -359,7 +348,7 @@ impl Draft {
         offer
     }
 
-    /// The whole checkpoint, for a holder that relies on another's check.
+    /// The whole checkpoint, for this node's own disk.
     pub fn unchecked_offer(&self) -> CopyOffer {
         CopyOffer { copy: self.copy.clone(), is_delta: false, base: None, training: None }
     }

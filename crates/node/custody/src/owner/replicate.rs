@@ -1,6 +1,7 @@
 //! Step 4 of a [save](super::save): getting a batch's checkpoints onto other disks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -11,10 +12,10 @@ use hivemesh_ids::stand_in::scaled;
 use super::PartOwner;
 use super::draft::Draft;
 use super::setback::Hindrance;
-use crate::limits::{BUNDLE_BYTES_MAX, COPIES, COPIES_MIN, TRANSFER_BYTES_PER_S_MIN};
+use crate::limits::{BUNDLE_BYTES_MAX, CALL_TIME, COPIES, COPIES_MIN, TRANSFER_BYTES_PER_S_MIN};
 use crate::receipt::{StorageReceipt, Voucher};
 use crate::retrieve::transfer_time;
-use crate::wire::{CopyOffer, StoreCopies, StoreReply};
+use crate::wire::{CopyOffer, ShowReceipts, StoreCopies, StoreReply};
 
 /// A partner is asked last once it has this many marks. It gets one when a save goes ahead without it, and all of them
 /// when a save fails for want of it.
@@ -43,6 +44,18 @@ impl PartOwner {
     /// Sends each holder its share in few bundles, and notes in the drafts who has synced what. If so many fail or fall
     /// silent that a checkpoint would be short of three copies, it asks spares. Returns whether it gave way to a repair.
     pub(super) async fn replicate(
+        &self,
+        council: u16,
+        drafts: &mut [Draft],
+        may_give_way: bool,
+        passed_over: &[PeerId],
+    ) -> bool {
+        let gave_way = self.send_to_holders(council, drafts, may_give_way, passed_over).await;
+        self.show_receipts(council, drafts);
+        gave_way
+    }
+
+    async fn send_to_holders(
         &self,
         council: u16,
         drafts: &mut [Draft],
@@ -82,10 +95,11 @@ impl PartOwner {
         let (began, timeout) = (world.now(), usual_timeout * (1 << misses.min(DOUBLINGS_MAX)));
         let (mut deadline, mut has_enough) = (began + timeout, false);
         let (mut sending, mut refusers) = (FuturesUnordered::new(), BTreeSet::new());
-        let (mut unanswered, mut dropped_out) = (BTreeMap::<PeerId, usize>::new(), Vec::new());
+        let mut unanswered = BTreeMap::<PeerId, usize>::new();
         loop {
             let is_ready = |(peer, places): &mut Transfer| {
-                places.iter().all(|&place| !self.awaits_check(*peer, &drafts[place], &dropped_out))
+                // The owner's own copy waits for a holder's receipt, which is kept with it.
+                *peer != context.id() || places.iter().all(|&place| !drafts[place].vouchers.is_empty())
             };
             for (peer, places) in unsent.extract_if(.., is_ready) {
                 *unanswered.entry(peer).or_default() += 1;
@@ -95,13 +109,11 @@ impl PartOwner {
             match world.before(deadline.min(world.now() + HOLDERS_CHECKED_EVERY), sending.next()).await {
                 // A holder has signed for a bundle.
                 Some(Some((peer, places, Ok(voucher)))) => {
-                    for (place, entry) in places.into_iter().zip(&voucher.receipt.entries) {
+                    for place in places {
                         let Draft { holders, vouchers, .. } = &mut drafts[place];
                         holders.push(peer);
                         if peer != context.id() {
-                            // A holder that has checked the checkpoint signs an `elapsed_s`, and its receipt goes
-                            // first.
-                            vouchers.insert(entry.elapsed_s.map_or(vouchers.len(), |_| 0), voucher.clone());
+                            vouchers.push(voucher.clone());
                         }
                     }
                     unanswered.entry(peer).and_modify(|bundles| *bundles -= 1);
@@ -131,7 +143,7 @@ impl PartOwner {
             }
             let has_dropped_out =
                 |peer: &PeerId| refusers.contains(peer) || context.directory.net.is_silent(*peer);
-            dropped_out = candidates.iter().copied().filter(has_dropped_out).collect();
+            let dropped_out: Vec<PeerId> = candidates.iter().copied().filter(has_dropped_out).collect();
             // The extra time is not for holders that have fallen silent, unless that may be this link's doing.
             let is_overtime = !was_slow && world.since(began) >= usual_timeout;
             if (has_enough || is_overtime)
@@ -204,31 +216,38 @@ impl PartOwner {
         candidates
     }
 
-    /// The owner's own copy waits for a holder's receipt, which is kept with it. So does a spare's, while a holder is
-    /// making the check, since that is quicker than sending it the base as well.
-    fn awaits_check(&self, peer: PeerId, draft: &Draft, dropped_out: &[PeerId]) -> bool {
-        let me = self.context.id();
-        let mut first_asked = draft.asked.iter().take(self.context.layout.copies_wanted(draft.part()));
-        let is_spare = draft.extra_bytes_for(peer) > 0 && first_asked.clone().all(|&other| other != peer);
-        let is_being_checked = first_asked.any(|other| *other != me && !dropped_out.contains(other));
-        draft.checker_receipt().is_none() && (peer == me || (is_spare && is_being_checked))
+    /// A follower appends its leader's own save only once it has seen a receipt (`replica/validation/own_saves.rs`). This node's
+    /// own replica keeps them in any case, since it may come to lead before they are committed.
+    fn show_receipts(&self, council: u16, drafts: &[Draft]) {
+        let (directory, me) = (&self.context.directory, self.context.id());
+        let complete = drafts.iter().filter(|draft| draft.can_be_committed());
+        let mut vouchers = Vec::from_iter(complete.filter_map(|draft| draft.vouchers.first().cloned()));
+        vouchers.sort_by_key(|voucher| voucher.receipt.signature);
+        vouchers.dedup();
+        let Some(replica) = self.membership(council).replica().filter(|_| !vouchers.is_empty()) else {
+            return;
+        };
+        replica.note_receipts(me, vouchers.clone());
+        let signers = directory.with_chain(council, |chain| chain.signers().peers.clone());
+        let shown = Arc::new(ShowReceipts { council, vouchers });
+        for follower in signers.filter(|_| replica.leads()).into_iter().flatten().filter(|&peer| peer != me) {
+            let (directory, shown) = (directory.clone(), shown.clone());
+            self.world()
+                .spawn(async move { directory.call(follower, &*shown, CALL_TIME).await.unwrap_or_default() });
+        }
     }
 
-    /// A bundle for `peer`, and the same with every base, in case it has lost one. Once another holder has checked a
-    /// draft, a peer that lacks the base gets the whole checkpoint and that holder's receipt instead.
+    /// A bundle for `peer`, and the same with every base, in case it has lost one.
     fn requests(&self, peer: PeerId, drafts: Vec<&Draft>) -> [StoreCopies; 2] {
         let is_own = peer == self.context.id();
-        let skips_check =
-            |draft: &Draft| draft.checker_receipt().is_some() && (is_own || draft.extra_bytes_for(peer) > 0);
         let offers = [false, true].map(|has_lost_base| {
-            let offer = |draft: &&Draft| match skips_check(draft) {
+            let offer = |draft: &&Draft| match is_own {
                 true => draft.unchecked_offer(),
                 false => draft.offer(peer, has_lost_base),
             };
             drafts.iter().map(offer).collect::<Vec<CopyOffer>>()
         });
-        let checks =
-            drafts.iter().filter(|draft| skips_check(draft)).filter_map(|draft| draft.checker_receipt());
+        let checks = drafts.iter().filter(|_| is_own).filter_map(|draft| draft.vouchers.first());
         let mut vouchers: Vec<Voucher> = checks.cloned().collect();
         vouchers.dedup();
         if !is_own {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{Fingerprint, PartId};
 
+use super::validation::OwnSaves;
 use crate::checkpoint::{Digest, Label};
 use crate::state_machine::{CouncilState, PartRecord};
 
@@ -18,8 +19,12 @@ const EPOCHS_REMEMBERED: usize = 8;
 pub struct LastSaves {
     /// When this replica first saw each part's saved weights.
     first_seen: BTreeMap<PartId, (Option<Fingerprint>, Instant)>,
+    /// How long before that they may have been taken: the wait for their save, or what other replicas had seen.
+    head_starts: BTreeMap<PartId, Duration>,
     /// The last that it saw of each epoch, the newest first.
     of_epochs: BTreeMap<PartId, VecDeque<Label>>,
+    pub has_begun_to_inherit: bool,
+    pub own: OwnSaves,
 }
 
 fn weights(record: &PartRecord) -> Option<Fingerprint> {
@@ -37,9 +42,26 @@ impl LastSaves {
             }
             let seen = self.first_seen.entry(part).or_insert((weights(record), now));
             if seen.0 != weights(record) {
+                self.head_starts.insert(part, now.saturating_duration_since(seen.1));
                 *seen = (weights(record), now);
             }
         }
+    }
+
+    /// For how long the part may have trained since the last save that this replica has seen was taken.
+    pub fn trained_for(&self, council_state: &CouncilState, part: PartId, now: Instant) -> Duration {
+        self.unsaved_for(council_state, part, now) + self.head_starts.get(&part).copied().unwrap_or_default()
+    }
+
+    pub fn inherit(
+        &mut self,
+        council_state: &CouncilState,
+        part: PartId,
+        trained_for: Duration,
+        now: Instant,
+    ) {
+        let more = trained_for.saturating_sub(self.trained_for(council_state, part, now));
+        *self.head_starts.entry(part).or_default() += more;
     }
 
     pub fn has_seen(&self, part: PartId, digest: Option<Digest>) -> bool {

@@ -1,16 +1,13 @@
-//! A leader accepts no save without two receipts, one of them from a holder that has checked it against the last.
+//! A leader accepts no save without the receipts of two holders that have each checked it against the last.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId};
 
-use crate::receipt::{CLOCK_SLACK, CREDIT_MAX, RECEIPTS_MIN, ReceiptEntry, StorageReceipt};
+use crate::receipt::{CLOCK_SLACK, CREDIT_MAX, FIRST_CREDIT, RECEIPTS_MIN, ReceiptEntry, StorageReceipt};
 use crate::state_machine::{CouncilState, Owner};
 use crate::wire::SaveBatch;
-
-/// What each part has when a leader takes office: for the save that was under way, and for the next.
-const FIRST_CREDIT: Duration = CREDIT_MAX.saturating_mul(2);
 
 /// A leader's check of receipts. It keeps time for each part, so that an owner can't claim more than has passed.
 pub struct ReceiptCheck {
@@ -46,10 +43,10 @@ impl ReceiptCheck {
                 let is_it =
                     |one: &&ReceiptEntry| (one.digest, one.serial, one.base) == (digest, save.serial, base);
                 let entries = receipt.entries.iter().find(is_it);
-                Some((receipt.holder, entries.filter(|_| is_holder)?.elapsed_s))
+                Some((receipt.holder, entries.filter(|_| is_holder)?.elapsed_s?))
             };
-            let claims: BTreeMap<PeerId, Option<u32>> = receipts.iter().filter_map(claim).collect();
-            let claimed = claims.values().flatten().max().filter(|_| claims.len() >= RECEIPTS_MIN);
+            let claims: BTreeMap<PeerId, u32> = receipts.iter().filter_map(claim).collect();
+            let claimed = claims.values().max().filter(|_| claims.len() >= RECEIPTS_MIN);
             let Some(credit) = claimed.and_then(|&elapsed_s| self.credit_after(save.part, elapsed_s, now))
             else {
                 return false;

@@ -1,6 +1,9 @@
 //! Checks each message from another replica. Raft believes whatever it is told, so nothing reaches it before its
 //! sender, its credential and the signatures in its entries have been verified.
 
+mod own_saves;
+mod unsaved;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -15,6 +18,7 @@ use crate::limits::REPLICAS_MAX;
 use crate::state_machine::SignedCommand;
 use crate::wire::{Credential, RaftCall, RaftCallReply};
 use crate::{Retention, SnapshotOrders};
+pub use own_saves::OwnSaves;
 
 /// The signed votes that a replica has collected as the candidate or the leader of one term.
 #[derive(Default)]
@@ -49,6 +53,9 @@ impl Replica {
                 is_authorized && state.leader == Some((message.term(), from)),
             )
         };
+        if follows && !std::mem::replace(&mut self.state.lock().last_saves.has_begun_to_inherit, true) {
+            self.world().spawn(self.clone().inherit_unsaved());
+        }
         let leads = Statement::Leads { term: message.term(), leader: from };
         let vote = (follows && has_certificate).then(|| self.endorse(leads));
         if is_authorized
@@ -123,7 +130,7 @@ impl Replica {
     }
 
     /// Whether every command in `message` is genuine. A forged one marks the leader as a liar. One that needs an
-    /// order which this node lacks, or whose date has not come, is only dropped, and Raft sends it again.
+    /// order which this node lacks, whose date has not come or that nobody vouches for, is only dropped, and Raft sends it again.
     async fn verify_entries(
         &self,
         leader: PeerId,
@@ -147,7 +154,10 @@ impl Replica {
         let due_s =
             commands.iter().try_fold(0, |latest, signed| Some(signed.command.due_s(retention)?.max(latest)));
         match due_s.filter(|_| commands.iter().all(is_ordered)) {
-            Some(due_s) => has_come(&self.directory, due_s).await,
+            Some(due_s) => {
+                has_come(&self.directory, due_s).await
+                    && self.are_own_saves_vouched_for(leader, &commands).await
+            }
             None => false,
         }
     }

@@ -1,5 +1,7 @@
 //! The calls of a save: from its owner to the holders, and then to the council.
 
+use std::collections::BTreeSet;
+
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{Certificate, Signature, at_most};
 use hivemesh_trust::Endorsement;
@@ -7,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Training;
 use crate::checkpoint::{Checkpoint, Digest, Label};
-use crate::limits::BUNDLE_PARTS_MAX;
+use crate::limits::{BUNDLE_PARTS_MAX, SAVE_BATCH_PARTS_MAX};
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
 
 /// Owner to holder: check these, sync them and sign for them.
@@ -15,7 +17,7 @@ use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
 pub struct StoreCopies {
     #[serde(deserialize_with = "at_most::<BUNDLE_PARTS_MAX, _, _>")]
     pub offers: Vec<CopyOffer>,
-    /// The owner's own for the whole bundle, and another holder's for each offer that is spared the check.
+    /// They are kept with the copies: the owner's for the whole bundle, or on its own disk another holder's for each.
     #[serde(deserialize_with = "at_most::<{ BUNDLE_PARTS_MAX + 1 }, _, _>")]
     pub vouchers: Vec<Voucher>,
 }
@@ -44,7 +46,7 @@ pub struct CopyOffer {
     pub is_delta: bool,
     /// For a holder that lacks it.
     pub base: Option<Checkpoint>,
-    /// `None` spares a whole checkpoint the check, which a voucher must show that another holder has made.
+    /// `None` only for the owner's own copy, which is whole and is not checked.
     pub training: Option<Training>,
 }
 
@@ -157,4 +159,36 @@ pub struct SaveToCheck {
     pub reached: (u32, u32),
     /// What a reader was told that the save's version is. It will refuse all below that, so it must not be too high.
     pub version: Option<Version>,
+}
+
+/// To a replica, from a holder that is told of a long time of training, or from a replica that has just started.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskUnsaved {
+    pub council: u16,
+    pub generation: u32,
+    pub parts: BTreeSet<PartId>,
+}
+
+/// For how long a part may have trained since its last save was taken, by one replica's reckoning.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unsaved {
+    pub part: PartId,
+    pub saved: Option<Digest>,
+    pub time_s: u32,
+}
+
+/// From an owner that has a replica to that, and to all the others if it leads: a holder's receipt for each save of a batch.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ShowReceipts {
+    pub council: u16,
+    #[serde(deserialize_with = "at_most::<SAVE_BATCH_PARTS_MAX, _, _>")]
+    pub vouchers: Vec<Voucher>,
+}
+
+/// Follower to leader, for those that it has not been shown.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskReceipts {
+    pub council: u16,
+    #[serde(deserialize_with = "at_most::<SAVE_BATCH_PARTS_MAX, _, _>")]
+    pub saves: Vec<(PartId, Label)>,
 }

@@ -131,10 +131,8 @@ fn a_recovery_takes_no_copy_for_which_its_owner_claimed_years_of_training() {
     run(78, async |bed| assert_no_copy_is_taken_for_claimed_years(bed, false).await);
 }
 
-/// The claim lifts the holders' bound, and only a leader checks it.
 #[test]
-#[should_panic(expected = "the part goes on from the liar's copy")]
-fn known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training() {
+fn a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training() {
     run(78, async |bed| assert_no_copy_is_taken_for_claimed_years(bed, true).await);
 }
 

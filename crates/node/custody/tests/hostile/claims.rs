@@ -162,10 +162,8 @@ fn an_owner_saves_only_what_two_others_have_signed_for_and_one_has_checked_again
     });
 }
 
-/// Receipts are not in the log, so no follower can miss them.
 #[test]
-#[should_panic(expected = "a save that no holder has checked is on record")]
-fn known_bug_a_leader_cannot_save_its_own_part_without_receipts() {
+fn a_leader_cannot_save_its_own_part_without_receipts() {
     run(64, async |bed| {
         let swarm = Swarm::training(bed, 8, 32).await;
         swarm.save_all(30).await;
@@ -174,12 +172,13 @@ fn known_bug_a_leader_cannot_save_its_own_part_without_receipts() {
         let (life, part) =
             (swarm.life(voters[0]), swarm.parts().find(|&part| swarm.owner(part) == voters[0]).unwrap());
         let mut offer = offer(&swarm, forgery(part, swarm.served()[&part].0.next())).await;
-        // This lifts the holders' bound. Only a leader would refuse it, on reading their receipts.
+        // This would lift the holders' bound.
         offer.training = Some(Training { elapsed_s: u32::MAX, rate_scale: 1.0 });
         let label = offer.copy.checkpoint.label;
         let holders = &swarm.holders(part)[..3];
         for &holder in holders {
-            store_copy(&swarm, voters[0], holder, &offer, &[]).await.unwrap();
+            let receipt = store_copy(&swarm, voters[0], holder, &offer, &[]).await;
+            assert_eq!(receipt.is_some(), holder == voters[0]);
         }
         let saves = vec![Save { part, serial: u32::MAX, label, held_by: vec![0, 1, 2], origin: None }];
         let holders = holders.iter().map(|&node| swarm.life(node).net.id()).collect();
@@ -250,5 +249,60 @@ fn a_member_cannot_pose_as_a_leader_or_a_voter() {
         }
         swarm.save_all(20).await;
         assert_eq!(swarm.epochs(), epochs);
+    });
+}
+
+/// Holders don't take a leader's word for the time, and no follower runs for as long as the work must wait.
+#[test]
+fn a_leaders_work_that_is_held_back_is_saved_though_all_others_restart_in_turn() {
+    run(65, async |bed| {
+        let mut swarm = Swarm::training(bed, 4, 8).await;
+        swarm.wait(60).await;
+        let leader = swarm.voters()[0];
+        let part = swarm.parts().find(|&part| swarm.owner(part) == leader).unwrap();
+        // Holders believe that rate after 24 minutes.
+        *swarm.life(leader).host.hurried.lock() = Some((part, 100.0));
+        swarm.wait(5).await;
+        swarm.train(false);
+        swarm.wait(2).await;
+        let step = swarm.served()[&part].0.step;
+        for node in (0..4).filter(|&node| node != leader).cycle().take(26) {
+            swarm.kill(&[node]);
+            swarm.restart(node).await;
+            swarm.wait(60).await;
+        }
+        assert_eq!((swarm.voters()[0], swarm.owner(part)), (leader, leader));
+        assert!(swarm.saved(part).unwrap().step >= step);
+    });
+}
+
+/// The holders have dropped most of the saves in the entries that it has missed, and only the leader has those entries.
+#[test]
+fn a_follower_catches_up_on_its_leaders_own_saves_with_no_other_replica_to_ask() {
+    run(66, async |bed| {
+        let swarm = Swarm::training(bed, 4, 8).await;
+        swarm.wait(60).await;
+        let voters = swarm.voters();
+        assert!(swarm.parts().any(|part| swarm.owner(part) == voters[0]));
+        swarm.machine(voters[1]).pause(true);
+        swarm.wait(25).await;
+        let asker = swarm.life(voters[1]).net.id();
+        for node in (0..4).filter(|node| !voters[..2].contains(node)) {
+            let replica = swarm.life(node).custody.member().memberships[0].replica();
+            swarm.life(node).net.serve(|_, _: AskVoucher| async { None });
+            swarm.life(node).net.serve(move |from, asked: AskSaveStatus| {
+                let replica = replica.as_ref().filter(|_| from != asker);
+                std::future::ready(replica.and_then(|replica| replica.save_statuses(from, asked)))
+            });
+        }
+        swarm.life(voters[1]).net.serve(|_, _: ShowReceipts| async {});
+        swarm.machine(voters[1]).resume();
+        swarm.save_all(60).await;
+        swarm.rest().await;
+        let [led, followed] = [0, 1].map(|at| {
+            let replica = swarm.life(voters[at]).custody.member().memberships[0].replica().unwrap();
+            Vec::from_iter(replica.council_state().unwrap().records.values().map(|one| one.saved_digest()))
+        });
+        assert_eq!(led, followed);
     });
 }

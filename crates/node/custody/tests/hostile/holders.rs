@@ -41,7 +41,7 @@ pub fn made_up_voucher(swarm: &Swarm, node: usize, entries: Vec<ReceiptEntry>) -
 }
 
 #[test]
-fn a_spare_takes_an_unchecked_copy_only_with_the_receipt_of_a_member_that_checked_it() {
+fn a_spare_takes_no_copy_unchecked_whoever_says_that_it_has_checked() {
     run(72, async |bed| {
         let (swarm, part, owner, holders) = resting(bed).await;
         let spare = swarm.up().into_iter().find(|node| !swarm.holders(part).contains(node)).unwrap();
@@ -58,7 +58,10 @@ fn a_spare_takes_an_unchecked_copy_only_with_the_receipt_of_a_member_that_checke
         for vouchers in [vec![], vec![own], vec![made_up], vec![true_check.clone()]] {
             assert_eq!(store_copy(&swarm, owner, spare, &unchecked(&noise), &vouchers).await, None);
         }
-        assert!(store_copy(&swarm, owner, spare, &unchecked(&sound), &[true_check]).await.is_some());
+        assert_eq!(store_copy(&swarm, owner, spare, &unchecked(&sound), &[true_check]).await, None);
+        let saved = read_checkpoint(swarm.life(owner).net.world().disk(), part, swarm.saved(part).unwrap());
+        let with_base = CopyOffer { base: Some(Checkpoint::new(part, saved.await.unwrap(), 0)), ..sound };
+        assert!(store_copy(&swarm, owner, spare, &with_base, &[]).await.is_some());
     });
 }
 
@@ -274,10 +277,8 @@ fn known_bug_a_holder_that_fetches_a_copy_only_when_it_is_challenged_is_replaced
     assert!(!still_counts(true), "a copy that it lacks still counts");
 }
 
-/// One check is enough for a save, and only its signer knows whether it was made.
 #[test]
-#[should_panic(expected = "the noise is saved")]
-fn known_bug_an_owner_and_one_holder_together_cannot_save_noise() {
+fn an_owner_and_one_holder_together_cannot_save_noise() {
     run(72, async |bed| {
         let (swarm, part, owner, holders) = resting(bed).await;
         let (accomplice, honest, version) = (holders[0], holders[1], swarm.saved(part).unwrap().next());
