@@ -9,6 +9,7 @@ use hivemesh_net::{Class, Purpose, Rpc};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::MESSAGE_BYTES_MAX;
+use crate::provenance::ShardProof;
 
 /// The deltas of all shards together. Every trainer takes in all of them and the average owner sends as
 /// much, so this must suit the slowest link: it is a quarter of 10 Mbps.
@@ -25,7 +26,7 @@ pub fn is_sent_whole(len: usize) -> bool {
 }
 
 /// Asks another trainer for its copy of a shard, when the owner is away or has too many to serve.
-/// Nothing vouches for the answer until the owner has confirmed its hash.
+/// Nothing vouches for the answer until the owner has confirmed its hash, or an [`AskProof`] has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Borrow {
     pub part: PartId,
@@ -41,7 +42,21 @@ impl Rpc for Borrow {
     const REPLY_BYTES_MAX: usize = MESSAGE_BYTES_MAX;
 }
 
+/// Asks a peer what the owner has signed of the copy that it would lend.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskProof(pub PartId);
+
+impl Rpc for AskProof {
+    type Reply = Option<ShardProof>;
+    const METHOD: u8 = 78;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Trunk;
+    const BYTES_MAX: usize = 64;
+    const REPLY_BYTES_MAX: usize = MESSAGE_BYTES_MAX;
+}
+
 #[test]
 fn golden() {
+    hivemesh_testbed::golden::call::<AskProof>();
     hivemesh_testbed::golden::call::<Borrow>();
 }

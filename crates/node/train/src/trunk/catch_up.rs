@@ -3,29 +3,31 @@
 //! After a failover every trainer needs the heir's weights at once, which no home uplink could send. So
 //! the heir sends a few, and the others borrow from any trainer that has them, as in gossip. A borrowed copy
 //! is trusted once the owner has answered a pull from it. While an owner is away or too slow, newcomers train on the
-//! shard's last save, or, if that can't be had, on a copy on which two members agree. An owner's first answer is
+//! shard's last save, or, if that can't be had, on a copy whose hash its last owner has signed. An owner's first answer is
 //! trusted once it is like a borrowed copy or the save.
 //!
 //! A shard may be too large for a call, or for what a link carries by the deadline. Its save has no such bounds, so a
 //! trainer then fetches that, and pulls the deltas since.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use hivemesh_client::{Answer, Backpressure, CachedShard, CallError, ShardPull};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Quantized;
 use hivemesh_net::Class;
-use hivemesh_protocol::trunk::{Borrow, delta_bytes_per_s};
+use hivemesh_protocol::trunk::{AskProof, Borrow, delta_bytes_per_s};
 use hivemesh_world::Task;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::reference::{DISTANCE_MOVED, Reference, are_alike_throughout};
+use super::reference::{DISTANCE_MOVED, Reference};
 use super::{ShardState, TrunkExchange};
 use crate::SavedParts;
 
@@ -43,6 +45,8 @@ const TRANSFERS_MAX: usize = 48;
 /// Before training has begun an owner only confirms the initial weights, so this many pulls count as one transfer.
 const CONFIRMATIONS_PER_TRANSFER: usize = 8;
 const BORROW_TIMEOUT: Duration = Duration::from_secs(4);
+/// So many peers are asked at once who has an absent shard. A proof takes a few kilobytes.
+const PROOFS_ASKED: usize = 32;
 /// Each attempt to fetch a save costs its council a question.
 const SAVE_ASKED_EVERY: Duration = Duration::from_secs(10);
 /// Saves that only renew a reference take this much of the link, and a question to a council at most so often.
@@ -82,7 +86,6 @@ enum Source {
 /// Another trainer's copy of a shard.
 struct Loan {
     lender: PeerId,
-    version: Version,
     copy: CachedShard,
 }
 
@@ -122,6 +125,14 @@ pub async fn run(exchange: Arc<TrunkExchange>) {
 
 fn lend(exchange: &Arc<TrunkExchange>) {
     let weak = Arc::downgrade(exchange);
+    let prove = move |part| {
+        let exchange = weak.upgrade()?;
+        let copy = exchange.shards.get(&part)?.copy.lock();
+        let held = Some((copy.confirmed()?, copy.held.fingerprint));
+        exchange.client.prove_shard(part, copy.served.as_ref().filter(|served| served.of(part) == held)?)
+    };
+    exchange.client.net().serve(move |_, AskProof(part)| std::future::ready(prove(part)));
+    let weak = Arc::downgrade(exchange);
     exchange.client.net().serve(move |_, Borrow { part, at_least }| {
         let weak = weak.clone();
         async move {
@@ -141,7 +152,7 @@ impl CatchUp {
         let (client, shard) = (&self.exchange.client, &self.exchange.shards[&part]);
         let (mut lenders_left, mut borrowed_at) = (0, client.world().now());
         let (mut was_lent, mut save_due) = (false, client.world().now());
-        let (mut last_loan, mut is_save_away) = (None, false);
+        let began = client.world().now();
         let mut unserved_pulls = 0;
         loop {
             let (is_behind, held) = {
@@ -169,20 +180,22 @@ impl CatchUp {
             } else if is_behind && (has_owner || may_be_lent) {
                 (lenders_left, borrowed_at) = (lenders_left.saturating_sub(1), client.world().now());
                 if let Some(loan) = self.borrow(part, shard, has_owner).await {
-                    if let Some(earlier) = &last_loan {
-                        self.take_if_agreed(shard, earlier, &loan);
-                    }
                     if has_owner {
                         let _tried_again_if_need_be =
-                            self.pull(part, shard, loan.copy.clone(), Source::Lender(loan.lender)).await;
+                            self.pull(part, shard, loan.copy, Source::Lender(loan.lender)).await;
                     }
-                    (was_lent, last_loan) = (true, is_save_away.then_some(loan));
+                    was_lent = true;
                 }
             }
-            // That somebody has the shard shows that the run has begun.
-            let is_lacking = was_lent && shard.copy.lock().version().is_none();
+            // That somebody has the shard shows that the run has begun. So does another that has been trained.
+            let is_absent = !has_owner
+                && self.is_trained.load(Ordering::Relaxed)
+                && client.world().since(began) >= SAVE_ASKED_EVERY;
+            let is_lacking = (was_lent || is_absent) && shard.copy.lock().version().is_none();
             if (is_lacking || shard.copy.lock().is_in_doubt) && client.world().now() >= save_due {
-                is_save_away = self.take_saved(part, shard).await.is_none();
+                if self.take_saved(part, shard).await.is_none() && is_lacking {
+                    self.take_proven(part, shard).await;
+                }
                 save_due = client.world().now() + SAVE_ASKED_EVERY;
             }
             client.world().sleep(RETRY_PAUSE).await;
@@ -313,20 +326,39 @@ impl CatchUp {
         if self.exchange.saves.is_none() {
             shard.copy.lock().take_lent(version, &held, client.world().now());
         }
-        Some(Loan { lender, version, copy: held })
+        Some(Loan { lender, copy: held })
     }
 
-    /// Trains on the `later` loan's copy, if we have none and another member has lent one like it.
-    fn take_if_agreed(&self, shard: &ShardState, earlier: &Loan, later: &Loan) {
-        let (net, mut copy) = (self.exchange.client.net(), shard.copy.lock());
-        if copy.version().is_none()
-            && net.member_behind(earlier.lender) != net.member_behind(later.lender)
-            && are_alike_throughout(&earlier.copy.weights, &later.copy.weights)
-        {
-            let version = earlier.version.min(later.version);
-            copy.set_reference(&later.copy.weights, version, self.exchange.draw());
-            copy.take_lent(version, &later.copy, net.world().now());
+    /// Trains on a copy whose hash the shard's owner has signed, in the latest epoch that any peer can prove.
+    async fn take_proven(&self, part: PartId, shard: &ShardState) -> Option<()> {
+        let (client, _turn) = (&self.exchange.client, self.take_turn().await);
+        let (net, world) = (client.net(), client.world());
+        let peers = Vec::from_iter(net.peers().choose_multiple(&mut world.rng(), PROOFS_ASKED).copied());
+        let ask = |peer| async move {
+            let proof =
+                net.call_expecting(peer, &AskProof(part), 0, world.now() + BORROW_TIMEOUT).await.ok()??;
+            Some((client.check_shard(part, &proof)?, peer))
+        };
+        let mut offers = Vec::from_iter(join_all(peers.into_iter().map(ask)).await.into_iter().flatten());
+        offers.sort_by_key(|&((version, _), _)| Reverse(version));
+        let ((newest, _), _) = *offers.first()?;
+        offers.retain(|&((version, _), _)| version.same_epoch(newest));
+        for ((version, hash), lender) in offers {
+            let (borrow, deadline) = (Borrow { part, at_least: version }, world.now() + BORROW_TIMEOUT);
+            if let Ok(Some((_, weights))) =
+                net.call_expecting(lender, &borrow, shard.whole_bytes(), deadline).await
+                && weights.check_weights(shard.len).is_ok()
+                && weights.fingerprint() == hash
+            {
+                let mut copy = shard.copy.lock();
+                if copy.version().is_none() {
+                    copy.set_reference(&weights, version, self.exchange.draw());
+                    copy.take_lent(version, &CachedShard { weights, fingerprint: hash }, world.now());
+                }
+                return Some(());
+            }
         }
+        None
     }
 
     async fn pull_since_save(&self, part: PartId, shard: &ShardState) -> Option<()> {

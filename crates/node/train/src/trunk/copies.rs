@@ -6,12 +6,15 @@ use std::time::{Duration, Instant};
 use hivemesh_client::{Answer, CachedShard, Ticket};
 use hivemesh_ids::Version;
 use hivemesh_model::Quantized;
+use hivemesh_protocol::provenance::Served;
 
 use super::reference::{DISTANCE_MOVED, Reference, YOUNG_STEPS};
 
 pub struct ShardCopy {
     pub held: CachedShard,
     provenance: Provenance,
+    /// The owner's word for the last answer that was kept.
+    pub served: Option<Arc<Served>>,
     /// From a pull that no step was waiting for. It is for exactly these weights.
     spare_ticket: Option<Ticket>,
     /// The owner knows no delta from these weights, and would not send the whole.
@@ -75,6 +78,7 @@ impl ShardCopy {
             followed_at: None,
             held: CachedShard::new(weights),
             provenance: Provenance::Seed,
+            served: None,
             spare_ticket: None,
             needs_whole: false,
             updated: now,

@@ -285,8 +285,16 @@ impl TrunkExchange {
     }
 
     /// Whether the answer is too unlike our copy, or what others have, to be trained on. An owner that sends some trainers false weights makes
-    /// their gradients false, and has them accused.
+    /// their gradients false, and has them accused. If it is not, the owner's signature is kept for the copy.
     fn doubts(&self, part: PartId, copy: &mut ShardCopy, answer: &Answer<Quantized>) -> bool {
+        let is_doubted = self.is_unlike_the_rest(part, copy, answer);
+        if !is_doubted && copy.confirmed() <= Some(answer.version) {
+            copy.served = self.client.served(part, answer.version, answer.weights);
+        }
+        is_doubted
+    }
+
+    fn is_unlike_the_rest(&self, part: PartId, copy: &mut ShardCopy, answer: &Answer<Quantized>) -> bool {
         if self.saves.is_none() {
             return false;
         }

@@ -33,16 +33,3 @@ impl Reference {
         difference / size.max(self.size).max(least_size).max(f32::MIN_POSITIVE)
     }
 }
-
-/// Whether two copies of a shard are near each other in every stretch. A sample would miss a few enormous weights.
-pub fn are_alike_throughout(one: &Quantized, other: &Quantized) -> bool {
-    const STRETCH: usize = 1024;
-    let [Ok(one), Ok(other)] = [one, other].map(|copy| copy.dequantize(one.width())) else { return false };
-    let squares = |values: &[f32]| values.iter().map(|value| value * value).sum::<f32>();
-    // Weights near zero change at any step, so no stretch counts as smaller than the usual one.
-    let usual = squares(&one).min(squares(&other)) / one.len().div_ceil(STRETCH) as f32;
-    one.chunks(STRETCH).zip(other.chunks(STRETCH)).all(|(one, other)| {
-        let difference: f32 = one.iter().zip(other).map(|(a, b)| (a - b).powi(2)).sum();
-        difference <= DISTANCE_MOVED.powi(2) * squares(one).max(squares(other)).max(usual)
-    })
-}

@@ -265,8 +265,8 @@ fn trains_on_loans_of(spec: ModelSpec, lenders: &'static [f32], count: usize) ->
         let swarm = Swarm::start(&bed, spec.clone(), HOSTS, lenders.len() + 1).await;
         let (owner, mut trainers) = (&swarm.members[part.0 as usize % HOSTS], Vec::new());
         let lenders = swarm.members[HOSTS + 1..].iter().zip(lenders);
-        trainers
-            .extend(lenders.clone().filter(|&(_, &factor)| factor == 1.0).map(|(one, _)| start_trainer(one)));
+        // The liars train too, and so have the owner's signature to show.
+        trainers.extend(lenders.clone().map(|(one, _)| start_trainer(one)));
         bed.sleep(seconds(15)).await;
         let mut states = Vec::new();
         for part in spec.shard_parts().filter(|other| other.0 as usize % HOSTS == part.0 as usize % HOSTS) {
@@ -298,30 +298,27 @@ fn trains_on_loans_of(spec: ModelSpec, lenders: &'static [f32], count: usize) ->
 }
 
 #[test]
-fn while_a_shards_holders_are_away_a_newcomer_trains_on_a_copy_on_which_two_members_agree() {
+fn while_a_shards_holders_are_away_a_newcomer_trains_on_a_copy_that_its_owner_has_signed() {
     assert!(trains_on_loans(&[1.0, 1.0]));
     assert!(trains_on_loans(&[1.0, -1.0, 1.0]), "one liar keeps it from training");
-    assert!(!trains_on_loans(&[1.0, -1.0]), "it has chosen between two that disagree");
+    assert!(trains_on_loans(&[1.0, -1.0]), "one liar keeps it from training");
+    assert!(!trains_on_loans(&[-1.0]), "it trains on false weights");
 }
 
 #[test]
 fn a_lender_cannot_hide_a_few_enormous_weights_in_a_true_copy() {
     let spec = || ModelSpec { width: 128, ..small_spec() };
     assert!(trains_on_loans_of(spec(), &[1.0, 1.1], 8));
-    assert!(!trains_on_loans_of(spec(), &[1.0, 1000.0], 8), "it trains, though the copies differ");
+    assert!(!trains_on_loans_of(spec(), &[1.1, 1000.0], 8), "it trains on false weights");
 }
 
-/// They look like two honest trainers. See `journal/bug-shard-owners.md`.
 #[test]
-#[should_panic(expected = "it trains on false weights")]
-fn known_bug_two_lenders_together_cannot_give_a_newcomer_a_false_shard() {
+fn two_lenders_together_cannot_give_a_newcomer_a_false_shard() {
     assert!(!trains_on_loans(&[-1.0, -1.0]), "it trains on false weights");
 }
 
-/// Nothing tells that copy from a lie. See `journal/bug-shard-owners.md`.
 #[test]
-#[should_panic(expected = "it waits for the holders")]
-fn known_bug_a_newcomer_trains_though_only_one_trainer_has_an_absent_shard() {
+fn a_newcomer_trains_though_only_one_trainer_has_an_absent_shard() {
     assert!(trains_on_loans(&[1.0]), "it waits for the holders");
 }
 
@@ -389,9 +386,7 @@ fn a_newcomer_doubts_a_shard_whose_save_has_negated(is_negated: fn(PartId, usize
     });
 }
 
-/// Two loans need only be alike, and the later is used. See `journal/bug-shard-owners.md`.
 #[test]
-#[should_panic(expected = "it has chosen between two that disagree")]
-fn known_bug_a_loan_whose_weights_are_all_a_third_too_large_does_not_pass_for_the_true_one() {
-    assert!(!trains_on_loans(&[1.0, 1.33]), "it has chosen between two that disagree");
+fn a_loan_whose_weights_are_all_a_third_too_large_does_not_pass_for_the_true_one() {
+    assert!(trains_on_loans(&[1.0, 1.33]) && !trains_on_loans(&[1.33, 1.33]), "it trains on false weights");
 }
