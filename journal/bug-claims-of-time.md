@@ -13,8 +13,8 @@ We considered a bound on how much a save may grow the weights. But honest steps 
 further than the old bound allowed, so it would hold back the very saves that [must go through](bug-held-back-saves.md).
 We [added it later](bug-crude-noise.md), in a form that grows with the wait.
 
-**Also open.** A leader checks nobody's receipts for its own parts, and an owner that also lies about its age gains as
-much by waiting a minute or two. Both are the patient owner, whose harm only a rollback undoes.
+**Also open.** An owner that also lies about its age gains as
+much by waiting a minute or two. That is the patient owner, whose harm only a rollback undoes.
 
 **Tests.** `a_new_leader_believes_no_more_training_time_than_has_passed` and
 `noise_is_refused_in_a_parts_first_seconds_whatever_age_it_claims`.
@@ -24,10 +24,10 @@ That was [mended later](bug-held-back-waits.md).
 
 ## Where no leader checks the claim
 
-Holders believe any claim of time, and it lifts their bound. Only a leader checks it, on the receipts. So two liars can have crude noise saved at once, where a patient owner needs minutes. A ban and a rollback undo both.
+A reading of the project's records found this. Holders believed any claim of time, and it lifts their bound. Only a leader checked it, on the receipts. So two liars could have crude noise saved at once, where a patient owner needs minutes. A ban and a rollback undo both.
 
-- A leader needn't read its own receipts, which are not in the log: `known_bug_a_leader_cannot_save_its_own_part_without_receipts`.
-- An owner needn't ask for the commit, and a census then goes on from the copy: `known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training`. A holder that has just
+- A leader needn't read its own receipts, which are not in the log: `a_leader_cannot_save_its_own_part_without_receipts`.
+- An owner needn't ask for the commit, and a census then goes on from the copy: `a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training`. A holder that has just
   joined can't tell for how long a part has gone unsaved, and must take honest work that [was held back for hours](bug-held-back-saves.md).
 
 **An attempt that failed.** A follower appended a leader's own save only once one of its other holders had shown the copy. That stopped a leader that had sent its holders nothing, but not one that had sent them the noise
@@ -37,3 +37,18 @@ an older release, and that stops a council. The liar would only have to wait som
 **Another, for the census.** A holder refused a claim of over four minutes plus twice its own time since it started. The claim of years then got no signature, and the census went on from the true save. But honest work was held
 back for good. In a swarm of four whose other members restarted in turn, one a minute, work at 100 times the rate was still unsaved after an hour, where it is otherwise saved in 24 minutes. And an owner that claimed four
 minutes still had its copy taken, though that test's host has no bound that depends on the time. We undid it.
+
+**The fix.** No claim and no receipt is now checked only by the member whom it profits.
+
+- A holder that is told of over four minutes asks the replicas other than the owner's. A replica that starts takes the second longest of the others' times, so restarts in turn lose
+  no time (`a_leaders_work_that_is_held_back_is_saved_though_all_others_restart_in_turn`).
+- So a receipt now shows that the time was checked, and followers needn't judge it. They append a leader's own save once they have seen one. The leader sends them just before the entry. A follower
+  that missed that asks the leader, and then the holders and the other replicas. The log's format is as it was.
+- A spare holder skipped the check on another's receipt, so an owner and one holder could save noise (`an_owner_and_one_holder_together_cannot_save_noise`). We deleted that short cut.
+
+The three tests were expected failures.
+
+**Cost.** A spare is sent the base and the delta, and not only the checkpoint. A leader makes a small call to each follower for each of its own batches. A leader with no copy of its own, which restarts with
+an uncommitted save whose other holders are all away, can't pass that entry on, so another voter must lead or a holder return. Work that is held back begins its wait again if all other replicas restart at once.
+
+**Still open.** Two liars do as before if one is a replica, which can confirm a false time, or if one leads and the other signs its receipt.

@@ -37,16 +37,22 @@ another `replace-key --keep-issuer ID` makes them good again.
 
 ## A newcomer that joins through the thief
 
-The replaced key can still sign a run file, and a newcomer that asks the thief takes it: `known_bug_a_replaced_key_gives_no_newcomer_a_false_run_file`. Its invite names only the run's first key.
+The replaced key could still sign a run file, and a newcomer that asked the thief took it: `a_replaced_key_gives_no_newcomer_a_false_run_file`. Its invite names only the run's first key.
 If it hears only the thief, it gets the very packets that it would if that key had never been replaced, so no rule can mend this for such an invite. Later invites could name the new key too. That changes their format, and was not built.
 
 We tried what needs no new format: a new run's founding id, which invites already carry, became a hash of its run file. With all 64 bits the test's newcomer refused the thief, but a run file with a random id, as every existing run has, no longer opened.
 With 16 bits to mark the new kind, both held, and the tests of foundings passed. But that leaves 48 bits, which by our estimate one graphics card matches within a day. It helps no existing run, and one of those in 65,536 would bear the mark by chance and be shut out. We kept neither.
 
+**The fix.** An invite now ends with 128 bits of the run file's hash, 34 characters in all, and a newcomer opens no other file. Every node adds that to the invites that it gives out, and `join --key` to the organiser's, so existing runs gain it too.
+Invites without it still open, and stay as weak as they were. The test was an expected failure, from a reading of the project's records.
+
 ## A rival first council
 
-The replaced key stays good for the generations that it had founded, so its thief can found one of them again. A node that has yet to meet the true council believes that one: `known_bug_a_replaced_key_founds_no_rival_first_council`.
+The replaced key stays good for the generations that it had founded, so its thief could found one of them again. A node that had yet to meet the true council believed that one: `a_replaced_key_founds_no_rival_first_council`.
 The test asks a new store of chains, with a member's keys. It doesn't play the thief's council.
 
 We tried believing only the present key, unless the chain's root is known already. The same store then refused the true council, so no newcomer could have used the run. Both roots are the very same certificate, so only the new key could tell the chains apart.
 It would have to name each council's founder in the replacement, which changes an order's format, and was not built. The test's chains are of the first generation. `order recover` with the new key begins a later one, which a node prefers once it has seen it.
+
+**The fix.** The founder writes its own id into the run file, which invites pin. A first council's chain must begin with that node alone. The test was an expected failure.
+That helps neither a run that an earlier release founded, nor a generation that the stolen key had recovered.

@@ -14,7 +14,7 @@ member's word, so there the test asks for that victim's accusation.
 
 We accuse nobody of answering no pulls, since an overloaded link looks the same and a name lasts a week.
 
-**Cost.** A newcomer waits while a shard has neither an owner nor a save within reach, [unless two members lend it](#a-copy-on-which-two-members-agree). An honest shard that jumps gets no
+**Cost.** A newcomer waits while a shard has neither an owner nor a save within reach, [unless a member lends it with its owner's signature](#a-copy-that-its-owner-has-signed). An honest shard that jumps gets no
 gradients from a trainer until that has been saved. An honest owner that is too slow for most trainers gets no shards for an hour.
 
 **Tried against it.** An honest swarm at ten times the rate, then paused, then at the usual rate, doubted no answer and kept its shards'
@@ -89,7 +89,7 @@ A newcomer sees the same two sets of weights whichever of them is false, so a ru
 **How it showed.** While all of a shard's holders were away, a trainer that was new or had restarted could not train, though the others went on with their copies. The outside check's story `absent_shard` failed for that.
 
 **Decision.** Once the save has been asked for in vain, a newcomer trains on a borrowed copy if the previous loan came from another member and is like it. It lends that copy to nobody, and gives it up when the owner answers.
-`absent_shard` then held, and `while_a_shards_holders_are_away_a_newcomer_trains_on_a_copy_on_which_two_members_agree` fails without the rule.
+`absent_shard` then held, and its test failed without the rule. [Signatures](#a-copy-that-its-owner-has-signed) have since replaced it.
 
 | option | result |
 | --- | --- |
@@ -99,10 +99,29 @@ A newcomer sees the same two sets of weights whichever of them is false, so a ru
 | Compare a secret sample of about 2,000 weights ("Train on a shard's copy on which two members agree") | One lender made 8 weights of a true copy 1,000 times as large, and the two copies still counted as alike. Each loan draws a new sample, so a liar can try until one misses. |
 | **Compare all the weights, 1,024 at a time** | That copy is refused (`a_lender_cannot_hide_a_few_enormous_weights_in_a_true_copy`). The newcomer keeps one more copy of the shard meanwhile. |
 
-**What stays open.** Two lenders who lie together look like two honest ones (`known_bug_two_lenders_together_cannot_give_a_newcomer_a_false_shard`), and one can still move each stretch by half its size.
-Neither was possible while newcomers waited. Two liars can already do worse, and one can do as much by owning the shard.
-If only one trainer has the shard, a newcomer still waits (`known_bug_a_newcomer_trains_though_only_one_trainer_has_an_absent_shard`).
+## A copy that its owner has signed
 
+**How it showed.** A reading of the project's records found four faults in that rule. Two lenders could give a newcomer any weights, and one could move each stretch by half its size. A newcomer waited for good if only one trainer
+had the shard, and for minutes if three of forty members had it.
+
+**Cause.** Nothing tied a copy to its owner, so a newcomer could only compare loans, which it sought from one peer at a time.
+
+**Fix.** An owner signs the versions and hashes in each reply to a pull. A newcomer that can't get the save asks 32 peers at once for that signature and the owner's certificate, and borrows a copy with that very hash.
+Any past owner can sign anything for its own epoch. So it takes only the latest epoch that a peer can prove, and none before that of the council's last save. The comparison of two loans is deleted.
+
+**Tests.** These were expected failures: `two_lenders_together_cannot_give_a_newcomer_a_false_shard`, `a_newcomer_trains_though_only_one_trainer_has_an_absent_shard`,
+`a_loan_whose_weights_are_all_a_third_too_large_does_not_pass_for_the_true_one` and `a_restarted_trainer_soon_finds_two_of_the_few_members_that_have_an_absent_shard`. Where one true and one false loan used to mean waiting, the
+newcomer now trains, so those cases have only liars, who show true signatures.
+
+**Cost.** A signature and 64 bytes for each reply to a pull. A newcomer waits if an heir has saved and vanished before any trainer pulled from it.
+
+**Still open.** The last owner can lend what it likes, as it could serve what it liked. So can an earlier one, if no council answers and none of the 32 has a later copy. The hash has 64 bits.
+
+## What no signature can do
+
+A signature shows who said something, and not that it is true. Take one run in which a liar serves weights A to one trainer and B to another as one version, and two runs with an honest owner, whose gradients led to A in one and to B in the other.
+Until the trainers hear from each other, each gets the very packets of one honest run, where it must use the answer. So only a quorum's signature on each version could keep a version from naming two sets of weights, and training would then stop with its council.
+Even so the liar could give each trainer versions of its own, since only it knows which gradients it has had. For that reason we did not build a comparison of signed hashes between trainers. Only replaying an owner's steps would tell.
 ## Framing through an expert
 
 One of very few trainers can make an expert's outputs unrelated to its save in 20 steps, so that an honest trainer accused the owner. Excusing what so many steps could have done
