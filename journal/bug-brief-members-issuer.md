@@ -25,7 +25,7 @@ were off, `replace-key --lift-bans` voided it unasked. The command now leaves th
 A member kept the last 256 issuers that it had met, so a thief could push an absent one out with 256 of its own. Now it also keeps the first 128, which a thief comes too late to be among.
 `a_thiefs_issuers_push_no_absent_issuer_out` had been expected to fail, and `the_newest_issuers_are_remembered_however_many_came_before` guards the other side. The list and its reply can be 4 KB longer.
 
-**That is not enough** once a member has met over 128 issuers, true or false: `a_thiefs_issuers_push_out_none_that_came_after_many_others`. No bounded list can be. The thief's issuers are signed by the same key,
+**That was not enough** once a member had met over 128 issuers, true or false: `a_thiefs_issuers_push_out_none_that_came_after_many_others`. No bounded list can be. The thief's issuers are signed by the same key,
 and it can show any number before and after a true one, so a member has nothing to choose by. Another `replace-key --keep-issuer ID` makes the invites good again.
 
 **Tried against it,** by reading. The last 256 are still kept beside the first 128, so no member remembers less than before, and a list from an older folder is simply shorter.

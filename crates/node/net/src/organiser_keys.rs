@@ -35,6 +35,11 @@ impl OrganiserKeys {
             .map_or(self.first, |(_, key)| key)
     }
 
+    /// The only node that may have founded councils of this generation, if that is known.
+    pub fn founder_of(&self, generation: u32) -> Option<PeerId> {
+        self.net.as_ref().filter(|_| generation == 0)?.read(|transport| transport.peers.policy().founder)
+    }
+
     /// Oldest first.
     pub fn all(&self) -> impl Iterator<Item = PeerId> + use<> {
         [self.first].into_iter().chain(self.replacements().map(|(_, key)| key))

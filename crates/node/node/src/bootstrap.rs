@@ -7,10 +7,9 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hivemesh_dht::Dht;
-use hivemesh_ids::PeerId;
 use hivemesh_net::{CallError, Class, DialError, Duplicate, Net, Purpose, Rpc, TlsSetupError};
 use hivemesh_run::SIGNED_RUN_FILE_BYTES_MAX;
-use hivemesh_run::{RunFile, SignedOrder, SignedRunFile, SignedRunFileError};
+use hivemesh_run::{Invite, RunFile, SignedOrder, SignedRunFile, SignedRunFileError};
 use serde::{Deserialize, Serialize};
 
 use crate::order_gossip::ORDER_SET_BYTES_MAX;
@@ -79,7 +78,7 @@ impl Rpc for JoinRequest {
 pub(crate) async fn join(
     net: &Net,
     dht: &Dht,
-    organiser: PeerId,
+    invite: &Invite,
     addresses: &[SocketAddr],
     deadline: Option<Instant>,
 ) -> Result<(RunFile, JoinReply), JoinError> {
@@ -87,7 +86,7 @@ pub(crate) async fn join(
     loop {
         let round_ends = world.now() + DIAL_TIMEOUT;
         let round_ends = deadline.map_or(round_ends, |deadline| deadline.min(round_ends));
-        let try_address = |address| try_address(net, dht, organiser, address, round_ends);
+        let try_address = |address| try_address(net, dht, invite, address, round_ends);
         // Members who remember this node call on it, even if it has forgotten them and its invite is out of date.
         let callers = net
             .peers()
@@ -121,7 +120,7 @@ pub(crate) async fn join(
 async fn try_address(
     net: &Net,
     dht: &Dht,
-    organiser: PeerId,
+    invite: &Invite,
     address: SocketAddr,
     deadline: Instant,
 ) -> Result<(RunFile, JoinReply), JoinError> {
@@ -143,7 +142,7 @@ async fn try_address(
         (Ok(reply), Ok(_)) if Some(reply.run_file.founding()) != net.founding() => {
             Err(JoinError::Refused(address, DialError::OtherFounding))
         }
-        (Ok(reply), Ok(_)) => Ok((reply.run_file.open(organiser)?, reply)),
+        (Ok(reply), Ok(_)) => Ok((invite.open(&reply.run_file)?, reply)),
         (Err(error), _) if let Some(why) = error.as_refusal() => Err(JoinError::Refused(address, why)),
         _ => Err(JoinError::NoAnswer),
     }

@@ -55,7 +55,7 @@ pub async fn connect(
     };
     let net = Net::start(world, socket, config)?;
     let dht = Dht::start(net.clone(), DhtConfig { keeps_records: false });
-    let entered = bootstrap::join(&net, &dht, invite.organiser(), invite.addresses(), Some(deadline)).await;
+    let entered = bootstrap::join(&net, &dht, invite, invite.addresses(), Some(deadline)).await;
     let (run, reply) = entered.inspect_err(|_| net.close())?;
     let orders = OrderGossip::new(net.clone(), dht.clone(), invite.organiser());
     orders.set_run(&run);

@@ -178,7 +178,7 @@ impl Node {
         let node = Self(Arc::new(Inner {
             curve: run.validation().map(|validation| ScoreGossip::new(net.clone(), dht.clone(), validation)),
             run,
-            invite: config.invite.or_founding(net.founding()).with_personal(None),
+            invite: config.invite.to_run_file(&loaded.signed).with_personal(None),
             net,
             dht,
             orders,

@@ -39,7 +39,7 @@ pub(crate) struct LoadedRun {
     pub run: RunFile,
     /// Only while founding.
     pub founding_key: Option<FoundingKey>,
-    signed: SignedRunFile,
+    pub signed: SignedRunFile,
     on_disk: bool,
 }
 
@@ -60,7 +60,8 @@ impl LoadedRun {
             return Ok(None);
         };
         // The founder reads the run file as everyone else will, from what was signed.
-        let signed = founding.organiser.sign_run_file(&founding.run, FoundingId(world.rng().random()));
+        let run = RunFile { founder: Some(config.identity.id().to_string()), ..founding.run.clone() };
+        let signed = founding.organiser.sign_run_file(&run, FoundingId(world.rng().random()));
         make_way_for(&signed, world.disk()).await?;
         let founding_key = Some(FoundingKey::founding(founding.organiser.identity()));
         Ok(Some(Self { run: signed.open(organiser)?, founding_key, signed, on_disk: false }))
@@ -84,7 +85,7 @@ impl LoadedRun {
             if addresses.is_empty() && config.invite.host_names().is_empty() {
                 return Err(JoinError::NoAnswer);
             }
-            let (run, reply) = bootstrap::join(net, dht, config.invite.organiser(), &addresses, None).await?;
+            let (run, reply) = bootstrap::join(net, dht, &config.invite, &addresses, None).await?;
             make_way_for(&reply.run_file, world.disk()).await?;
             orders.set_run(&run);
             orders.merge(reply.orders);

@@ -40,6 +40,9 @@ pub struct RunFile {
     /// The public key, in hex, that alone can replace the organiser's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovery_key: Option<String>,
+    /// The id of the node that founded the run, which writes it here. A thief of the run's first key can name no other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub founder: Option<String>,
     pub model: ModelSpec,
     /// Without a corpus, nodes only host, for trainers that bring their own data.
     pub data: Option<Data>,
@@ -89,6 +92,7 @@ impl RunFile {
             import: None,
             invite_only: false,
             recovery_key: None,
+            founder: None,
             model,
             data: None,
             attachments: None,
@@ -191,7 +195,12 @@ impl RunFile {
             lagged_embedding: own.lagged_embedding.or(chosen.lagged_embedding),
             ..own.clone()
         };
-        Self { councils: self.councils.or(signed.councils), model, ..self.clone() } == *signed
+        Self {
+            councils: self.councils.or(signed.councils),
+            founder: signed.founder.clone(),
+            model,
+            ..self.clone()
+        } == *signed
     }
 
     /// A run that has a length always keeps a curve, because its last snapshot is dated by it.

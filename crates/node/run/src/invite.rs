@@ -7,13 +7,19 @@ use std::str::FromStr;
 use data_encoding::BASE32_DNSSEC;
 use hivemesh_ids::{FoundingId, PeerId};
 use hivemesh_net::{Certificate, Identity, is_public};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::RunFile;
+use crate::signed_file::{RunFileHash, SignedRunFile, SignedRunFileError};
 
 /// Each costs an invite 11 characters, or 30 in IPv6, and it should fit on a line or two of a chat.
 const INVITE_ADDRESSES_MAX: usize = 6;
 
 /// Letters and digits only, like the rest, so that a double click selects the whole invite.
 const PREFIX: &str = "hivemesh1";
+/// Comes before the run file's hash. These letters are not digits of base 32.
+const HASH_MARK: &str = "zx";
 const CHECKSUM_BYTES: usize = 4;
 /// The prefix may also be part of a path or a sentence before the invite, as in `hivemesh-1.0/hivemesh join`.
 const CANDIDATES_MAX: usize = 16;
@@ -26,6 +32,9 @@ pub struct Invite {
     addresses: Vec<SocketAddr>,
     host_names: Vec<HostName>,
     personal: Option<Box<MemberKey>>,
+    /// The run's first key may be stolen, and could then sign another. In an invite's text it follows the rest.
+    #[serde(skip)]
+    run_file: Option<RunFileHash>,
 }
 
 /// What makes an invite personal. It holds the member's key, so it is one member however often it is used.
@@ -87,6 +96,7 @@ impl Invite {
             addresses: Vec::new(),
             host_names: Vec::new(),
             personal: None,
+            run_file: None,
         }
     }
 
@@ -108,6 +118,28 @@ impl Invite {
     /// This invite, to `founding` alone, unless it already names one.
     pub fn or_founding(&self, founding: Option<FoundingId>) -> Self {
         Self { founding: self.founding.or(founding), ..self.clone() }
+    }
+
+    /// This invite, to the founding that has this very run file.
+    pub fn to_run_file(&self, signed: &SignedRunFile) -> Self {
+        Self { founding: Some(signed.founding()), run_file: Some(signed.hash()), ..self.clone() }
+    }
+
+    /// This invite, to the founding and the run file that `other` names, unless it names its own.
+    pub fn or_founding_of(&self, other: &Self) -> Self {
+        let invite = self.or_founding(other.founding);
+        Self {
+            run_file: self.run_file.or(other.run_file.filter(|_| invite.founding == other.founding)),
+            ..invite
+        }
+    }
+
+    /// The run file that a peer has sent, if it is that of the run to which this invite leads.
+    pub fn open(&self, signed: &SignedRunFile) -> Result<RunFile, SignedRunFileError> {
+        match self.run_file.is_none_or(|hash| hash == signed.hash()) {
+            true => signed.open(self.organiser),
+            false => Err(SignedRunFileError::Forged),
+        }
     }
 
     pub fn personal(&self) -> Option<&MemberKey> {
@@ -172,7 +204,8 @@ fn encoded(body: &[u8]) -> String {
 
 impl fmt::Display for Invite {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{PREFIX}{}", encoded(&postcard::to_stdvec(self).map_err(|_| fmt::Error)?))
+        write!(f, "{PREFIX}{}", encoded(&postcard::to_stdvec(self).map_err(|_| fmt::Error)?))?;
+        self.run_file.map_or(Ok(()), |hash| write!(f, "{HASH_MARK}{}", encoded(&hash)))
     }
 }
 
@@ -207,14 +240,21 @@ impl FromStr for Invite {
 impl Invite {
     /// `text` is what follows the prefix.
     fn at_start_of(text: &str) -> Option<Self> {
-        let mut digits: Vec<_> = text.bytes().take_while(|&one| char::from(one).is_digit(32)).collect();
-        digits.resize(digits.len().next_multiple_of(8), b'0');
-        let bytes = BASE32_DNSSEC.decode(&digits).ok()?;
-        let (invite, rest) = postcard::take_from_bytes::<Self>(&bytes).ok()?;
-        text.starts_with(&encoded(&bytes[..bytes.len() - rest.len()])).then(|| {
-            invite.with_addresses(invite.addresses.iter().copied()).with_host_names(invite.host_names)
-        })
+        let (mut invite, rest) = decoded::<Self>(text)?;
+        if let Some(hash) = rest.strip_prefix(HASH_MARK) {
+            invite.run_file = Some(decoded(hash)?.0);
+        }
+        Some(invite.with_addresses(invite.addresses.iter().copied()).with_host_names(invite.host_names))
     }
+}
+
+/// What is [`encoded`] at the start of `text`, and the text after it.
+fn decoded<T: DeserializeOwned>(text: &str) -> Option<(T, &str)> {
+    let mut digits: Vec<_> = text.bytes().take_while(|&one| char::from(one).is_digit(32)).collect();
+    digits.resize(digits.len().next_multiple_of(8), b'0');
+    let bytes = BASE32_DNSSEC.decode(&digits).ok()?;
+    let (value, rest) = postcard::take_from_bytes(&bytes).ok()?;
+    Some((value, text.strip_prefix(&encoded(&bytes[..bytes.len() - rest.len()]))?))
 }
 
 #[test]
@@ -268,6 +308,19 @@ mod tests {
         let read: Invite = named.to_string().parse().unwrap();
         assert_eq!((read.addresses(), read.port()), (&[][..], Some(9)));
         assert_eq!(read.resolved().addresses(), ["127.0.0.1:9".parse().unwrap()]);
+    }
+
+    #[test]
+    fn an_invite_that_names_a_run_file_opens_no_other_and_is_damaged_if_that_name_is_cut() {
+        let (organiser, founding) = (crate::Organiser::from_seed([1; 32]), FoundingId(7.try_into().unwrap()));
+        let [own, other] = ["loom", "doom"].map(|name| {
+            organiser.sign_run_file(&RunFile::new(name, hivemesh_model::ModelSpec::tiny()), founding)
+        });
+        let bare = organiser.invite([]);
+        let text = bare.or_founding_of(&bare.to_run_file(&own)).to_string();
+        let read: Invite = format!("join {text} before eleven").parse().unwrap();
+        assert!(read.open(&own).is_ok() && read.open(&other).is_err() && bare.open(&other).is_ok());
+        assert_eq!(text[..text.len() - 1].parse::<Invite>(), Err(InviteError::Damaged));
     }
 
     #[test]

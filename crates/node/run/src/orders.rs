@@ -194,17 +194,25 @@ pub struct OrderSet {
     first_key: PeerId,
     recovery_key: Option<PeerId>,
     invite_only: bool,
+    founder: Option<PeerId>,
     newest: BTreeMap<Subject, SignedOrder>,
 }
 
 impl OrderSet {
     pub fn new(organiser: PeerId) -> Self {
-        Self { first_key: organiser, recovery_key: None, invite_only: false, newest: BTreeMap::new() }
+        Self {
+            first_key: organiser,
+            recovery_key: None,
+            invite_only: false,
+            founder: None,
+            newest: BTreeMap::new(),
+        }
     }
 
     /// Until this is called, the set knows of no recovery key and admits everyone who isn't banned.
     pub fn set_run(&mut self, run: &RunFile) {
         (self.recovery_key, self.invite_only) = (run.recovery_key(), run.invite_only);
+        self.founder = run.founder.as_ref().and_then(|id| id.parse().ok());
     }
 
     /// Adds the orders that are new, and returns them. It stops at a forgery, so a liar costs one signature check.
@@ -343,6 +351,7 @@ impl OrderSet {
             organiser_keys: inviting.chain(self.recovery_key).collect(),
             replacements: self.replacements().map(|one| (one.generation, one.key)).collect(),
             admitted,
+            founder: self.founder,
             banned: self.newest.values().filter_map(ban).collect(),
         }
     }

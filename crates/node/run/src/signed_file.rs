@@ -12,6 +12,8 @@ pub const SIGNED_RUN_FILE_BYTES_MAX: usize = 16 << 10;
 /// It is part of what is signed, so it never changes.
 const DOMAIN: &str = "hivemesh charter";
 
+pub(crate) type RunFileHash = [u8; 16];
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SignedRunFile {
     /// JSON, which names its fields: a build that doesn't know one says so, and doesn't misread the rest.
@@ -37,6 +39,11 @@ impl SignedRunFile {
     /// Trust it only once [`SignedRunFile::open`] has succeeded.
     pub fn founding(&self) -> FoundingId {
         self.founding
+    }
+
+    pub(crate) fn hash(&self) -> RunFileHash {
+        let hash = blake3::hash(&signed_bytes(&self.run, self.founding));
+        std::array::from_fn(|at| hash.as_bytes()[at])
     }
 
     /// Whether it is another run's, and not a damaged copy of `other`, which would agree with that in one of these.

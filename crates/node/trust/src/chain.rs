@@ -316,7 +316,15 @@ impl TrustStore {
                         && self.are_current(scope, parent, endorsements)
                         && scope.verify_all(Statement::Signers(signers), endorsements))
         };
-        is_rooted && root_certificate.covers(scope) && parents.zip(chain.certificates()).all(follows)
+        let first = &chain.earlier.first().unwrap_or(&chain.last).signers;
+        let has_its_founder = self
+            .organiser
+            .founder_of(scope.generation)
+            .is_none_or(|founder| *first == Signers { number: 1, peers: vec![founder], sole: vec![founder] });
+        is_rooted
+            && has_its_founder
+            && root_certificate.covers(scope)
+            && parents.zip(chain.certificates()).all(follows)
     }
 
     /// Two signatures stay valid for ever, since any two past signers include an honest one. A sole signature is

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hivemesh_corpus::Digest;
-use hivemesh_ids::{FoundingId, PeerId};
+use hivemesh_ids::PeerId;
 use hivemesh_net::Identity;
 use hivemesh_node::Founding;
 use hivemesh_run::{Invite, MemberKey, Organiser, RunFile};
@@ -323,12 +323,14 @@ impl OrganiserFolder {
     }
 
     /// From now on the key founds nothing, and the folder's invite leads to this founding alone.
-    pub fn note_founded(&self, founding: Option<FoundingId>) -> Result<()> {
+    pub fn note_founded(&self, founded: &Invite) -> Result<()> {
         if self.dir.join(KEY).exists() && read_key(&self.dir)?.founding != FoundingState::Done {
             self.amend(|key| key.founding = FoundingState::Done)?;
         }
-        let Some(invite) = self.invite().filter(|invite| invite.founding().is_none()) else { return Ok(()) };
-        files::replace(&self.dir.join(INVITE), format!("{}\n", invite.or_founding(founding)).as_bytes())
+        let Some(invite) = self.invite().filter(|invite| *invite != invite.or_founding_of(founded)) else {
+            return Ok(());
+        };
+        files::replace(&self.dir.join(INVITE), format!("{}\n", invite.or_founding_of(founded)).as_bytes())
     }
 
     /// The highest generation that has been used, counting `known`. Every later recovery takes a higher one.

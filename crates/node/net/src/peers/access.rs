@@ -18,6 +18,8 @@ pub struct AccessPolicy {
     pub organiser_keys: Vec<PeerId>,
     /// Each key that replaced the organiser's, oldest first, with the last generation of councils before it.
     pub replacements: Vec<(u32, PeerId)>,
+    /// The node that founded the first councils, if the run file names it.
+    pub founder: Option<PeerId>,
     /// Issuers that count whichever key signed for them.
     pub admitted: BTreeSet<PeerId>,
     /// Members and issuers, each with the proof that is sent to a peer as it is refused. A proof must fit in a packet.

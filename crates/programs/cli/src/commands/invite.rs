@@ -122,7 +122,7 @@ fn freshest(run: &Invite, node: &local::Args) -> Invite {
         return run.clone();
     };
     let addresses = run.addresses().iter().take(1).chain(fresh.addresses()).copied();
-    run.or_founding(fresh.founding()).with_addresses(addresses)
+    run.or_founding_of(&fresh).with_addresses(addresses)
 }
 
 /// Takes the delegate's next invites. None is used up unless `lead` succeeds.

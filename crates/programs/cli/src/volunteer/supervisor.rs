@@ -230,7 +230,7 @@ async fn join(volunteer: &Arc<Volunteer>, life: &Life, plan: &NodePlan, works: b
     if plan.led_alone {
         node.custody().confirm_alone();
     }
-    if let Some(Err(error)) = plan.folder.as_ref().map(|folder| folder.note_founded(node.net().founding())) {
+    if let Some(Err(error)) = plan.folder.as_ref().map(|folder| folder.note_founded(&node.fresh_invite())) {
         tracing::warn!("the organiser's folder has no note of the founding: {error:#}");
     }
     if let Some(warning) = plan.folder.as_ref().and_then(|folder| folder.ignored_edits(node.run())) {
@@ -246,7 +246,7 @@ async fn join(volunteer: &Arc<Volunteer>, life: &Life, plan: &NodePlan, works: b
     }
     // Save the invite only after joining, so that one that leads nowhere doesn't tie the folder to its run.
     let saved = volunteer.change_settings(|settings| {
-        settings.invite = invite.or_founding(node.net().founding()).to_string();
+        settings.invite = invite.or_founding_of(&node.fresh_invite()).to_string();
         settings.port = Some(plan.address.port());
         settings.folder_needed = true;
     });
