@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hivemesh_custody::PartHost;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::{ModelSpec, Quantized};
-use hivemesh_protocol::trunk::Borrow;
+use hivemesh_protocol::trunk::{AskProof, Borrow};
 use hivemesh_testbed::Testbed;
 use hivemesh_train::{Activity, SavedParts, TrainConfig, Trainer};
 
@@ -228,6 +228,18 @@ fn a_newcomer_trains_on_the_save_of_a_shard_whose_owner_is_away_and_not_on_a_len
     hivemesh_testbed::run(12, |bed| async move {
         let swarm = Swarm::start(&bed, small_spec(), HOSTS, 2).await;
         let _lender = train_briefly(&bed, &swarm.members[HOSTS]).await;
+        // It has only its own word for its copies.
+        let mut forgeries = BTreeMap::new();
+        let lender = &swarm.members[HOSTS].client;
+        for part in small_spec().shard_parts() {
+            let (net, ask) = (lender.net(), AskProof(part));
+            let proof =
+                swarm.members[HOSTS].run(net.call(net.id(), &ask, net.world().now() + seconds(3))).await;
+            let mut proof = proof.unwrap().unwrap();
+            proof.served.host = net.id();
+            forgeries.insert(part, proof);
+        }
+        lender.net().serve(move |_, AskProof(part)| std::future::ready(forgeries.get(&part).cloned()));
         let mut states = BTreeMap::new();
         for part in small_spec().shard_parts() {
             states.insert(part, swarm.members[part.0 as usize % HOSTS].state(part).await);

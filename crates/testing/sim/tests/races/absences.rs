@@ -82,10 +82,8 @@ fn trainers_rest_while_their_council_has_long_been_unable_to_save() {
     });
 }
 
-/// It asks one peer at a time, and every other time the lender that it has. See `journal/outside-check-of-rc3.md`.
 #[test]
-#[should_panic(expected = "it looks for lenders for over a minute")]
-fn known_bug_a_restarted_trainer_soon_finds_two_of_the_few_members_that_have_an_absent_shard() {
+fn a_restarted_trainer_soon_finds_two_of_the_few_members_that_have_an_absent_shard() {
     crate::harness::play(&["swarm.nodes=40", "swarm.train_share=0.1"], async |swarm| {
         let mut trainers = swarm.nodes();
         trainers.retain(|&host| swarm.plan().member(host).trains());
