@@ -43,3 +43,21 @@ Records and leases then run up to 26 s too long, on which no safety rests. [`loo
   `three_members_do_not_go_on_interrupting_a_node_that_hears_one_honest_member`, which passes without it. Three honest peers and one denier send just what three liars and one honest peer do, so a rule must give up one of the two cases.
   We gave up the one that needs a node's clocks to stand still five times in five minutes.
 - We let an alarm win a tie. The test of many addresses then passed, with its three against three. That only raises the price by one address, and lets one liar outvote one honest peer, so we didn't keep it.
+
+## False alarms from honest peers, and leases during a doubt
+
+**Who found them.** A reading of the project's records. In [the sweep of seeds](two-thousand-seeds-of-rc3.md), dead hosts were listed for 38 s.
+
+**Causes.** After a sleep each peer's clock is read anew, from one message. If a partition had held that up, the peer's next message seemed to jump, and used up one of the four alarms.
+A true sleep was then doubted for 3 s. Meanwhile the DHT took the very message that had raised the alarm as proof of being awake, and passed old leases on as young.
+
+**Fixes.** A node remembers for how long its clock has stood still. A jump from a fresh reading that shows no more than that is not believed at once, and uses up no alarm.
+It still stands if nobody contradicts it, since a liar may have made the earlier sleep up. A peer whose alarm has been acted on may contradict the next one.
+While any alarm is undecided, no message extends the DHT's proof of being awake, so a server passes on no lease but its own.
+
+**Tests.** `messages_held_up_by_a_partition_raise_no_false_alarm_after_a_sleep` and `a_fifth_sleep_does_not_lengthen_a_lease` had been expected to fail. Neither case was run on real processes.
+
+**Cost.** A server's listing waits until a doubted alarm is decided, which usually takes one honest message. A node that hears only the peers whose messages were held up still believes their alarm, 3 s later.
+
+**A third attempt at many sleeps failed.** We had the DHT end every lease at any alarm, believed or not, so that no denier could lengthen one. One member's false timestamps then made 12 of 48 calls fail in
+`one_members_timestamps_put_no_host_to_sleep`. That needs no sleep at all, so we didn't keep it.

@@ -15,14 +15,19 @@ use crate::limits::{HEARD_LATELY, LEASE, TABLE_PEERS_MAX};
 pub(crate) struct AwakeProof {
     awake_until: Instant,
     heard: BTreeMap<PeerId, Instant>,
+    /// While `net` has yet to decide on an alarm, no message proves anything.
+    pub is_suspended: bool,
 }
 
 impl AwakeProof {
     pub fn new(now: Instant) -> Self {
-        Self { awake_until: now, heard: BTreeMap::new() }
+        Self { awake_until: now, heard: BTreeMap::new(), is_suspended: false }
     }
 
     pub fn heard(&mut self, peer: PeerId, now: Instant) {
+        if self.is_suspended {
+            return;
+        }
         if self.is_reference(peer) || self.references(now).next().is_none() {
             self.awake_until = now;
         }

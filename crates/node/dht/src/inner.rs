@@ -141,8 +141,9 @@ impl DhtInner {
 
     /// All access goes through here, so that no record is ever seen that was leased before a sleep.
     pub fn state(&self) -> MutexGuard<'_, DhtState> {
-        let online_since = self.net.online_since();
+        let (may_have_slept, online_since) = (self.net.may_have_slept(), self.net.online_since());
         let mut state = self.state.lock();
+        state.awake.is_suspended = may_have_slept;
         if state.online_since != online_since {
             state.online_since = online_since;
             state.server_since = None;

@@ -127,6 +127,10 @@ impl DhtInner {
                 .into_iter()
                 .min_by_key(|peer| (self.net.is_silent(*peer), self.query_timeout(*peer)))
             else {
+                if self.state().awake.is_suspended {
+                    self.world.sleep(AWAKE_CHECK_POLL).await;
+                    continue;
+                }
                 return self.state().awake.restart(self.world.now());
             };
             if self.world.within(self.query_timeout(reference), self.ping(reference)).await == Some(false) {

@@ -367,6 +367,11 @@ impl Net {
     pub fn online_since(&self) -> Option<Instant> {
         self.read(|transport| transport.online_since(self.world().wall()))
     }
+
+    /// Whether a peer's timestamp suggests a sleep that has yet to be believed or refuted, which takes up to 4 s.
+    pub fn may_have_slept(&self) -> bool {
+        self.read(|transport| transport.has_undecided_alarm())
+    }
 }
 
 /// Cancels a call whose caller has stopped waiting.

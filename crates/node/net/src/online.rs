@@ -51,6 +51,8 @@ pub struct OnlineTracker {
     alarms_raised: BTreeMap<Origin, (u8, Instant)>,
     /// The last alarm, whether or not it was believed.
     last_alarm: Option<Instant>,
+    /// For how long our clock has stood still in all, by the most that any peer has shown. It is in an offset's units.
+    stood_still: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -68,6 +70,10 @@ pub struct PeerClock {
     offset: u32,
     read: Instant,
     alarmed: Option<Instant>,
+    /// What `offset` would be if our clock had never stood still.
+    awake_offset: u32,
+    /// When `offset` was taken anew from one message, which may have been held up, unless later ones have borne it out.
+    unsettled_since: Option<Instant>,
 }
 
 impl OnlineTracker {
@@ -84,6 +90,7 @@ impl OnlineTracker {
             alarmed_by: BTreeMap::new(),
             alarms_raised: BTreeMap::new(),
             last_alarm: None,
+            stood_still: 0,
         }
     }
 
@@ -96,6 +103,10 @@ impl OnlineTracker {
 
     pub fn last_alarm(&self) -> Option<Instant> {
         self.last_alarm
+    }
+
+    pub fn has_undecided_alarm(&self) -> bool {
+        self.doubted_alarm.is_some()
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -156,13 +167,32 @@ impl OnlineTracker {
     ) -> bool {
         let eras = (self.era, timestamp.0[0]);
         let offset = (u32::from_le_bytes(timestamp.0) & !0xff).wrapping_sub(self.reading(now));
+        let awake_offset = offset.wrapping_sub(self.stood_still);
         let Some(clock) = clock else {
             // A first reading shows nothing either way.
-            *clock = Some(PeerClock { eras, offset, read: now, alarmed: None });
+            *clock = Some(PeerClock {
+                eras,
+                offset,
+                read: now,
+                alarmed: None,
+                awake_offset,
+                unsettled_since: None,
+            });
             return false;
         };
         let elapsed = to_fixed_point(now - std::mem::replace(&mut clock.read, now)) as i32;
         let gain = offset.wrapping_sub(clock.offset) as i32;
+        if clock.eras.1 != eras.1 {
+            (clock.awake_offset, clock.unsettled_since) = (awake_offset, None);
+        } else if clock.eras.0 != eras.0 {
+            (clock.unsettled_since, clock.alarmed) = (Some(now), None);
+        }
+        // How much longer our clock stood still than we knew, by this peer's.
+        let unexplained = awake_offset.wrapping_sub(clock.awake_offset) as i32;
+        let is_unsettled = clock.unsettled_since.is_some();
+        if is_unsettled {
+            self.stood_still = self.stood_still.wrapping_add_signed(unexplained.max(0));
+        }
         if clock.eras != eras {
             (clock.eras, clock.offset) = (eras, offset);
             return false;
@@ -171,6 +201,10 @@ impl OnlineTracker {
         // queued up during a sleep can't walk it forward a little at a time.
         if gain <= to_fixed_point(SLEEP_MIN) as i32 + elapsed / 1000 {
             clock.offset = clock.offset.wrapping_add_signed(gain.min(elapsed / 8).max(-elapsed / 500));
+            clock.unsettled_since.take_if(|since| now - *since >= SLEEP_MIN);
+            if clock.unsettled_since.is_none() {
+                clock.awake_offset = clock.offset.wrapping_sub(self.stood_still);
+            }
             // A peer that has just seen the jump itself says nothing against it by keeping time afterwards.
             if clock.alarmed.is_none_or(|alarmed| now - alarmed > ALARM_COUNTS_FOR) {
                 self.doubted_alarm.take_if(|(_, contradicted_by)| {
@@ -181,6 +215,7 @@ impl OnlineTracker {
             return false;
         }
         (clock.offset, clock.alarmed, self.last_alarm) = (offset, Some(now), Some(now));
+        clock.unsettled_since = Some(now);
         if now - self.alarms.1 > ALARM_MEMORY {
             (self.alarms, self.contested_alarms) = ((0, now), 0);
             self.alarms_raised.clear();
@@ -189,13 +224,16 @@ impl OnlineTracker {
             self.era = self.era.wrapping_add(1);
             return false;
         }
-        let believed = self.alarms.0 < ALARMS_MAX;
+        // Held-up messages catch up with a sleep that we know of. A liar may have made that one up, so their alarm still
+        // stands unless somebody contradicts it.
+        let is_news = !is_unsettled || unexplained > to_fixed_point(SLEEP_MIN) as i32;
+        let believed = is_news && self.alarms.0 < ALARMS_MAX;
         if believed {
             self.alarms.0 += 1;
             self.woke(now);
         } else {
             self.doubted_alarm.get_or_insert((now, BTreeSet::new()));
-            if let Some(origin) = origin.filter(|&origin| self.has_a_say(now, origin)) {
+            if let Some(origin) = origin.filter(|&origin| is_news && self.has_a_say(now, origin)) {
                 self.alarmed_by.insert(origin, now);
             }
         }

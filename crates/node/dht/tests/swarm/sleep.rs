@@ -80,10 +80,9 @@ fn a_short_sleep_does_not_lengthen_a_lease() {
     }
 }
 
-/// After four alarms `net` believes the next only after 3 s, and the server vouches for its old leases meanwhile.
+/// After four alarms `net` believes the next only after 3 s, and the server must vouch for no lease meanwhile.
 #[test]
-#[should_panic(expected = "the dead writer is still listed")]
-fn known_bug_a_fifth_sleep_does_not_lengthen_a_lease() {
+fn a_fifth_sleep_does_not_lengthen_a_lease() {
     run(20, |bed| async move {
         let (swarm, key) = small_swarm(&bed).await;
         let (server, writer) = (&swarm.nodes[1], &swarm.nodes[3]);

@@ -39,6 +39,10 @@ impl Transport {
         self.online.since(self.now, wall)
     }
 
+    pub fn has_undecided_alarm(&self) -> bool {
+        self.online.has_undecided_alarm()
+    }
+
     /// For the header of a message that is about to leave.
     pub fn timestamp(&self) -> Timestamp {
         self.online.timestamp(self.now)

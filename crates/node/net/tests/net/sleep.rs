@@ -93,8 +93,7 @@ fn loss_drift_and_the_death_of_a_peer_raise_no_false_alarm() {
 
 /// After a sleep each peer's clock is read anew. If that is from a message that was held up, the next ones seem to jump.
 #[test]
-#[should_panic(expected = "it believes that it has slept again")]
-fn known_bug_messages_held_up_by_a_partition_raise_no_false_alarm_after_a_sleep() {
+fn messages_held_up_by_a_partition_raise_no_false_alarm_after_a_sleep() {
     run(8, |bed| async move {
         bed.set_links(Links::steady(100.0));
         let (sleeper, peers) = (Node::new(&bed), nodes(&bed, 4));
