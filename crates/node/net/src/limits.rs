@@ -46,8 +46,8 @@ pub fn header_bytes(peer: SocketAddr) -> usize {
 
 // Connections.
 
-/// It has room for the 4,000 hosts that a trainer may call, at about 30 KB each.
-pub const CONNECTIONS_MAX: usize = 4608;
+/// Twice the planned swarm, about as many as the DHT lists under one key. Each takes about 30 KB while it is open.
+pub const CONNECTIONS_MAX: usize = 8000;
 /// It is assumed until the first sample. Home links average 550 ms.
 pub const INITIAL_RTT: Duration = ms(500);
 /// How often an unanswered dial is repeated. It is just over the longest usual round trip.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::channel::oneshot;
 use hivemesh_ids::PeerId;
@@ -11,7 +11,7 @@ use super::Transport;
 use super::connection::Handshake;
 use crate::DialError;
 use crate::handles::{CallNumber, ConnectionNumber};
-use crate::limits::{REDIAL_PERIOD, SIMULTANEOUS_DIAL_WINDOW};
+use crate::limits::{QUEUE_PROBING, REDIAL_PERIOD, SIMULTANEOUS_DIAL_WINDOW};
 use crate::pace::LeakyBucket;
 use crate::wire::envelope::{HandshakeMac, Route};
 
@@ -24,6 +24,12 @@ const WARMING_SHARE: f64 = 0.25;
 /// With this many dials queued, sending each twice would delay more than it saves. They take half a second on the
 /// slowest link.
 const URGENT_DIALS_MAX: usize = 64;
+/// With this many queued, which take a second on the slowest link, it is worth finding out whether the link is faster.
+const PROBING_DIALS_MIN: usize = 256;
+/// It leaves time for the rest of a probe's handshakes, which weigh twice what their first packets did.
+const PROBE_PERIOD: Duration = Duration::from_millis(640);
+/// The connections that are pinged behind a probe. They are always the oldest, whose round trips are best known.
+const PROBE_PINGS: usize = 8;
 
 pub type DialWaiter = oneshot::Sender<Result<PeerId, DialError>>;
 
@@ -44,6 +50,7 @@ pub(super) struct DialQueue {
     warming: BTreeSet<PeerId>,
     /// A dial is charged for its whole handshake at once, because the later packets can't be held back.
     bucket: LeakyBucket,
+    next_probe: Instant,
 }
 
 pub enum NextDial {
@@ -60,15 +67,20 @@ pub struct DueDial {
 
 impl DialQueue {
     pub fn new(now: Instant) -> Self {
-        Self { needed: BTreeSet::new(), warming: BTreeSet::new(), bucket: LeakyBucket::new(now) }
+        Self {
+            needed: BTreeSet::new(),
+            warming: BTreeSet::new(),
+            bucket: LeakyBucket::new(now),
+            next_probe: now,
+        }
     }
 
-    fn next(&mut self, now: Instant) -> Option<NextDial> {
+    fn next(&mut self, now: Instant, is_probing: bool) -> Option<NextDial> {
         if self.needed.is_empty() && self.warming.is_empty() {
             return None;
         }
         let wait = self.bucket.wait(now);
-        if !wait.is_zero() {
+        if !wait.is_zero() && !is_probing {
             return Some(NextDial::NotBefore(now + wait));
         }
         Some(NextDial::Now(match self.needed.pop_first() {
@@ -109,8 +121,30 @@ impl Transport {
         self.connections.update_timer(number);
     }
 
+    /// Paced handshakes never fill the uplink, so they can't show that it is faster than it is taken for. A long queue
+    /// therefore sends a burst now and then.
     pub fn next_dial(&mut self) -> Option<NextDial> {
-        self.dial_queue.next(self.now)
+        let is_due =
+            self.dial_queue.needed.len() >= PROBING_DIALS_MIN && self.now >= self.dial_queue.next_probe;
+        let has_room = self.link.up.delay(self.now, 0) < QUEUE_PROBING
+            && self.dial_queue.bucket.queue(self.now) < PROBE_PERIOD
+            && !self.link.is_backing_off();
+        if is_due && !has_room {
+            self.end_probe();
+        }
+        self.dial_queue.next(self.now, is_due && has_room)
+    }
+
+    /// A stranger's answer doesn't tell when the burst had left, since its round trip is unknown.
+    fn end_probe(&mut self) {
+        self.dial_queue.next_probe = self.now + PROBE_PERIOD.max(self.dial_queue.bucket.queue(self.now));
+        self.link.up.mark_backlogged(self.now, self.now);
+        let live = self.connections.iter().filter(|(_, connection)| connection.is_live(self.now));
+        let oldest =
+            Vec::from_iter(live.take(PROBE_PINGS).map(|(number, connection)| (number, connection.route())));
+        for (number, route) in oldest {
+            self.ping_over(number, &[route]);
+        }
     }
 
     pub fn charge_dial(&mut self, dial: DueDial) {

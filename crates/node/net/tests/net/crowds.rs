@@ -26,11 +26,9 @@ fn reached(count: usize, mbps: f64) -> usize {
     })
 }
 
-/// Dials are paced by the first guess of the uplink, so 50 Mbps reach no more than 10. The 13 MB of handshakes would
-/// take 2 s. See `journal/four-thousand-members.md`.
+/// At the first guess of the uplink, the 13 MB of handshakes would take 14 s.
 #[test]
-#[should_panic(expected = "hosts were not reached")]
-fn known_bug_a_newcomer_on_a_fast_link_reaches_four_thousand_hosts_that_it_calls_at_once() {
+fn a_newcomer_on_a_fast_link_reaches_four_thousand_hosts_that_it_calls_at_once() {
     assert_eq!(reached(4000, 50.0), 4000, "hosts were not reached");
 }
 
@@ -59,8 +57,7 @@ fn trainers_kept(count: usize) -> usize {
 /// Beyond its bound it drops the longest idle connection, which is the next to be needed.
 /// See `journal/four-thousand-members.md`.
 #[test]
-#[should_panic(expected = "trainers push each other out")]
-fn known_bug_a_host_stays_connected_to_five_thousand_trainers() {
+fn a_host_stays_connected_to_five_thousand_trainers() {
     assert_eq!(trainers_kept(4000), 4000);
     assert_eq!(trainers_kept(5000), 5000, "trainers push each other out");
 }
