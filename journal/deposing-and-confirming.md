@@ -68,7 +68,7 @@ confirmed meanwhile. The leader now answers at once if its confirmed state has t
 
 ## Giving a part back with its live weights
 
-This is for the window that the roll call leaves. It is not in the product, and is kept as "Give a part back to an owner that returns before any heir begins".
+This is for the window that the roll call leaves. [A later form](bug-deposed-owner-lost-steps.md) is in the product. This first one is kept as "Give a part back to an owner that returns before any heir begins".
 
 The leader confirms no heir while the witnesses have only just returned. If the deposed owner reports meanwhile that it still runs the part, it is given the next epoch, and goes on from the weights in its memory.
 
@@ -82,4 +82,4 @@ The leader confirms no heir while the witnesses have only just returned. If the 
 In those two the part came back, but from its last save. Probably the owner never heard that this save was recorded, so it didn't recognise it.
 
 We left it out because every epoch now begins from a save, and the trial ends that. A repair would name the saved weights by a version lower than the epoch's first, and the owner's claim of time would miss the steps that it carried over.
-Only the partition stories were run on it, and a change of leader at the heal would still lose the steps. It is the way to go on if this loss turns out to matter.
+Only the partition stories were run on it, and a change of leader at the heal would still lose the steps.

@@ -29,6 +29,16 @@ pub struct SnapshotStore {
     store: Arc<CheckpointStore>,
     /// Each with its size. No file is ever added to.
     files: Mutex<BTreeMap<String, (u64, Content)>>,
+    withheld: Mutex<BTreeSet<Item>>,
+}
+
+/// While it lasts, no other member is told that it can rely on these copies.
+pub struct Withheld<'a>(&'a SnapshotStore, BTreeSet<Item>);
+
+impl Drop for Withheld<'_> {
+    fn drop(&mut self) {
+        self.0.withheld.lock().retain(|item| !self.1.contains(item));
+    }
 }
 
 enum Content {
@@ -100,7 +110,7 @@ impl Content {
 impl SnapshotStore {
     /// Reads every file, so that nothing is offered that is not intact.
     pub async fn open(world: World, store: Arc<CheckpointStore>) -> io::Result<Self> {
-        let store = Self { world, store, files: Mutex::default() };
+        let store = Self { world, store, files: Mutex::default(), withheld: Mutex::default() };
         let (world, opened) = (&store.world, &store);
         let read = |name: String| async move { opened.verify(&name).await };
         world.disk().remove_drafts(PREFIX).await;
@@ -110,6 +120,28 @@ impl SnapshotStore {
 
     pub fn items(&self) -> Vec<Item> {
         self.files.lock().values().filter_map(|(_, content)| content.item()).collect()
+    }
+
+    pub fn withhold(&self, items: BTreeSet<Item>) -> Withheld<'_> {
+        self.withheld.lock().extend(&items);
+        Withheld(self, items)
+    }
+
+    pub fn is_withheld(&self, item: &Item) -> bool {
+        self.withheld.lock().contains(item)
+    }
+
+    /// The copies without which the rest would fit their share of the disk. They are the newest, which would stay longest.
+    pub fn excess(&self) -> Vec<Item> {
+        let mut left_bytes = self.store.excess_snapshot_bytes();
+        let files = self.files.lock();
+        let copies = files.values().rev().filter_map(|(bytes, content)| Some((*bytes, content.item()?)));
+        let take = |(bytes, item)| {
+            let is_over = left_bytes > 0;
+            left_bytes = left_bytes.saturating_sub(bytes);
+            is_over.then_some(item)
+        };
+        copies.map_while(take).collect()
     }
 
     pub fn holds_any(&self, is_wanted: impl Fn(PartId) -> bool) -> bool {

@@ -111,13 +111,30 @@ impl CheckpointStore {
         state.index.bytes(None) + state.snapshot_bytes + self.checkpoint_bytes_max <= state.limit_bytes
     }
 
-    /// Snapshots get half of the limit at most, and leave room for the next save of every part that is here.
     pub fn has_room_for_snapshot(&self, bytes: u64) -> bool {
-        let is_writable = self.is_writable();
+        let (used_bytes, share_bytes) = self.snapshots_use_and_share();
+        self.is_writable() && used_bytes + bytes <= share_bytes
+    }
+
+    /// Their share shrinks when the limit is lowered, or more saves come.
+    pub fn excess_snapshot_bytes(&self) -> u64 {
+        let (used_bytes, share_bytes) = self.snapshots_use_and_share();
+        used_bytes.saturating_sub(share_bytes)
+    }
+
+    /// Whether there is no room for a save, and would be without the snapshots.
+    pub fn do_snapshots_block_saves(&self) -> bool {
+        let has_room = self.has_room();
+        let state = self.state.lock();
+        !has_room && state.index.bytes(None) + self.checkpoint_bytes_max <= state.limit_bytes
+    }
+
+    /// Snapshots get half of the limit at most, and leave room for the next save of every part that is here.
+    fn snapshots_use_and_share(&self) -> (u64, u64) {
         let StoreState { index, limit_bytes, promised_bytes, snapshot_bytes, .. } = &*self.state.lock();
         let busiest_bytes = (index.bytes(None) + promised_bytes).max(2 * index.bytes_of_one_copy_each());
         let saves_bytes = (busiest_bytes + self.checkpoint_bytes_max).max(limit_bytes.div_ceil(2));
-        is_writable && saves_bytes + snapshot_bytes + bytes <= *limit_bytes
+        (*snapshot_bytes, limit_bytes.saturating_sub(saves_bytes))
     }
 
     pub fn set_snapshot_bytes(&self, bytes: u64) {

@@ -8,6 +8,7 @@ mod snapshots;
 mod spares;
 mod store;
 mod successors;
+mod thinning;
 mod vouching;
 
 use std::sync::Arc;

@@ -14,11 +14,11 @@ use crate::checkpoint::{Checkpoint, Copies, hashing};
 use crate::directory::calendar::{own_date_s, recent_date_s};
 use crate::directory::contents::REPLICAS_ASKED_MAX;
 use crate::limits::{
-    AUDIT_EVERY, BUNDLE_PARTS_MAX, CALL_TIME, CHECKPOINT_SLACK_BYTES, HOLDERS_MAX, MEMBERS_MAX,
-    SAVE_BATCH_BYTES_MAX, SAVE_BATCH_PARTS_MAX, SCRUB_AFTER, SCRUB_BYTES_PER_S, TICK,
+    AUDIT_EVERY, BUNDLE_PARTS_MAX, CHECKPOINT_SLACK_BYTES, HOLDERS_MAX, MEMBERS_MAX, SAVE_BATCH_BYTES_MAX,
+    SAVE_BATCH_PARTS_MAX, SCRUB_AFTER, SCRUB_BYTES_PER_S, TICK,
 };
-use crate::snapshots::{Item, MANIFESTS_PER_CALL, SNAPSHOT_COPIES, Sealed};
-use crate::wire::{AskHeld, CheckItems, Holdings, Keep, Kept, Standing};
+use crate::snapshots::{Item, MANIFESTS_PER_CALL, Sealed};
+use crate::wire::{CheckItems, Holdings, Keep, Kept, Standing};
 
 /// A new leader may ask for a later save than the last one did, before either is entered.
 const UNENTERED_MAX: usize = 2;
@@ -42,8 +42,8 @@ impl CopyHolder {
             list.truncate(SAVE_BATCH_PARTS_MAX);
         }
         self.keep_manifests(council, manifests).await;
-        if !surplus.is_empty() && !self.has_room_for_snapshot(council) {
-            self.drop_surplus(surplus).await;
+        if !surplus.is_empty() {
+            self.drop_surplus(council, surplus).await;
         }
         let asked = items.iter().map(|&(item, _)| item).collect();
         let standings = self.standings(council, from, asked).map(Arc::new).shared();
@@ -54,8 +54,10 @@ impl CopyHolder {
         let shown = wanted.into_iter().take(MANIFESTS_PER_CALL).map(|key| self.snapshots.fetch_manifest(key));
         let manifests = join_all(shown).await.into_iter().flatten().collect();
         let holdings = self.snapshots.holdings(|item| is_the_councils(item.part));
+        let excess = self.snapshots.excess().into_iter().filter(|item| is_the_councils(item.part));
         Some(Kept {
             has_room: self.has_room_for_snapshot(council),
+            excess: excess.take(SAVE_BATCH_PARTS_MAX).collect(),
             holdings: Some(holdings).filter(|holdings| Some(holdings.hash()) != known),
             manifests,
         })
@@ -160,35 +162,6 @@ impl CopyHolder {
     pub async fn keep_entered(&self, item: Item, holders: Vec<PeerId>) {
         let standings = std::future::ready(Arc::new([(item, Standing::Entered)].into()));
         self.keep_item(item, holders, standings).await;
-    }
-
-    /// Drops a copy that five staying members before this one say they have, with the manifests that this one has for it.
-    async fn drop_surplus(&self, surplus: Vec<(Item, Vec<PeerId>)>) {
-        let (directory, me) = (&self.context.directory, self.context.id());
-        let mut questions = BTreeMap::<PeerId, BTreeSet<Item>>::new();
-        for (item, others) in &surplus {
-            for &other in
-                others.iter().take(SNAPSHOT_COPIES).filter(|&&other| item.rank(other) < item.rank(me))
-            {
-                questions.entry(other).or_default().insert(*item);
-            }
-        }
-        let ask = async |(other, items)| {
-            let question = AskHeld { items, ..AskHeld::default() };
-            let held = directory.call(other, &question, CALL_TIME).await.ok()?;
-            let held =
-                (!held.is_leaving && directory.net.member_behind(other) == other).then_some(held.holdings)?;
-            let is_kept = |item: &Item| {
-                held.items.contains(item)
-                    && self.snapshots.holdings(|own| own == item).manifests.is_subset(&held.manifests)
-            };
-            Some(BTreeSet::from_iter(question.items.into_iter().filter(is_kept)))
-        };
-        let answers = join_all(questions.into_iter().map(ask)).await;
-        let is_spare = |item: &Item| {
-            answers.iter().flatten().filter(|held| held.contains(item)).count() >= SNAPSHOT_COPIES
-        };
-        self.snapshots.remove(is_spare).await;
     }
 
     /// A snapshot goes once this node's calendar and the swarm's say that its time is up, and its council has let it go.

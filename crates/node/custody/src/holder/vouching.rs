@@ -102,6 +102,7 @@ impl CopyHolder {
         let mut held = self.copies(|part| parts.contains(&part));
         held.saves.retain(|(part, label)| !unread.contains(&(*part, label.digest)));
         held.items.retain(|item| !unread.contains(&(item.part, item.label.digest)));
+        held.items.retain(|item| !self.snapshots.is_withheld(item));
         held.unlisted.retain(|item| !unread.contains(&(item.part, item.label.digest)));
         held
     }

@@ -149,6 +149,8 @@ impl OwnedPart {
         let is_repair = self.repair().is_some();
         // A leader asks for no repair of a part that is to move, however few copies it has.
         let is_to_move = matches!(self.task, TaskKind::HandTo(_) | TaskKind::Release);
+        let resends_first = (is_urgent && (self.is_pressing() || self.repairs_begun.is_multiple_of(2)))
+            || (is_to_move && self.was_newest_refused);
         is_due.then_some(SaveJob {
             part,
             epoch_start: self.epoch_start,
@@ -156,9 +158,8 @@ impl OwnedPart {
             heir,
             is_repair,
             is_urgent,
-            resends_first: (is_urgent && (self.is_pressing() || self.repairs_begun.is_multiple_of(2)))
-                || (is_to_move && self.was_newest_refused),
-            may_resend: is_repair || is_to_move,
+            resends_first: resends_first && self.can_resend(),
+            may_resend: (is_repair || is_to_move) && self.can_resend(),
         })
     }
 }

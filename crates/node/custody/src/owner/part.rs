@@ -32,7 +32,9 @@ pub struct OwnedPart {
 
     /// What the council has as saved: the checkpoint that the epoch began from, or its last save.
     pub saved: Option<SavedCheckpoint>,
-    /// When that checkpoint was taken, or when the epoch began.
+    /// The epoch began from the weights that this node had in an earlier one, which are ahead of the save that it was given.
+    pub is_carried_over: bool,
+    /// When the saved checkpoint was taken, or when this node loaded it.
     pub saved_taken: Option<Instant>,
     /// Attempts to save are numbered from 1 in each epoch. These are the last one committed, and the last one made.
     pub saved_serial: u32,
@@ -121,6 +123,7 @@ impl OwnedPart {
             leased_until: None,
             proof: OwnershipProof { origin, must_show_origin: origin.is_some(), ..Default::default() },
             saved: None,
+            is_carried_over: false,
             saved_taken: None,
             saved_serial: 0,
             last_serial: 0,
@@ -141,6 +144,17 @@ impl OwnedPart {
     /// anew would obey that order again.
     pub fn last_rollback(&self) -> u64 {
         self.rollback.max(self.saved.as_ref().map_or(0, |saved| saved.checkpoint.label.rollback))
+    }
+
+    /// Whether its weights descend from the save with which this task begins.
+    pub fn descends_from(&self, task: &TaskKind) -> bool {
+        task.origin() == self.proof.origin
+            || matches!(task, TaskKind::Start(Some(copies)) if copies.label.version.same_epoch(self.epoch_start))
+    }
+
+    /// An epoch that was carried over has no version for the weights of an earlier epoch's save.
+    pub fn can_resend(&self) -> bool {
+        !self.is_carried_over || self.saved_serial > 0
     }
 
     pub fn submitted_version(&self) -> Option<Version> {

@@ -6,6 +6,7 @@ use hivemesh_ids::PartId;
 
 use super::part::OwnedPart;
 use super::{CouncilParts, PartOwner};
+use crate::checkpoint::IMPORTED;
 use crate::limits::{COPIES_MIN, SAVE_RETRY};
 
 /// Each look at a checkpoint reads all of it, and the bound on its movement grows slowly.
@@ -76,9 +77,17 @@ impl OwnedPart {
 }
 
 impl PartOwner {
-    /// Whether every council that this node would hear from has long been unable to record a save.
+    /// Whether every council that this node would hear from has long been unable to record a save, or a run that has
+    /// saved has long had too few disks.
     pub fn is_at_standstill(&self) -> bool {
-        self.memberships.iter().all(|one| one.idle_for() >= STANDSTILL_AFTER && !one.is_turned_away())
+        let is_overdue = |owned: &OwnedPart| {
+            owned.saved.as_ref().is_some_and(|saved| saved.checkpoint.label.version != IMPORTED)
+                && owned.unsaved_since.is_some_and(|since| self.world().since(since) >= STANDSTILL_AFTER)
+        };
+        let lacks_disks = self.memberships.iter().all(|one| one.partners().len() < COPIES_MIN - 1)
+            && self.councils.iter().any(|council| council.lock().parts.values().any(is_overdue));
+        lacks_disks
+            || self.memberships.iter().all(|one| one.idle_for() >= STANDSTILL_AFTER && !one.is_turned_away())
     }
 
     /// Why the council's parts can't be saved, in words for a person.

@@ -58,7 +58,13 @@ impl PartOwner {
                         _task: self.world().spawn_owned(self.clone().start(part, epoch).map(drop)),
                     },
                 };
-                parts.insert(part, OwnedPart { unsaved_s, ..OwnedPart::new(epoch, rollback, task, phase) });
+                let mut next = OwnedPart { unsaved_s, ..OwnedPart::new(epoch, rollback, task, phase) };
+                let is_kept = |_: &PartId, owned: &mut OwnedPart| self.may_carry_over(part, owned, &next);
+                if let Some((_, owned)) = { old.extract_if(part..=part, is_kept).next() } {
+                    (next.is_carried_over, next.saved_taken, next.unsaved_since) =
+                        (true, owned.saved_taken, owned.unsaved_since);
+                }
+                parts.insert(part, next);
             }
         }
         // The commit of a handover's last save also ends the epoch, and this news may come before its answer.
@@ -76,6 +82,21 @@ impl PartOwner {
         state.parts = parts;
     }
 
+    /// Whether the `next` epoch can begin with the unsaved steps of the one that has ended.
+    fn may_carry_over(&self, part: PartId, ended: &OwnedPart, next: &OwnedPart) -> bool {
+        let given_back =
+            self.council(self.context.layout.council_of(part)).given_back_unsaved.get(&part).copied();
+        let is_recorded = matches!(&next.task, TaskKind::Start(Some(copies))
+            if Some(copies.label.version) == self.context.host.version(part));
+        self.would_lose_steps(part, ended)
+            && !is_recorded
+            && given_back < ended.saved_taken
+            && !next.has_loaded()
+            && ended.epoch_start < next.epoch_start
+            && (ended.epoch_start.generation, ended.rollback) == (next.epoch_start.generation, next.rollback)
+            && ended.descends_from(&next.task)
+    }
+
     /// Loads the last save, has the council confirm that the epoch is still this node's, and only then serves the part.
     async fn start(self: Arc<Self>, part: PartId, epoch: Version) -> Option<()> {
         let question = self.with_part(part, epoch, |owned| self.ownership_question(part, owned))?;
@@ -90,7 +111,7 @@ impl PartOwner {
             .complete_certificate(&question, [confirmed].into_iter().chain(countersigned).collect())
             .await;
         self.with_part(part, epoch, |owned| {
-            (owned.saved, owned.saved_taken) = (saved, Some(self.world().now()));
+            (owned.saved, owned.saved_taken) = (saved, owned.saved_taken.or(Some(self.world().now())));
             (owned.branch_start, owned.phase) = (branch_start, PartPhase::Running);
             owned.proof.note_certificate(&certificate);
         })?;
@@ -152,7 +173,11 @@ impl PartOwner {
             drop(permit);
             self.world().sleep(RESTORE_RETRY).await;
         };
-        let state = saved.as_ref().map(|saved| saved.checkpoint.clone().into_state());
+        let mut state = saved.as_ref().map(|saved| saved.checkpoint.clone().into_state());
+        if self.with_part(part, epoch, |owned| owned.is_carried_over)? {
+            state = context.host.freeze(part).await.or(state);
+            context.host.evict(part);
+        }
         let version = version_in(epoch, state.as_ref().map(|state| state.version));
         if let Err(error) = context.host.install(part, version, state).await {
             tracing::warn!(part = part.0, %error, "can't run a part; the council will pass it on");

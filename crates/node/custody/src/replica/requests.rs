@@ -69,7 +69,9 @@ impl Replica {
             entry_confirmed.await.ok()?;
             sign(&self.state.lock().raft)
         };
-        self.world().within(CONFIRMATION_AWAITED, answer).await?
+        let confirmed = self.world().within(CONFIRMATION_AWAITED, answer).await??;
+        self.with_leader_state(term, |leader_state| leader_state.scheduler.admit_heir(asked.part, peer))?
+            .then_some(confirmed)
     }
 
     pub async fn waiting(self: &Arc<Self>) -> Option<(u32, Vec<WaitingPart>)> {

@@ -48,13 +48,23 @@ impl CutOff {
         self.witnesses.is_missing
     }
 
+    /// Whether the witnesses are missing, or have only just come back.
+    pub fn is_healing(&self) -> bool {
+        !self.witnesses.left.is_zero()
+    }
+
     /// The parts that are not to be given to heirs yet.
     pub fn awaited(&self) -> &BTreeSet<PartId> {
         &self.awaited
     }
 
-    /// Call it once a tick.
-    pub fn observe(&mut self, council_state: &CouncilState, members: &mut MemberTable) {
+    /// Call it once a tick. The `deposed` owners may come back with the witnesses.
+    pub fn observe(
+        &mut self,
+        council_state: &CouncilState,
+        members: &mut MemberTable,
+        deposed: impl Iterator<Item = PeerId>,
+    ) {
         let is_prompt = |peer| members.silence(peer) < MEMBER_LATE;
         let electorate = council_state.witnesses.electorate();
         self.witnesses = self.witnesses.after_tick(electorate.lack_to_confirm(is_prompt) > 0);
@@ -91,6 +101,7 @@ impl CutOff {
                 }
             }
         }
+        asked.extend(deposed.filter(|_| self.is_healing() && !self.lacks_witnesses()));
         // An owner that has long been silent is no longer polled, and might not enrol again within its grace.
         let now = members.now;
         for (_, member) in members.all.iter_mut().filter(|(peer, _)| asked.contains(peer)) {

@@ -1,7 +1,7 @@
 //! What a council's leader decides, from the council's state and its members' reports. Nothing here does I/O.
 //!
 //! - `members.rs` is the failure detector.
-//! - `cut_off.rs` says which silent owners keep their parts.
+//! - `cut_off.rs` says which silent owners keep their parts, and `deposed.rs` which get them back.
 //! - `owners.rs` gives parts to owners and rebalances them, by the rule in `placement.rs`.
 //! - `shares.rs` says how much of the work each member should have.
 //! - `directness.rs` lowers that for members that need relays.
@@ -16,6 +16,7 @@
 
 mod complaints;
 mod cut_off;
+mod deposed;
 mod directness;
 mod members;
 mod owners;
@@ -56,6 +57,7 @@ use crate::state_machine::{Command, CouncilState, Owner, PartRecord};
 use crate::wire::{Assignment, MemberReport, Notices, PartTask, TaskKind};
 use crate::{AbandonedCopy, Gathering, WaitingPart};
 use cut_off::CutOff;
+use deposed::Deposed;
 use members::MemberTable;
 use owners::{OwnerPlanner, must_be_saved_again};
 use partners::Ring;
@@ -76,6 +78,7 @@ pub struct Scheduler {
     council: u16,
     members: MemberTable,
     cut_off: CutOff,
+    deposed: Deposed,
     owners: OwnerPlanner,
     voter_planner: VoterPlanner,
     voters_settled: bool,
@@ -120,6 +123,7 @@ impl Scheduler {
             council,
             members: MemberTable::default(),
             cut_off: CutOff::default(),
+            deposed: Deposed::default(),
             owners: OwnerPlanner::new(layout, me),
             voter_planner: VoterPlanner::new(salt, layout.voters_wanted(), me),
             voters_settled: false,
@@ -225,8 +229,8 @@ impl Scheduler {
 
     pub fn member_statuses(&self) -> BTreeMap<PeerId, MemberStatus> {
         let status = |peer| {
-            let &MemberReport { life, leaving, site, has_unsaved, .. } = self.members.live(peer)?;
-            Some((peer, MemberStatus { life, leaving, site, has_unsaved }))
+            let &MemberReport { life, leaving, site, has_unsaved, has_room, .. } = self.members.live(peer)?;
+            Some((peer, MemberStatus { life, leaving, site, has_unsaved, has_room_for_saves: has_room }))
         };
         self.members.all.keys().copied().filter_map(status).collect()
     }
@@ -269,8 +273,9 @@ impl Scheduler {
         needed.extend(council_state.witnesses.electorate().members());
         self.members.keep(&needed);
         self.members.review_shares(self.layout, council_state);
-        self.cut_off.observe(council_state, &mut self.members);
+        self.cut_off.observe(council_state, &mut self.members, self.deposed.silent());
         self.owners.observe(council_state, &self.members);
+        self.deposed.observe(council_state, &self.members, &self.owners);
         self.is_barred_from_hosting =
             self.owners.is_settled() && self.owners.has_nothing_for_itself(council_state);
         self.is_needed_as_host = self.time_as_leader() >= STRANGERS_AWAITED
@@ -291,12 +296,18 @@ impl Scheduler {
         2 * heard.count() > configuration.voters().count()
     }
 
+    /// Whether the heir may begin, which it is then taken to do.
+    pub fn admit_heir(&mut self, part: PartId, heir: PeerId) -> bool {
+        self.deposed.admit(part, heir, self.cut_off.is_healing())
+    }
+
     pub fn plan_owners(&mut self, council_state: &CouncilState) -> Vec<Command> {
         if self.gathering().is_some() {
             self.owners.await_arrivals(&self.members);
         }
         if self.started {
-            self.owners.plan(council_state, &self.members, self.cut_off.awaited())
+            let given_back = self.deposed.give_back(council_state, &self.members, self.owners.me);
+            [given_back, self.owners.plan(council_state, &self.members, self.cut_off.awaited())].concat()
         } else {
             Vec::new()
         }
@@ -348,6 +359,7 @@ impl Scheduler {
         (configuration, council_state): (&Configuration, &CouncilState),
         confirmed: Option<&CouncilState>,
     ) -> Option<Command> {
+        confirmed.inspect(|state| self.deposed.note_confirmed(state));
         let (list, confirmed) = (&council_state.witnesses, confirmed.map(|state| &state.witnesses));
         self.witnesses =
             confirmed.into_iter().chain([list]).flat_map(|one| one.electorate().members()).collect();
@@ -487,6 +499,13 @@ impl Scheduler {
             if able().filter(is_there).count() < COPIES_MIN.min(takers) {
                 relied_on.extend(holders);
             }
+            let unsaved_s = self.unsaved_s.get(&part).copied().unwrap_or(0);
+            let task = |epoch, kind| PartTask { part, epoch, rollback: record.rollback, kind, unsaved_s };
+            // A restart may undo the end of an epoch until that is confirmed, and the last save of a handover with it.
+            let unconfirmed = || self.deposed.unconfirmed(part, record);
+            if let Some((deposed, epoch)) = self.deposed.returned(part).or_else(unconfirmed) {
+                tasks.entry(deposed).or_default().push(task(epoch, TaskKind::Run));
+            }
             let Some(owner) = record.owner.filter(|_| !record.in_census) else { continue };
             let short = (record.saved.is_some() || record.salvaged || council_state.catalog.awaits(part))
                 && ring.len() >= COPIES_MIN
@@ -503,13 +522,7 @@ impl Scheduler {
                 },
                 None => TaskKind::Run,
             };
-            tasks.entry(owner).or_default().push(PartTask {
-                part,
-                epoch: record.epoch,
-                rollback: record.rollback,
-                kind,
-                unsaved_s: self.unsaved_s.get(&part).copied().unwrap_or(0),
-            });
+            tasks.entry(owner).or_default().push(task(record.epoch, kind));
         }
 
         let voters: Vec<PeerId> = configuration.voters().map(|(_, peer)| peer).collect();

@@ -492,7 +492,7 @@ impl OwnerPlanner {
         hosts.has_room(self.me, false)
     }
 
-    fn self_grant_quota(&self, council_state: &CouncilState) -> u32 {
+    pub fn self_grant_quota(&self, council_state: &CouncilState) -> u32 {
         council_state.authority.self_grant_quota(self.me, council_state.records.len())
     }
 }

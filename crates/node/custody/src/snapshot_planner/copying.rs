@@ -1,7 +1,8 @@
 //! Which members are asked to keep which parts of a snapshot: first three holders of each save, which need send nothing,
-//! and then two other members. So a snapshot outlasts the loss of all the save's holders, which is when it is needed.
+//! and then other members, until those have three. So a snapshot outlasts the loss of all the save's holders, which is when it is needed.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId};
 
@@ -9,8 +10,11 @@ use super::{Planner, SnapshotHolder, View};
 use crate::limits::{
     AUDIT_EVERY, BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX, COPIES_MIN, SAVE_BATCH_PARTS_MAX, SAVE_RETRY,
 };
-use crate::snapshots::{Item, SNAPSHOT_COPIES};
+use crate::snapshots::Item;
 use crate::wire::Keep;
+
+/// Each offer has the other holders read their copies.
+const SURPLUS_OFFERED_EVERY: Duration = Duration::from_secs(10);
 
 /// A call that is due.
 pub struct DueCall {
@@ -45,7 +49,7 @@ impl CallPlan {
     fn may_ask(&self, peer: PeerId, holder: &SnapshotHolder) -> bool {
         let is_full =
             self.requests.get(&peer).is_some_and(|request| request.items.len() >= SAVE_BATCH_PARTS_MAX);
-        holder.pending.is_none() && holder.has_room && !holder.status.leaving && !is_full
+        holder.pending.is_none() && holder.can_take() && !is_full
     }
 
     /// A member fetches about a bundle at a time, so that repair never takes much of its link.
@@ -76,6 +80,7 @@ impl Planner {
                 .flatten()
                 .for_each(|&item| plan.expected.entry(item).or_default().push(peer));
         }
+        self.review_squeeze(view);
         self.take(view, &mut plan);
         if view.knows_members() {
             self.repair(view, &mut plan, bytes_of);
@@ -84,9 +89,12 @@ impl Planner {
             let every = if holder.holdings.is_some() { AUDIT_EVERY } else { SAVE_RETRY };
             holder.answered.is_none_or(|answered| view.time_as_leader >= answered + every)
         };
-        let due = self.members.iter().filter(|(_, one)| one.pending.is_none() && is_due(one));
-        let mut surplus: BTreeMap<_, _> =
-            due.map(|(&peer, one)| (peer, self.surplus(view, peer, one))).collect();
+        let has_rested = |answered| view.time_as_leader >= answered + SURPLUS_OFFERED_EVERY;
+        let due = self
+            .members
+            .iter()
+            .filter(|(_, one)| one.pending.is_none() && one.answered.is_some_and(has_rested));
+        let mut surplus = self.plan_surplus(view, due.map(|(&peer, _)| peer));
         let (mut wanted, mut manifests) =
             (self.wanted_manifests(view), self.manifests_to_send(view, manifest_bytes));
         let call = |(&peer, holder): (&PeerId, &mut SnapshotHolder)| {
@@ -98,7 +106,10 @@ impl Planner {
                 known: holder.holdings.as_ref().map(|&(_, hash)| hash),
                 ..Keep::default()
             };
-            let is_empty = keep.items.is_empty() && keep.manifests.is_empty() && keep.wanted.is_empty();
+            let is_empty = keep.items.is_empty()
+                && keep.manifests.is_empty()
+                && keep.wanted.is_empty()
+                && keep.surplus.is_empty();
             if holder.pending.is_some() || (is_empty && !is_due(holder)) {
                 return None;
             }
@@ -107,6 +118,7 @@ impl Planner {
             }
             holder.offered.extend(keep.manifests.iter().map(|sealed| sealed.manifest.key()));
             holder.wanted.clone_from(&keep.wanted);
+            holder.dropping = keep.surplus.iter().map(|&(item, _)| item).collect();
             holder.pending = Some(keep.items.iter().map(|&(item, _)| item).collect());
             Some(DueCall { peer, life: holder.status.life, keep })
         };
@@ -141,8 +153,7 @@ impl Planner {
                 let mut sources = Vec::new();
                 // Its holders may have room for saves and none for snapshots, or may all be leaving the council.
                 let could_keep = |peer: &PeerId| {
-                    view.may_witness(*peer)
-                        && self.members.get(peer).is_some_and(|one| one.has_room && !one.status.leaving)
+                    view.may_witness(*peer) && self.members.get(peer).is_some_and(SnapshotHolder::can_take)
                 };
                 if !saved.holders.iter().any(could_keep) {
                     let me = Vec::from_iter(Some(view.me).filter(|&me| !view.may_witness(me)));
@@ -160,20 +171,6 @@ impl Planner {
         }
     }
 
-    /// The copies that a member without room could do without. A lying leader may have filled every disk with them.
-    fn surplus(&self, view: &View<'_>, peer: PeerId, holder: &SnapshotHolder) -> Vec<(Item, Vec<PeerId>)> {
-        let spare = |&item: &Item| {
-            (!holder.has_room && view.catalog().lists(&item)).then_some(())?;
-            let mut before: Vec<_> = self.stayers(&item).collect();
-            before.sort_by_cached_key(|&other| item.rank(other));
-            before.truncate(SNAPSHOT_COPIES);
-            (before.len() == SNAPSHOT_COPIES
-                && before.iter().all(|&other| item.rank(other) < item.rank(peer)))
-            .then_some((item, before))
-        };
-        holder.items().iter().filter_map(spare).take(SAVE_BATCH_PARTS_MAX).collect()
-    }
-
     /// Copies go from holder to holder, the scarcest first. The part's owner has no share in it.
     fn repair(&self, view: &View<'_>, plan: &mut CallPlan, bytes_of: impl Fn(PartId) -> usize) {
         let is_room_needed = view.is_ordered_one_late();
@@ -181,14 +178,20 @@ impl Planner {
         let manifests = manifests.filter(|one| !is_room_needed || view.is_ordered(one) || view.is_full(one));
         let items = manifests.flat_map(|manifest| manifest.items());
         let mut short: Vec<(usize, Item)> = items.map(|item| (self.staying_copies(&item), item)).collect();
-        short.retain(|(copies, item)| *copies < SNAPSHOT_COPIES && self.holders.contains_key(item));
+        short.retain(|(copies, item)| {
+            (*copies < self.copies_wanted() || self.is_to_move(view, item)) && self.holders.contains_key(item)
+        });
         short.sort_unstable();
         short.dedup();
         for (copies, item) in short {
             let mut sources: Vec<PeerId> = self.holders_of(&item).collect();
             let mut taken = sources.clone();
             taken.extend(plan.expected.get(&item).into_iter().flatten());
-            for _ in copies + taken.len() - sources.len()..SNAPSHOT_COPIES {
+            let expected = copies + taken.len() - sources.len();
+            if copies >= self.copies_wanted() {
+                taken.extend(view.save_holders(item.part));
+            }
+            for _ in expected..self.copies_wanted().max(copies + 1) {
                 let Some(peer) = self.choose(view, plan, &item, &taken) else { break };
                 taken.push(peer);
                 // So that the holders take turns to send.
@@ -208,8 +211,7 @@ impl Planner {
         let sites: Vec<u16> =
             taken.iter().filter_map(|peer| Some(self.members.get(peer)?.status.site)).collect();
         let is_able = |&(&peer, holder): &(&PeerId, &SnapshotHolder)| {
-            holder.has_room
-                && !holder.status.leaving
+            holder.can_take()
                 && holder.is_past_backoff(view.time_as_leader)
                 && holder.holdings.is_some()
                 && self.is_reliable(peer)

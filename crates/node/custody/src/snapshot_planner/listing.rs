@@ -63,7 +63,7 @@ impl Planner {
             rate_scale: f32::from_bits(entry.header.rate_scale_bits),
             stamps: entry.header.stamps,
             parts: entry.hash.map_or(0, |_| entry.header.unsaved.len() + copies.len()) as u32,
-            copies: copies.into_iter().min().unwrap_or(SNAPSHOT_COPIES) as u32,
+            copies: copies.into_iter().min().unwrap_or(SNAPSHOT_COPIES.min(self.members.len())) as u32,
         }
     }
 }

@@ -9,6 +9,7 @@ mod inheriting;
 mod listing;
 mod rules;
 mod sealing;
+mod thinning;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
@@ -44,6 +45,8 @@ pub struct Planner {
     found: BTreeMap<ManifestId, Sealed>,
     /// It outlasts a member's restart.
     failures: BTreeMap<PeerId, challenges::Failures>,
+    /// Snapshots make do with three copies, to leave room for the next.
+    is_squeezed: bool,
 }
 
 /// What the leader's polls say of a running member.
@@ -53,6 +56,7 @@ pub struct MemberStatus {
     pub leaving: bool,
     pub site: u16,
     pub has_unsaved: bool,
+    pub has_room_for_saves: bool,
 }
 
 /// The inputs of a plan.
@@ -89,6 +93,11 @@ impl View<'_> {
         entry.is_some_and(|entry| self.is_taking(entry) && entry.lacks(item.part))
     }
 
+    fn save_holders(&self, part: PartId) -> &[PeerId] {
+        let saved = self.council_state.records.get(&part).and_then(|record| record.saved.as_ref());
+        saved.map_or(&[], |saved| &saved.holders)
+    }
+
     /// Whether another replica would take this member's word that it has a copy. The leader's own would be no second.
     fn may_witness(&self, peer: PeerId) -> bool {
         peer != self.me || self.council_state.authority.chain.signers().sole.contains(&peer)
@@ -107,8 +116,12 @@ struct SnapshotHolder {
     /// With their hash. `None` until this life has reported.
     holdings: Option<(Holdings, [u8; 16])>,
     has_room: bool,
+    /// See [`Kept::excess`].
+    excess: BTreeSet<Item>,
     /// While a call is under way: what it asks for.
     pending: Option<Vec<Item>>,
+    /// The copies that this call lets it give up.
+    dropping: Vec<Item>,
     /// The manifests that this call asks for, and those for which it has answered before.
     wanted: Vec<ManifestId>,
     shown: BTreeSet<ManifestId>,
@@ -132,6 +145,10 @@ impl SnapshotHolder {
         self.holdings.as_ref().is_some_and(|(holdings, _)| holdings.manifests.contains(&key))
     }
 
+    fn can_take(&self) -> bool {
+        self.has_room && !self.status.leaving
+    }
+
     fn is_past_backoff(&self, now: Duration) -> bool {
         self.failed.is_none_or(|failed| now >= failed + FETCHER_BACKOFF)
     }
@@ -152,7 +169,9 @@ impl Planner {
                 status,
                 holdings: None,
                 has_room: true,
+                excess: BTreeSet::new(),
                 pending: None,
+                dropping: Vec::new(),
                 wanted: Vec::new(),
                 shown: BTreeSet::new(),
                 offered: BTreeSet::new(),
@@ -170,13 +189,14 @@ impl Planner {
         };
         let asked = holder.pending.take().unwrap_or_default();
         holder.answered = Some(now);
+        holder.dropping.clear();
         holder.shown.extend(std::mem::take(&mut holder.wanted));
         if reply.is_none() {
             (holder.shown, holder.offered) = Default::default();
         }
-        if let Some(Kept { has_room, holdings, manifests }) = reply {
+        if let Some(Kept { has_room, excess, holdings, manifests }) = reply {
             self.found.extend(manifests.into_iter().map(|sealed| (sealed.manifest.key(), sealed)));
-            holder.has_room = has_room;
+            (holder.has_room, holder.excess) = (has_room, excess.into_iter().collect());
             if let Some(holdings) = holdings {
                 self.forgive_reported(peer, &holdings.items.iter().collect());
                 self.replace_holdings(peer, holdings);
@@ -189,7 +209,7 @@ impl Planner {
 
     /// Members that want to leave, and are known to hold nothing that is not on three others, or on all that have room.
     pub fn dispensable(&self, council_state: &CouncilState) -> BTreeSet<PeerId> {
-        let able = self.members.values().filter(|holder| !holder.status.leaving && holder.has_room).count();
+        let able = self.members.values().filter(|holder| holder.can_take()).count();
         let is_short = |item: &Item| {
             council_state.catalog.lists(item) && self.staying_copies(item) < COPIES_MIN.min(able)
         };
@@ -223,8 +243,10 @@ impl Planner {
         self.holders_of(item).filter(move |peer| stays(peer) && self.counts(*peer, item))
     }
 
+    /// Not counting those that their holders want to be rid of.
     fn staying_copies(&self, item: &Item) -> usize {
-        self.stayers(item).count()
+        let has_room = |peer: &PeerId| self.members.get(peer).is_some_and(|one| !one.excess.contains(item));
+        self.stayers(item).filter(has_room).count()
     }
 
     fn replace_holdings(&mut self, peer: PeerId, holdings: Holdings) {

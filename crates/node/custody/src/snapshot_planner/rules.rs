@@ -2,7 +2,7 @@
 //! own state, its own orders and its own reading of the date.
 
 use crate::snapshots::{
-    DATE_SLACK_S, Elsewhere, Header, Manifest, ManifestId, Retention, SNAPSHOTS_MAX, SnapshotId,
+    Best, DATE_SLACK_S, Elsewhere, Header, Manifest, ManifestId, Retention, SNAPSHOTS_MAX, SnapshotId,
     SnapshotOrders, Stamps, TAKING_S, Tier,
 };
 use crate::state_machine::catalog::{Entry, PLACES};
@@ -53,7 +53,7 @@ impl<'a> Rules<'a> {
         Some(Stamps { rollback: self.side(), mix: self.orders.mix_stamp })
     }
 
-    fn age_s(&self, id: SnapshotId) -> u64 {
+    pub fn age_s(&self, id: SnapshotId) -> u64 {
         self.catalog().age_s(id, self.now_s)
     }
 
@@ -89,7 +89,9 @@ impl<'a> Rules<'a> {
     fn may_be_best(&self, id: SnapshotId, elsewhere: Option<&Elsewhere>) -> bool {
         let is_full =
             |one: &Entry| self.is_full(one) && elsewhere.is_none_or(|all| all.full.contains(&one.header.id));
-        self.orders.bests().into_iter().flatten().any(|best| {
+        let outcasts =
+            self.orders.outcasts_best_until_s.map(|until_s| Best { until_s, ancestry: Default::default() });
+        self.orders.bests().into_iter().flatten().chain(outcasts).any(|best| {
             let is_in_time = |one: &Entry| best.came_from(one.header.id, one.header.stamps);
             // Of one that is yet to be inherited, only the date is known.
             let may_be_in_time = match self.catalog().snapshots.contains_key(&id) {
@@ -205,7 +207,11 @@ impl<'a> Rules<'a> {
     /// The run's last one may wait for its saves.
     pub fn due(&self) -> Vec<SnapshotId> {
         let has_room = |id| {
-            self.of_its_kind(id).filter(|&one| !self.has_expired(one) && !self.is_future(one)).count()
+            self.of_its_kind(id)
+                .filter(|&one| {
+                    !self.has_expired(one) && !self.is_future(one) && Some(one) != self.orders.last
+                })
+                .count()
                 < SNAPSHOTS_MAX
         };
         let is_missed =

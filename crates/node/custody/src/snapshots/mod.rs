@@ -16,7 +16,7 @@ mod retention;
 use std::collections::BTreeSet;
 use std::fmt;
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::PartId;
 use serde::{Deserialize, Serialize};
 
 pub use ancestry::{Ancestry, Best, Origin};
@@ -27,10 +27,11 @@ pub use name::{Manifests, NameError, SnapshotName};
 pub use retention::{Retention, RetentionError, Tier};
 
 use crate::checkpoint::Label;
-use crate::codec::encode;
 
 /// With only three copies, nearly half of the week-old snapshots of a full-size run would have a hole.
 pub const SNAPSHOT_COPIES: usize = 5;
+/// A snapshot is thinned this far, and no further, if nothing could be saved otherwise.
+pub const COPIES_BESIDE_SAVES_MIN: usize = 2;
 /// The most snapshots of each kind, automatic and ordered. Both together then take 700 KB of a council's state.
 pub const SNAPSHOTS_MAX: usize = 16;
 /// A snapshot takes saves for this much running time after it has begun. It outlasts several elections and the slowest save.
@@ -65,6 +66,8 @@ pub struct SnapshotOrders {
     pub best_ancestry: Ancestry,
     /// The same if members that scored alone are believed. One may be lying, so this only keeps a further snapshot.
     pub lone_best: Option<Best>,
+    /// When the loss was at its best by members that have since been shut out. That too only keeps a further snapshot.
+    pub outcasts_best_until_s: Option<u64>,
     pub rollback: Option<Rollback>,
     /// The factor on the learning rate, which a snapshot records.
     pub rate_scale: f32,
@@ -80,6 +83,7 @@ impl Default for SnapshotOrders {
             best_until_s: None,
             best_ancestry: Ancestry::default(),
             lone_best: None,
+            outcasts_best_until_s: None,
             rollback: None,
             rate_scale: 1.0,
             mix_stamp: 0,
@@ -128,13 +132,6 @@ pub struct Item {
     pub id: SnapshotId,
     pub part: PartId,
     pub label: Label,
-}
-
-impl Item {
-    /// An order of its holders. One gives up a spare copy only for holders that come before it, so the first never do.
-    pub fn rank(&self, holder: PeerId) -> [u8; 32] {
-        blake3::hash(&encode(&(self, holder))).into()
-    }
 }
 
 /// What the run's other councils have said of their shares.

@@ -23,7 +23,7 @@ pub struct Keep {
     pub manifests: Vec<Sealed>,
     /// Those that it has and the catalog lacks.
     pub wanted: Vec<ManifestId>,
-    /// If it has no room: copies that it could do without, each with the others that hold it.
+    /// Copies that it could do without, each with the others that hold it.
     pub surplus: Vec<(Item, Vec<PeerId>)>,
     pub contacts: Vec<Contact>,
     /// A hash of the holdings that the leader knows of, so that they needn't be sent again.
@@ -33,6 +33,8 @@ pub struct Keep {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Kept {
     pub has_room: bool,
+    /// Copies by which it is over its limit, and that it wants others to take.
+    pub excess: Vec<Item>,
     /// Left out if they are as the leader knows them.
     pub holdings: Option<Holdings>,
     /// Those that were wanted.

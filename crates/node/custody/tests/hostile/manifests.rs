@@ -52,7 +52,12 @@ pub fn claim_to_hold(swarm: &Swarm, liar: usize, manifests: Vec<Manifest>) {
     let kept = holdings.clone();
     net.serve(move |_, _: AskHeld| std::future::ready(Held { holdings: holdings(), ..Held::default() }));
     net.serve(move |_, _: Keep| {
-        std::future::ready(Some(Kept { has_room: true, holdings: Some(kept()), manifests: sealed.clone() }))
+        std::future::ready(Some(Kept {
+            has_room: true,
+            excess: Vec::new(),
+            holdings: Some(kept()),
+            manifests: sealed.clone(),
+        }))
     });
 }
 
@@ -138,7 +143,7 @@ fn a_full_disk_gives_up_no_copy_with_a_manifest_for_copies_without() {
         let mut swarm = Swarm::invited(bed, 12, 12).await;
         swarm.rest().await;
         let (sealed, checkpoint, item) = without_manifests(&mut swarm).await;
-        let last = swarm.up().into_iter().max_by_key(|&node| item.rank(swarm.life(node).net.id())).unwrap();
+        let last = reader(&swarm);
         put_with_manifest(&swarm, last, &sealed, &checkpoint).await;
         swarm.life(last).custody.set_disk_limit(Some(0));
         swarm.wait(200).await;

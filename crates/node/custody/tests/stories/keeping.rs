@@ -302,16 +302,14 @@ fn snapshots_go_on_beside_an_old_best(room: u64) -> bool {
 
 /// The best one stays, and so does the newest complete one until there is a newer.
 #[test]
-#[should_panic(expected = "no new snapshot is completed")]
-fn known_bug_snapshots_go_on_beside_an_old_best_on_disks_with_room_for_two() {
+fn snapshots_go_on_beside_an_old_best_on_disks_with_room_for_two() {
     assert!(snapshots_go_on_beside_an_old_best(3));
     assert!(snapshots_go_on_beside_an_old_best(2), "no new snapshot is completed");
 }
 
 /// It keeps the copies that it has until they expire, though the others have room for them.
 #[test]
-#[should_panic(expected = "it stays over its limit")]
-fn known_bug_a_holder_of_snapshots_comes_down_to_a_lowered_disk_limit() {
+fn a_holder_of_snapshots_comes_down_to_a_lowered_disk_limit() {
     run(641, async |bed| {
         let mut swarm = Swarm::training(bed, 9, 8).await;
         for _ in 0..3 {

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use hivemesh_custody::{LeftBehind, read_checkpoint};
+use hivemesh_custody::{LeftBehind, PartHost as _, read_checkpoint};
 use hivemesh_ids::PartId;
-use hivemesh_testbed::{Testbed, run};
+use hivemesh_testbed::{Links, Testbed, run};
 use rand::Rng as _;
 use rand::seq::SliceRandom;
 
@@ -351,4 +351,34 @@ fn a_leaver_that_is_taken_for_dead_before_its_last_save_is_recorded_says_so() {
         assert_eq!(swarm.history(part).steps_dropped(), dropped + 1);
         assert_eq!(left_behind.unsaved_parts, owned.len());
     });
+}
+
+/// All the others are switched off at the moment when it first lets go of a part.
+#[test]
+fn a_leaver_lets_go_of_no_part_before_its_last_save_is_confirmed() {
+    for seed in 695..699 {
+        run(seed, async |bed| {
+            bed.set_links(Links { rtt_ms: 700.0..=900.0, ..Links::HOME });
+            let mut swarm = Swarm::training(bed, 9, 36).await;
+            swarm.wait(30).await;
+            let (part, leaver) = swarm.ordinary_part();
+            let others = Vec::from_iter(swarm.up().into_iter().filter(|&node| node != leaver));
+            let switch_off = async {
+                let mut last = None;
+                while let Some(version) = swarm.life(leaver).host.version(part) {
+                    last = Some(version);
+                    swarm.bed.sleep(Duration::from_millis(5)).await;
+                }
+                swarm.kill(&others);
+                last.unwrap()
+            };
+            let (_, last) =
+                join(swarm.machine(leaver).run(swarm.life(leaver).custody.hand_over()), switch_off).await;
+            for &node in &others {
+                swarm.restart(node).await;
+            }
+            swarm.wait(150).await;
+            assert!(swarm.history(part).descends(swarm.saved(part), last), "its last steps are lost");
+        });
+    }
 }

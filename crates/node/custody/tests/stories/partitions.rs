@@ -3,7 +3,7 @@
 use hivemesh_ids::PartId;
 use hivemesh_testbed::run;
 
-use crate::swarm::Swarm;
+use crate::swarm::{Swarm, seconds};
 
 /// The sides that are cut off, and the parts that no heir can then take over.
 type Partition = fn(&Swarm) -> (Vec<Vec<usize>>, Vec<PartId>);
@@ -99,7 +99,36 @@ fn an_owner_that_is_cut_off_four_seconds_before_its_holders_keeps_its_part() {
 
 /// An heir is named, but the witnesses are gone before they have signed for it.
 #[test]
-#[should_panic(expected = "steps are lost")]
-fn known_bug_an_owner_keeps_its_part_if_most_witnesses_are_cut_off_just_as_it_is_deposed() {
-    assert!(!(664..668).any(|seed| is_set_back_by_stages(seed, 7, most_witnesses)), "steps are lost");
+fn an_owner_keeps_its_part_if_most_witnesses_are_cut_off_just_as_it_is_deposed() {
+    let seeds = Vec::from_iter((664..684).filter(|&seed| is_set_back_by_stages(seed, 7, most_witnesses)));
+    assert!(seeds.is_empty(), "steps are lost: {seeds:?}");
+}
+
+/// Its heir is still loading when all the others are switched off. The next leader knows nothing of the old owner.
+#[test]
+fn an_owner_that_is_deposed_in_its_sleep_keeps_its_steps_if_the_council_stops_before_an_heir_begins() {
+    for seed in 690..694 {
+        run(seed, async |bed| {
+            let mut swarm = Swarm::training(bed, 12, 26).await;
+            swarm.wait(70).await;
+            let (part, owner) = swarm.ordinary_part();
+            let others = Vec::from_iter(swarm.up().into_iter().filter(|&node| node != owner));
+            others.iter().for_each(|&node| *swarm.life(node).host.install_time.lock() = seconds(60));
+            swarm.machine(owner).pause(true);
+            swarm.wait(20).await;
+            assert!(others.iter().any(|&node| swarm.life(node).host.installing.lock().contains(&part)));
+            swarm.kill(&others);
+            swarm.restart(others[0]).await;
+            swarm.machine(owner).resume();
+            swarm.wait(60).await;
+            let (running, _) = swarm.served()[&part];
+            assert!(running.step > swarm.saved(part).unwrap().step + 20);
+            for &node in &others[1..] {
+                swarm.restart(node).await;
+            }
+            swarm.wait(100).await;
+            swarm.save_all(60).await;
+            assert!(swarm.history(part).descends(swarm.saved(part), running), "steps are lost");
+        });
+    }
 }

@@ -118,8 +118,7 @@ fn a_leaver_that_sleeps_through_its_heirs_first_saves_reports_no_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the snapshot keeps the room")]
-fn known_bug_a_snapshot_gives_way_to_saves_when_a_disk_limit_is_lowered() {
+fn a_snapshot_gives_way_to_saves_when_a_disk_limit_is_lowered() {
     run(915, async |bed| {
         let mut swarm = Swarm::training(bed, 3, 8).await;
         swarm.order_snapshot().await;
@@ -135,8 +134,7 @@ fn known_bug_a_snapshot_gives_way_to_saves_when_a_disk_limit_is_lowered() {
 }
 
 #[test]
-#[should_panic(expected = "it shares the save's fate")]
-fn known_bug_a_snapshot_has_three_copies_that_are_not_with_the_saves_holders() {
+fn a_snapshot_has_three_copies_that_are_not_with_the_saves_holders() {
     run(916, async |bed| {
         let mut swarm = Swarm::training(bed, 16, 18).await;
         swarm.rest().await;
@@ -153,8 +151,7 @@ fn known_bug_a_snapshot_has_three_copies_that_are_not_with_the_saves_holders() {
 }
 
 #[test]
-#[should_panic(expected = "they train on")]
-fn known_bug_two_members_that_can_save_nothing_stop_training() {
+fn two_members_that_can_save_nothing_stop_training() {
     run(917, async |bed| {
         let swarm = Swarm::training(bed, 3, 8).await;
         swarm.kill(&swarm.voters()[2..]);

@@ -192,8 +192,7 @@ fn after_a_mass_departure_parts_wait_on_disk_in_three_copies_and_come_back_with_
 }
 
 #[test]
-#[should_panic(expected = "on more peers than there are")]
-fn known_bug_a_snapshot_of_a_run_that_still_gathers_claims_no_more_copies_than_there_are_members() {
+fn a_snapshot_of_a_run_that_still_gathers_claims_no_more_copies_than_there_are_members() {
     run(1, |bed| async move {
         let mut swarm = Swarm::found(&bed, run_file(), allowance(8), small_steps()).await;
         swarm.grow_to(4).await;
