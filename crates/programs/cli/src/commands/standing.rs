@@ -29,7 +29,7 @@ pub fn record(guest: &Guest, folder: &OrganiserFolder) -> Result<()> {
 }
 
 /// Takes up the orders on record that the members lack, and returns whether that leaves none out. It never repeats a
-/// rollback or its mix, since the swarm may have been restored from backups to undo that.
+/// rollback, since the swarm may have been restored from backups to undo that. Nor does it revive what the rollback undid.
 pub fn recall(guest: &Guest, folder: &OrganiserFolder) -> bool {
     let recorded = on_record(guest, folder);
     let is_weighty = |order: &Order| {
@@ -44,9 +44,11 @@ pub fn recall(guest: &Guest, folder: &OrganiserFolder) -> bool {
     let lacking = guest.orders(OrderSet::clone).merge(recorded.clone());
     let is_undone = |signed: &&SignedOrder| is_weighty(&signed.order()) && lacking.contains(&signed.order());
     let last_undone = recorded.iter().filter(is_undone).map(SignedOrder::stamp).max();
+    let adds_text = lacking.iter().any(|order| matches!(order, Order::AddData(_)));
     let is_wanted = |signed: &&SignedOrder| match signed.order() {
-        // A rollback's mix is given just before it.
-        Order::Mix(_) | Order::NoteMix(_) => Some(signed.stamp()) > last_undone,
+        // A rollback's mix is given just before it. Text never comes back without it, since it may leave that text out.
+        Order::Mix(_) | Order::NoteMix(_) => adds_text || Some(signed.stamp()) > last_undone,
+        Order::ScaleRate(_) => Some(signed.stamp()) > last_undone,
         order => !is_weighty(&order),
     };
     guest.recall_orders(recorded.iter().filter(is_wanted).cloned().collect());

@@ -47,6 +47,44 @@ fn commands_build_on_orders_that_every_member_in_touch_has_missed() {
 }
 
 #[test]
+fn an_order_after_a_restore_revives_nothing_that_a_rollback_undid() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("--data text --tokens 1B");
+    let mut nodes = vec![workspace.join("founder", "--key run --found --host-only")];
+    nodes.extend(["v0", "v1"].map(|name| workspace.join(name, &format!("{invite} --port 0 --host-only"))));
+    let (names, order) =
+        (["founder", "v0", "v1"], |words: &str| workspace.run(&format!("order --key run {words}")));
+    let folders = names.map(|name| [workspace.path(name), workspace.path(&format!("{name}.backup"))]);
+    let restart = || {
+        let nodes = names.map(|name| workspace.join(name, ""));
+        until("the council answers", || workspace.output("snapshots --dir founder").status.success());
+        until("they take orders", || workspace.output("order --key run resume").status.success());
+        nodes
+    };
+    let snapshot = order("snapshot").split(' ').nth(1).unwrap().to_owned();
+    drop(nodes);
+    for pair in &folders {
+        assert!(Command::new("cp").arg("-Rp").args(pair).status().unwrap().success());
+    }
+    let nodes = restart();
+    order("rate 10");
+    add(&workspace, "bad");
+    order(&format!("rollback {snapshot}"));
+    drop(nodes);
+    for [folder, backup] in &folders {
+        fs::remove_dir_all(folder).unwrap();
+        fs::rename(backup, folder).unwrap();
+    }
+
+    let nodes = restart();
+    order("extend --tokens 1M");
+    nodes[0].until("it has the text", |status| sources(status) == 2);
+    let status = &nodes[0].json("status")["node"];
+    assert_eq!(status["rate_scale"], 1.0);
+    assert_eq!(status["corpus"]["sources"][1]["share"], 0.0);
+}
+
+#[test]
 fn a_few_members_that_are_cut_off_are_given_no_new_key() {
     let workspace = Workspace::new();
     let mut nodes = workspace.swarm(5);
