@@ -35,5 +35,19 @@ So one death among three or four members, or two at once among five, would stop 
 - Four of five can't restart after a blackout. If three can confirm, those may be the absent one and two whose disks have gone back, and the four see nothing amiss.
   No rule has all three of: two deaths at once, two old disks, and a restart by four. `known_bug_five_members_can_spare_one_after_a_blackout`.
 - The last member can't go on with newcomers: `known_bug_the_last_member_that_has_run_all_along_goes_on_with_newcomers`. No fix was tried.
-- Leaders that die five seconds apart drop nobody. No fix was tried.
+- Leaders that die five seconds apart drop too few. We had a new leader drop at once the witnesses that earlier ones had given up on. The test still failed, so that was undone.
 - The wait for an election now runs within the minute for latecomers, and not after it. That was not enough for either of the two expected failures that this minute causes.
+
+## Why these waits can't be avoided
+
+Each row has two worlds that look alike to those who run. Only in the first may they go on.
+
+| who waits | one world | the other |
+| --- | --- | --- |
+| Four of five, after a blackout | The fifth is gone. | Two were off, the other three saved, and two of those have old disks. To rule that out a save would need four of five, and two deaths would stop a run. |
+| Four that are left of twelve | The eight are gone for good. | It is evening. In the morning two of the four stay away and two have old disks, and ten members restart without the last saves. |
+| A council, for a minute, if the absent and the restarted are a majority | The absent are gone. | They saved with the restarted, who have old disks, and are only late. That is beyond what we assume, so this wait is a choice of safety. |
+| The last member, with newcomers | It has run all along. | It lies: the swarm grew again without these newcomers, and it shows them whatever the leaver once signed over to it. |
+| Parts of which a census finds nothing, after the founder died at once | Nothing was saved. | The founder saved with members who are all off, and whom these never met. The second `order give-up --all` is the organiser's word that it didn't. |
+
+The minute is now skipped if every majority has a witness that has run all along, since the other world is then ruled out: `nobody_is_awaited_if_those_who_never_restarted_would_know_of_any_later_save`.

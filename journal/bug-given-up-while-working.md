@@ -21,5 +21,16 @@ The organiser keeps the older half with `order recover`, or the newer by having 
 
 **Cost.** Such a run needs its organiser again, where it used to merge by itself with a loss. That is so even if neither half has learned anything.
 
-**What is left.** A refusal is only in memory, and a node that starts follows the newer half. If most of the older half restarts before the organiser acts, its saves are abandoned as before, and `order reclaim` brings them back.
-That is `known_bug_a_council_that_outlasts_the_order_to_give_it_up_also_outlasts_a_blackout`.
+## A refusal ended with its process
+
+**How it showed.** After a blackout the older half followed the newer, with no order. It also did two minutes after it had stopped working.
+
+**Fix.** A refusal is on disk, as `refusal-N`, and no timer ends it. Polls spread it to every member, which asks two signers first. It ends with a still later generation, or when most of the older half's signers show that they follow the newer.
+A restart can no longer stand for the organiser's choice, so that is `order recover N --keep-newer`. A repeated `give-up --all` is still refused, since its own output suggests repeating it.
+
+**Tests.** `a_council_that_outlasts_the_order_to_give_it_up_also_outlasts_a_blackout`, which failed before, and `the_older_half_keeps_every_save_however_slowly_it_wakes`.
+The model check now has the order, as an era that begins from any state with no promises. Each half keeps its own saves through a restart or a recovery, and neither keeps the other's. Refusals are not in the model.
+
+**Cost.** If the older half is gone for good, a member that is left of it stays out until its file is deleted, as its `status` says.
+
+**What is left.** An older half that has worked for under 30 s when it first meets the newer gives way, as does one that meets it before it has a second voter. What that passes over is kept and reported.

@@ -13,3 +13,6 @@ The first two tests were seen to fail before. The third names an error that is n
 **Cost.** An order can take a minute longer. After a split, the organiser must stop one half first.
 
 **What is left.** A mistaken confirmation still starts a second history, and an order that is given before the halves have met can't know of the other.
+
+No rule can prevent the first. A founder that has truly been alone, restarts, is confirmed and meets three newcomers must save, or no such run could begin.
+One whose folder is an old copy, with its swarm out of reach, has the same bytes and hears the same. `two_histories_after_a_mistaken_confirmation_are_reported_and_never_merged` holds what can be done.

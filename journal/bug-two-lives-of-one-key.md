@@ -18,4 +18,9 @@ Larger quorums of witnesses were judged on paper: [one death would stop a small 
 
 **Cost.** 3 to about 20 bytes on each of Raft's messages, and a few hundred at most while a follower catches up.
 
-**What is left.** A voter that lies can do on purpose what the sleeper did, if the others split evenly.
+**What is left.** A voter that lies can do on purpose what the sleeper did, if the others split evenly: `known_bug_one_liar_never_lets_both_sides_save`.
+
+Where every member votes, no rule stops that and outlives a minority's death. Of nine, each side sees itself and the liar, five in all, exactly as if the ninth were honest and the other four dead. Five must save then, so both sides do.
+
+In a larger swarm the witnesses could stop it, and don't: one signs any later mark, without proof that it descends from the last. A cosigner would have to attest the states that its log has passed through,
+and that would have to be stored with each mark, or a restart would still choose the fork. This was only read in the code, and we didn't build it. It would also stop a leader that sends followers different entries.

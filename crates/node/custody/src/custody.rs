@@ -305,8 +305,9 @@ impl Custody {
                     "council {council} has split in two, because it was given up while it worked elsewhere, and this node \
                      is in the {half} half. The newer half saves nothing while the older runs. To keep the older half's \
                      saves, the organiser gives `hivemesh order recover {council}` on one of its nodes, or on a new one once \
-                     the newer half's are stopped; to keep the newer \
-                     half's, stop all of the older half's nodes, and start them again"
+                     the newer half's are stopped; to keep the newer half's, the organiser gives `hivemesh order recover {council} --keep-newer` \
+                     on one of that half's nodes. If the older half is gone for good, a node that is left of it joins the newer \
+                     once it is started without its file `refusal-{council}`"
                 ));
             } else if is_unpolled && membership.is_turned_away() {
                 troubles.push(format!(

@@ -2,7 +2,7 @@
 
 pub mod calendar;
 pub mod contents;
-mod holdout;
+pub mod holdout;
 pub mod opinions;
 mod seals;
 
@@ -61,6 +61,7 @@ struct Known {
     /// For each council, who last showed a chain of another history, and when.
     rivals: BTreeMap<u16, (PeerId, Instant)>,
     holdouts: BTreeMap<u16, holdout::Holdout>,
+    refusals: BTreeMap<u16, holdout::Refusal>,
     /// For each council, the generation that an earlier one was last heard to refuse, and when.
     contested: BTreeMap<u16, (u32, Instant)>,
     looked_up: BTreeMap<PeerId, Instant>,
@@ -78,6 +79,7 @@ impl Directory {
             trust: TrustStore::new(organiser.clone()),
             rivals: BTreeMap::new(),
             holdouts: BTreeMap::new(),
+            refusals: BTreeMap::new(),
             contested: BTreeMap::new(),
             looked_up: BTreeMap::new(),
             answered: None,

@@ -33,7 +33,7 @@ pub enum RecoverError {
     GenerationUsed(u32),
     #[error(
         "that council has split in two, and an order would end the other half's history; stop the members of the half \
-         that is to be given up, and wait a minute"
+         that is to be given up, and wait a minute, or do as `status` says"
     )]
     Split,
     #[error("this node could not read or write the council's log; check its disk, and that it has room")]

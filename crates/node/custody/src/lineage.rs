@@ -47,6 +47,11 @@ impl Lineage {
         self.earlier.iter().map(|&(_, last)| last).rfind(|&last| last < version)
     }
 
+    /// Whether this version, made when `last_save` was the last, is one that the part went on without at this very `restart`.
+    pub fn is_cut_off_by(&self, restart: Version, version: Version, last_save: Option<Version>) -> bool {
+        !self.includes(version) && self.last_before(restart) < Some(version) && last_save < Some(restart)
+    }
+
     /// From now on every earlier version counts as an ancestor, so that its copies are dropped.
     pub fn adopt_all(&mut self) {
         self.earlier = vec![(Version::default(), self.since)];

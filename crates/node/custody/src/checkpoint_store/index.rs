@@ -169,6 +169,11 @@ impl CopyIndex {
         spent.map(|held| ObsoleteCopy { part: status.part, label: held.label, is_ancestor: false })
     }
 
+    pub fn has_cut_off_by(&self, status: &SaveStatus, restart: Version) -> bool {
+        let mut copies = self.copies.get(&status.part).into_iter().flatten();
+        copies.any(|held| status.lineage.is_cut_off_by(restart, held.label.version, held.last_save))
+    }
+
     /// The newest copy that the part may have gone on without, or that is of a history which its council has forgotten.
     pub fn abandoned(&self, status: &SaveStatus) -> Option<Version> {
         let is_abandoned = |held: &&IndexedCopy| {

@@ -2,19 +2,21 @@
 //!
 //! If the two meet before the new generation has grown, its census finds those saves. After that it would pass over them. So the
 //! members of a council that works refuse such a generation, and that confirms nothing more while they do. The organiser chooses.
+//!
+//! A refusal is kept on disk, and no timer ends it. It ends with the organiser's next order, or once most of the council's signers have
+//! gone over to the new generation.
 
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use hivemesh_ids::PeerId;
 use hivemesh_trust::{Chain, SIGNERS};
+use serde::{Deserialize, Serialize};
 
 use super::{Directory, Known};
 use crate::limits::{CALL_TIME, LEADER_MISSED, LEASE};
 use crate::wire::{AskStance, Search};
 
-/// A refusal outlasts its council's work by this long, which is enough for a restart that awaits latecomers.
-const REFUSAL_KEPT_FOR: Duration = Duration::from_secs(120);
 /// A leader looks for its predecessor twice in this while.
 const CONTESTED_FOR: Duration = Duration::from_secs(40);
 
@@ -26,14 +28,16 @@ pub struct Holdout {
     last: Instant,
     /// This member has promised to follow this generation, which therefore passes over nothing.
     promised: u32,
-    refused: Option<u32>,
+}
+
+/// A member stays with its own generation, though the organiser has founded a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    own: u32,
+    refused: u32,
 }
 
 impl Holdout {
-    fn refused(&self, now: Instant) -> Option<u32> {
-        self.refused.filter(|_| now - self.last < REFUSAL_KEPT_FOR)
-    }
-
     /// A council that has only just woken has saved nothing meanwhile, and its leader soon finds its successor.
     fn works(&self, now: Instant) -> bool {
         now - self.last < LEADER_MISSED && self.last - self.since >= LEASE
@@ -43,21 +47,27 @@ impl Holdout {
 impl Known {
     /// Whether nothing may be learned from this chain.
     pub(super) fn refuses(&mut self, chain: &Chain, directory: &Directory) -> bool {
-        let (now, generation) = (directory.world().now(), chain.scope.generation);
-        let own = self.trust.newest(chain.scope.council).map(|known| known.scope.generation);
-        let Some(holdout) = self.holdouts.get_mut(&chain.scope.council) else { return false };
-        if own != Some(holdout.generation) || generation <= holdout.generation {
-            return false;
+        let (council, generation) = (chain.scope.council, chain.scope.generation);
+        // A still later generation is the organiser's choice between the two.
+        if let Some(Refusal { own, refused }) = self.refusal(council) {
+            return own < generation && generation <= refused;
         }
-        if Some(generation) > holdout.refused(now)
-            && generation != holdout.promised
-            && holdout.works(now)
-            && !chain.has_only_its_founder()
-            && directory.founder_of(chain).is_some()
-        {
-            holdout.refused = Some(generation);
-        }
-        Some(generation) <= holdout.refused(now)
+        let Some(holdout) = self.holdouts.get(&council) else { return false };
+        let refuses =
+            self.trust.newest(council).is_some_and(|own| own.scope.generation == holdout.generation)
+                && generation > holdout.generation
+                && generation != holdout.promised
+                && holdout.works(directory.world().now())
+                && !chain.has_only_its_founder()
+                && directory.founder_of(chain).is_some();
+        self.refusals
+            .extend(refuses.then_some((council, Refusal { own: holdout.generation, refused: generation })));
+        refuses
+    }
+
+    fn refusal(&self, council: u16) -> Option<Refusal> {
+        let followed = self.trust.newest(council).map(|chain| chain.scope.generation);
+        self.refusals.get(&council).copied().filter(|refusal| followed <= Some(refusal.own))
     }
 }
 
@@ -68,14 +78,31 @@ impl Directory {
         let holdouts = &mut self.known.lock().holdouts;
         let before = holdouts.get(&council).filter(|before| before.generation == generation);
         let since = before.filter(|before| now - before.last < LEASE).map_or(now, |before| before.since);
-        let refused = before.and_then(|before| before.refused(now));
-        holdouts.insert(council, Holdout { generation, since, last: now, promised, refused });
+        holdouts.insert(council, Holdout { generation, since, last: now, promised });
     }
 
     /// The later generation that this node refuses to follow.
     pub fn refused(&self, council: u16) -> Option<u32> {
-        let refused = self.known.lock().holdouts.get(&council)?.refused(self.world().now());
-        refused.filter(|&refused| refused > self.generation(council))
+        self.refusal(council).map(|refusal| refusal.refused)
+    }
+
+    pub fn refusal(&self, council: u16) -> Option<Refusal> {
+        self.known.lock().refusal(council)
+    }
+
+    pub fn restore_refusal(&self, council: u16, refusal: Option<Refusal>) {
+        self.known.lock().refusals.extend(refusal.map(|refusal| (council, refusal)));
+    }
+
+    /// Ends this node's refusal if most of its council's signers show that they follow a later generation.
+    pub async fn review_refusal(&self, council: u16) {
+        let Some(Refusal { own, .. }) = self.refusal(council) else { return };
+        let (signers, question) =
+            (self.signers(council, &[]), AskStance { council, generation: own, signers: u64::MAX });
+        let later_chain = async |&signer| self.call(signer, &question, CALL_TIME).await.ok()??.1;
+        if 2 * join_all(signers.iter().map(later_chain)).await.iter().flatten().count() > signers.len() {
+            self.known.lock().refusals.remove(&council);
+        }
     }
 
     /// Whether an earlier generation still works, and refuses the one that this node follows.
@@ -102,9 +129,11 @@ impl Directory {
     /// For a member that may never have met the generation which its council's signers refuse.
     pub async fn join_refusal(&self, council: u16) {
         let refused = self.refused_by(council, &self.signers(council, &[])).await;
-        if let Some(holdout) = self.known.lock().holdouts.get_mut(&council) {
-            holdout.refused = holdout.refused.max(refused);
-        }
+        let own = self.generation(council);
+        self.restore_refusal(
+            council,
+            refused.filter(|&refused| refused > own).map(|refused| Refusal { own, refused }),
+        );
     }
 
     /// The generation that two of these refuse, so that it is no one liar's word.

@@ -36,6 +36,8 @@ pub struct AuditState {
     unreadable: Vec<(PartId, Digest)>,
     /// The rank of the leader that was last told of any such copies. They are not in the log, so the next must be told too.
     told: Option<(u32, u64)>,
+    /// The forgetful restart for which the unconfirmed files have been gone through.
+    reviewed: Option<Version>,
 }
 
 impl CopyHolder {
@@ -131,11 +133,14 @@ impl CopyHolder {
         let membership = &self.memberships[usize::from(council)];
         let remembered = membership.saves_before(generation);
         loop {
+            let forgetful = membership.forgetful_restart();
+            let unreviewed = forgetful.filter(|_| forgetful != self.audit_state(council).reviewed);
             let (mark, labels) = (context.store.mark(), context.store.labels());
             let held = labels
                 .into_iter()
                 .map(|(part, _)| part)
                 .chain(remembered.iter().map(|&(part, _)| part))
+                .chain(unreviewed.iter().flat_map(|_| context.store.unconfirmed_parts()))
                 .filter(|&part| context.layout.council_of(part) == council);
             let signature = (!missing.is_empty()).then(|| {
                 let report = Command::ReportLostCopies { holder: context.id(), copies: missing.clone() };
@@ -147,7 +152,7 @@ impl CopyHolder {
             spares.extend(
                 self.spares().into_iter().filter(|&(part, _)| context.layout.council_of(part) == council),
             );
-            let audit = Audit {
+            let mut audit = Audit {
                 council,
                 held: held.collect::<BTreeSet<_>>().into_iter().collect(),
                 missing,
@@ -157,12 +162,31 @@ impl CopyHolder {
                 spares: spares.into_iter().collect(),
                 unreadable,
             };
-            let statuses = context.ask_leader(council, &audit).await?;
+            let mut statuses = context.ask_leader(council, &audit).await?;
             if context.directory.generation(council) != generation {
                 return None;
             }
             if statuses.first().is_some_and(|status| status.doubtful_restart.is_none()) {
                 membership.clear_marks(&audit.marks, ballot);
+            }
+            // A mark that this node has only signed may never have had a majority. That is reason to keep a copy, but only a
+            // confirmed one is reason to call it abandoned.
+            let mut proven = None;
+            if statuses.iter().any(|status| status.doubtful_restart.is_some()) {
+                audit.marks = membership.confirmed_marks();
+                proven = context.ask_leader(council, &audit).await?.first()?.doubtful_restart;
+                membership.note_forgetful_restart(proven);
+            }
+            if let Some(restart) = unreviewed
+                && context.store.take_back_unconfirmed(&statuses, restart).await.is_ok()
+            {
+                self.audit_state(council).reviewed = unreviewed;
+            }
+            let mut to_report = statuses.clone();
+            for (kept, reported) in statuses.iter_mut().zip(&mut to_report) {
+                let told = forgetful.filter(|&restart| context.store.has_cut_off_by(kept, restart));
+                reported.doubtful_restart = proven.max(told);
+                kept.doubtful_restart = kept.doubtful_restart.max(told);
             }
             missing = context.store.missing(&statuses, generation);
             missing.retain(|&(part, digest)| !self.snapshots.has(part, digest));
@@ -176,7 +200,7 @@ impl CopyHolder {
                 // An abandoned copy that the organiser has discarded is reported until it has gone.
                 if audit.abandoned.is_empty() { self.world().spawn(dropping) } else { dropping.await }
             }
-            let abandoned = context.store.abandoned(&statuses);
+            let abandoned = context.store.abandoned(&to_report);
             self.report_passed_over(council, &[&remembered[..], &abandoned].concat(), &statuses);
             let unlisted = context.store.unlisted(&statuses);
             let state = &mut *self.audit_state(council);
@@ -206,12 +230,13 @@ impl CopyHolder {
         else {
             return;
         };
-        if directory.signs_alone(council, leader) {
-            return store.remove(obsolete.into_iter().collect(), mark).await;
-        }
         let parts = obsolete.iter().map(|copy| copy.part).collect();
         let question = AskSaveStatus { council, generation: chain.scope.generation, parts };
-        let replicas = directory.signers(council, &[leader]);
+        let replicas = if directory.signs_alone(council, leader) {
+            vec![leader]
+        } else {
+            directory.signers(council, &[leader])
+        };
         let answer =
             directory.ask_any(replicas, 1, &question, |_, statuses| statuses).await.unwrap_or_default();
         let agreed = obsolete.intersection(&store.obsolete(&answer, mark)).copied().collect();

@@ -10,11 +10,8 @@ use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::CopyHolder;
 use crate::checkpoint_store::ObsoleteCopy;
-use crate::limits::{CALL_TIME, HOLDERS_MAX};
+use crate::limits::{CALL_TIME, COPIES_MIN, HOLDERS_MAX};
 use crate::wire::{AskHeld, SaveStatus};
-
-/// One more than the liars that a council may have.
-const WITNESSES: usize = 2;
 
 impl CopyHolder {
     /// The versions of these parts that are on this disk as saves.
@@ -23,7 +20,8 @@ impl CopyHolder {
         labels.filter(|(part, _)| parts.contains(part)).map(|(part, label)| (part, label.version)).collect()
     }
 
-    /// Those of the `copies` whose part's last save, if it has one, is on this disk or on two other members'.
+    /// Those of the `copies` whose part's last save, if it has one, is on this disk or on three other members'. Two would not do,
+    /// since two replicas can speak for their council.
     /// A still later save will do, since the holders may have moved on by the time that they are asked.
     pub(super) async fn with_successors(
         &self,
@@ -53,7 +51,7 @@ impl CopyHolder {
             let succeeds = |&(part, version): &(PartId, Version)| {
                 part == copy.part && version >= saved.version && version != copy.label.version
             };
-            answers.iter().flatten().filter(|versions| versions.iter().any(succeeds)).count() >= WITNESSES
+            answers.iter().flatten().filter(|versions| versions.iter().any(succeeds)).count() >= COPIES_MIN
         };
         copies.retain(|copy| is_here(copy.part) || is_elsewhere(copy));
         copies

@@ -20,7 +20,7 @@ impl Member {
             return Some(objection);
         }
         membership.note_poll(is_stalled);
-        confirmed.inspect(|&mark| membership.hear_of_confirmed(mark));
+        let forgetful_restart = confirmed.and_then(|history| membership.hear_history(history));
         contacts.into_iter().take(MEMBERS_MAX).for_each(|contact| _ = context.directory.net.learn(contact));
         if let Some((revision, assignment)) = assignment
             && assignment.life == context.life
@@ -37,7 +37,12 @@ impl Member {
             self.owner.extend_lease(council, reported);
         }
         self.owner.refresh(council);
-        Some(PollReply::MemberReport(self.report(membership, membership.revision_from(rank).unwrap_or(0))))
+        let report = self.report(membership, membership.revision_from(rank).unwrap_or(0));
+        membership.note_leaving(report.leaving);
+        Some(match forgetful_restart {
+            Some(restart) => PollReply::ForgetfulRestart(report, restart),
+            None => PollReply::MemberReport(report),
+        })
     }
 
     /// `None` if the caller is the newest leader that this node knows of. Otherwise it is told of the newer one, or is

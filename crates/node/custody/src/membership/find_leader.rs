@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::CouncilMembership;
 use crate::Outage;
 use crate::limits::{CALL_TIME, LEADER_MISSED, LEASE, SEEK_EVERY_MIN};
-use crate::wire::{Enrol, Enrolment};
+use crate::wire::{Enrol, Enrolment, Ping};
 
 const SEEK_EVERY_MAX: Duration = Duration::from_secs(6);
 /// By then a leader that had a place for this node has usually polled it.
@@ -49,6 +49,9 @@ impl CouncilMembership {
             directory.search(council, &voters, !was_polled || silence >= 2 * LEADER_MISSED).await;
             directory.rank(council) != known
         };
+        if !was_polled || silence >= 2 * LEADER_MISSED {
+            self.meet_signers();
+        }
         // The last known leader may be well, and have forgotten this node. It may also be dead, so it isn't waited for.
         if let Some(leader) = leader {
             let directory = directory.clone();
@@ -61,6 +64,18 @@ impl CouncilMembership {
         }
         pause.await;
         self.leader.lock().is_searching = false;
+    }
+
+    /// A candidate canvasses a member that is no witness only if the two are connected.
+    fn meet_signers(&self) {
+        let directory = &self.context.directory;
+        let signers = directory.with_chain(self.council, |chain| chain.signers().peers.clone());
+        for signer in signers.filter(|_| self.knows_more_than_it_signed()).into_iter().flatten() {
+            if !directory.net.is_connected(signer) {
+                let directory = directory.clone();
+                self.world().spawn(async move { _ = directory.call(signer, &Ping, CALL_TIME).await });
+            }
+        }
     }
 
     /// A leader that is well, and doesn't poll a member that has asked it to, may have no place for it.
@@ -101,6 +116,7 @@ impl CouncilMembership {
         if self.is_led() && directory.generation(council) > 0 {
             directory.look_up(council).await;
         }
+        directory.review_refusal(council).await;
         let accounts = directory.outages(council).await.into_iter().chain(own);
         self.leader.lock().outage = Outage::best(accounts, directory.generation(council));
         pause.await;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{PeerId, Version};
 use hivemesh_world::World;
 use parking_lot::Mutex;
 
@@ -20,7 +20,7 @@ pub use witness::peek_record;
 
 use crate::context::Context;
 use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED, VOTERS_MIN};
-use crate::wire::{Assignment, Notices};
+use crate::wire::{Assignment, ConfirmedHistory, Notices};
 use crate::{Gathering, Outage};
 use replica_slot::ReplicaSlot;
 
@@ -58,6 +58,13 @@ struct LeaderView {
     worked: Option<Instant>,
     /// When this node last offered to restart the council.
     offered: Option<Instant>,
+    /// Those who vetoed that offer, though no canvass had asked them.
+    objectors: Vec<PeerId>,
+    /// See [`ConfirmedHistory::forgetful_restart`]: by this node's own audit, and by any member's.
+    own_forgetful_restart: Option<Version>,
+    forgetful_restart: Option<Version>,
+    /// As its last report said.
+    is_leaving: bool,
     is_searching: bool,
     is_explaining: bool,
     /// When a leader last said that its list of members is full.
@@ -92,6 +99,34 @@ impl CouncilMembership {
         let leader = &mut *self.leader.lock();
         leader.polled = Some(self.world().now());
         leader.worked = if is_stalled { leader.worked } else { leader.polled };
+    }
+
+    /// Returns a forgetful restart of which the leader has yet to be told.
+    pub fn hear_history(self: &Arc<Self>, history: ConfirmedHistory) -> Option<Version> {
+        let ConfirmedHistory { mark, forgetful_restart, refuses } = history;
+        self.keep_confirmed(mark);
+        let (directory, council) = (self.context.directory.clone(), self.council);
+        if refuses > directory.refused(council) {
+            self.world().spawn(async move { directory.join_refusal(council).await });
+        }
+        let leader = &mut *self.leader.lock();
+        leader.forgetful_restart = leader.forgetful_restart.max(forgetful_restart);
+        leader.own_forgetful_restart.filter(|&own| Some(own) > forgetful_restart)
+    }
+
+    pub fn note_leaving(&self, is_leaving: bool) {
+        self.leader.lock().is_leaving = is_leaving;
+    }
+
+    pub fn forgetful_restart(&self) -> Option<Version> {
+        self.leader.lock().forgetful_restart
+    }
+
+    /// Notes what this node's audit has found.
+    pub fn note_forgetful_restart(&self, own: Option<Version>) {
+        let leader = &mut *self.leader.lock();
+        // Across generations no copy is ever taken for an attempt.
+        leader.own_forgetful_restart = leader.own_forgetful_restart.max(own.filter(|own| own.epoch > 0));
     }
 
     /// How long ago a leader that was not stalled last polled this node, or this node started.

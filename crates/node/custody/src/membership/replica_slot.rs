@@ -15,6 +15,7 @@ use tokio::sync::OwnedMutexGuard;
 use super::CouncilMembership;
 use crate::checkpoint::Label;
 use crate::consensus::{Admissions, PersistentState, ReplicaId, era_of};
+use crate::directory::holdout::Refusal;
 use crate::limits::SEEK_EVERY_MIN;
 use crate::replica::{self, Replica, RunningReplica};
 use crate::snapshots::Change;
@@ -24,6 +25,7 @@ use crate::witness::Ballot;
 
 /// A leader's certificate on disk. It fences off older generations, and a founder that signs alone, after a restart too.
 const FENCE: Format<LeaderCertificate> = Format::new("mandate", 1);
+const REFUSAL: Format<Option<Refusal>> = Format::new("refusal", 4);
 /// A voter that has been removed stays this long, in case the others have not yet heard.
 const REPLICA_LINGER: Duration = Duration::from_secs(30);
 /// The pause before a replica whose disk has failed is started again.
@@ -63,6 +65,8 @@ pub struct ReplicaSlot {
     /// News that would cost this node its log, and the task that checks it.
     unconfirmed: Option<(ReplicaNews, Task)>,
     fence: Option<FenceSummary>,
+    /// What the disk has, or is being given.
+    refusal: Option<Refusal>,
     /// The log on disk is false, or of another history, and must not be loaded again.
     is_discarded: bool,
     first_council: FirstCouncil,
@@ -170,6 +174,10 @@ impl CouncilMembership {
     /// Reads the fence and the witness's record, and starts the replica that the disk has, if it has one.
     pub async fn read_files(&self) -> io::Result<()> {
         let (directory, disk) = (&self.context.directory, self.world().disk());
+        if let Some(refusal) = disk.load(&refusal_name(self.council), &REFUSAL).await? {
+            directory.restore_refusal(self.council, refusal);
+            self.slot.lock().refusal = refusal;
+        }
         if let Some(certificate) = disk.load(&fence_name(self.council), &FENCE).await? {
             directory.learn(certificate);
             self.slot.lock().fence = directory.with_chain(self.council, summary_of);
@@ -185,6 +193,7 @@ impl CouncilMembership {
     /// Begins a generation of the council, with this node as its only voter.
     pub async fn found(&self, key: &FoundingKey, imports: &BTreeMap<PartId, Label>) {
         let (council, layout, me) = (self.council, self.context.layout, self.context.id());
+        let marked = if key.generation() > 0 { self.latest_marked().await } else { None };
         self.note_first_council();
         let predecessors = self.predecessors();
         let mut state = CouncilState::new(
@@ -192,6 +201,9 @@ impl CouncilMembership {
             key.salt(council),
             layout.parts_of(council),
         );
+        if let Some(marked) = marked.filter(|marked| marked.offered.place.generation < key.generation()) {
+            marked.pass_on_lineages(&mut state);
+        }
         // The organiser's own node is believed about the losses that were being reported.
         let old = self.own_log().await.and_then(|log| Some(log.replay(log.end())?.machine));
         let logged = old.iter().flat_map(|old| &old.records);
@@ -346,6 +358,10 @@ impl CouncilMembership {
             slot.fence = fence;
             self.write_fence();
         }
+        let refusal = directory.refusal(self.council);
+        if std::mem::replace(&mut slot.refusal, refusal) != refusal {
+            self.world().spawn(self.clone().write_refusal());
+        }
         // The ids of the council that it had forgotten have nothing to do with this one's.
         if is_outgrown {
             slot.stop();
@@ -397,6 +413,17 @@ impl CouncilMembership {
         }
     }
 
+    async fn write_refusal(self: Arc<Self>) {
+        let write = async || {
+            let _turn = self.fence_lock.lock().await;
+            let file = REFUSAL.encode(&self.slot.lock().refusal).into();
+            self.world().disk().replace(&refusal_name(self.council), file).await
+        };
+        while write().await.is_err() {
+            self.world().sleep(REPLICA_RETRY).await;
+        }
+    }
+
     pub(super) fn write_fence(self: &Arc<Self>) {
         let Some(certificate) = self.context.directory.leader_certificate(self.council) else { return };
         let (membership, council) = (self.clone(), self.council);
@@ -415,6 +442,10 @@ impl CouncilMembership {
     }
 }
 
+fn refusal_name(council: u16) -> String {
+    format!("refusal-{council}")
+}
+
 fn fence_name(council: u16) -> String {
     format!("mandate-{council}")
 }
@@ -431,4 +462,5 @@ fn summary_of(chain: &Chain) -> FenceSummary {
 #[test]
 fn golden() {
     hivemesh_testbed::golden::file(&FENCE);
+    hivemesh_testbed::golden::file(&REFUSAL);
 }

@@ -37,7 +37,8 @@ const ELECTION_AWAITED: Duration = Duration::from_secs(8);
 /// A candidate gives way for this long to each that comes before it, and as long again. It must end, or one liar could keep a
 /// council from restarting. It is as long as a canvass can be, or two turns could come at the end of the same one.
 const DEFERENCE: Duration = CANVASS_AHEAD.saturating_add(CANVASS_PAUSE);
-/// Besides witnesses and signers, so many other peers are canvassed. An old state doesn't name those who know better.
+/// Besides witnesses and signers, so many other peers are in every canvass. An old state doesn't name those who know better, so
+/// all the rest are asked before an offer is made.
 const PEERS_ASKED: usize = 32;
 /// Honest witnesses differ by a few marks, and a liar's costs one search.
 const MARKS_TRIED_MAX: usize = 8;
@@ -87,7 +88,7 @@ impl CouncilMembership {
     ) -> Duration {
         // Members that keep restarting must not begin the wait again and again.
         let has_awaited = quorum_since.is_some_and(|since| self.world().since(since) >= LATECOMERS_AWAITED);
-        from.filter(|_| !has_awaited)
+        from.filter(|from| !has_awaited && !canvass.is_certain(&from.electorate, &from.offered))
             .map_or(Duration::ZERO, |from| canvass.latecomers_awaited_for(&from.electorate))
     }
 
@@ -154,6 +155,10 @@ impl CouncilMembership {
         loop {
             let canvass = self.canvass(&mut point).await;
             self.check_order(key)?;
+            // Only `give-up` may end the other half's history.
+            if context.directory.is_contested(self.council) {
+                return Err(RecoverError::Split);
+            }
             let (outage, voters) = self.assess(point.as_ref(), &canvass, Some(key.generation()));
             quorum_since = quorum_since.or(voters.as_ref().map(|_| self.world().now()));
             if let Some((from, voters)) = point.as_ref().zip(voters) {
@@ -185,7 +190,7 @@ impl CouncilMembership {
         let (council, directory) = (self.council, &self.context.directory);
         if !self.has_read_files() {
             Err(RecoverError::Disk)
-        } else if directory.rival(council).is_some() || directory.is_contested(council) {
+        } else if directory.rival(council).is_some() {
             Err(RecoverError::Split)
         } else if key.generation() <= self.generation() {
             Err(RecoverError::GenerationUsed(self.generation()))
@@ -203,9 +208,9 @@ impl CouncilMembership {
         let at_end = log
             .and_then(|log| log.replay(log.end()))
             .map(|state| state.machine.witnesses.electorate().members());
-        let peers =
-            directory.net.peers().into_iter().filter(|&peer| directory.net.member_behind(peer) == peer);
-        let mut wanted: BTreeSet<_> = peers.take(PEERS_ASKED).chain(at_end.into_iter().flatten()).collect();
+        let mut wanted: BTreeSet<_> =
+            self.connected_members().take(PEERS_ASKED).chain(at_end.into_iter().flatten()).collect();
+        wanted.extend(&self.leader.lock().objectors);
         let (mut canvass, mut asked) = (Canvass::default(), BTreeSet::new());
         loop {
             wanted.extend(directory.signers(council, &[]).into_iter().chain([self.context.id()]));
@@ -238,6 +243,34 @@ impl CouncilMembership {
             }
             self.fetch_latest(point, &canvass).await;
         }
+    }
+
+    fn connected_members(&self) -> impl Iterator<Item = PeerId> {
+        let net = &self.context.directory.net;
+        net.peers().into_iter().filter(|&peer| net.member_behind(peer) == peer)
+    }
+
+    /// Whether a member that the canvass left out vetoes a restart from there. It is then in the next.
+    async fn is_vetoed_by_others(&self, offered: &OfferedState, canvass: &Canvass) -> bool {
+        let (council, directory) = (self.council, &self.context.directory);
+        let (generation, signers) = directory
+            .with_chain(council, |chain| (chain.scope.generation, chain.signers().number))
+            .unwrap_or_default();
+        let objects = async |peer| {
+            let question = AskStance { council, generation, signers };
+            let (stance, chain) = directory.call(peer, &question, CALL_TIME).await.ok()??;
+            chain.inspect(|chain| _ = directory.learn_chain(chain));
+            let is_genuine = |signed: &SignedMark| directory.is_marked(council, signed, None);
+            Canvass([(peer, stance)].into()).is_vetoed(offered, is_genuine).then_some(peer)
+        };
+        let others = self
+            .connected_members()
+            .filter(|&peer| !canvass.0.contains_key(&peer) && !directory.net.is_silent(peer));
+        let objectors =
+            Vec::from_iter(join_all(others.map(objects)).await.into_iter().flatten().take(PEERS_ASKED));
+        let is_vetoed = !objectors.is_empty();
+        self.leader.lock().objectors = objectors;
+        is_vetoed
     }
 
     async fn fetch_latest(&self, point: &mut Option<RestartPoint>, canvass: &Canvass) {
@@ -372,6 +405,7 @@ impl CouncilMembership {
         chain: Chain,
     ) -> Option<()> {
         let (council, directory, offered) = (self.council, &self.context.directory, &from.offered);
+        (!self.is_vetoed_by_others(offered, canvass).await).then_some(())?;
         let known = directory.ballot(council).max(offered.place.ballot());
         let offer = Offer {
             ballot: canvass.next_ballot(chain.scope.generation, known),
@@ -436,6 +470,13 @@ impl CouncilMembership {
         let (at, base) = from.first_state(offer, configuration, chain)?;
         self.begin_log(offer.ballot, PersistentState::beginning(offer.ballot.generation, replica, at, base))
             .await
+    }
+
+    /// The latest state that any running member can show two replicas' signatures for.
+    pub(super) async fn latest_marked(&self) -> Option<RestartPoint> {
+        let mut point = None;
+        self.canvass(&mut point).await;
+        point.filter(|point| point.offered.mark.is_some())
     }
 
     /// The latest state that this node's log could offer by itself.

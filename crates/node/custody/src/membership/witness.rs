@@ -18,7 +18,7 @@ use crate::codec::decode;
 use crate::consensus::{frame, take_frame};
 use crate::limits::LEADER_MISSED;
 use crate::wire::{AskStance, Promise, Witness};
-use crate::witness::{Ballot, EraPlace, Stance, WitnessRecord};
+use crate::witness::{Ballot, EraPlace, SignedMark, Stance, WitnessRecord};
 
 /// After its first line the file has a frame for each record, of which the last sound one counts.
 const RECORDS: Format<WitnessRecord> = Format::new("witness", 3);
@@ -26,6 +26,8 @@ const RECORDS: Format<WitnessRecord> = Format::new("witness", 3);
 const APPENDS_MAX: usize = 100;
 /// Audits leave one or two, unless a leader makes eras up.
 const ERAS_HEARD_OF_MAX: usize = 32;
+/// A busy council's next mark comes sooner, and its sync does for the news of the last one's confirmation too.
+const NEXT_MARK_AWAITED: Duration = Duration::from_secs(1);
 
 /// Having promised one candidate, it refuses the others for long enough that the new era can elect a leader.
 const PROMISE_KEPT_FOR: Duration = Duration::from_secs(15);
@@ -49,7 +51,16 @@ fn file_name(council: u16) -> String {
 
 fn read(file: &[u8]) -> Option<WitnessRecord> {
     let (_, mut frames) = RECORDS.split(file).ok()?;
-    decode(std::iter::from_fn(|| take_frame(&mut frames)).last()?)
+    let last = std::iter::from_fn(|| take_frame(&mut frames)).last()?;
+    let (mut record, rest) = postcard::take_from_bytes::<WitnessRecord>(last).ok()?;
+    if !rest.is_empty() {
+        record.traces = decode(rest)?;
+    }
+    Some(record)
+}
+
+fn frame_of(record: &WitnessRecord) -> bytes::Bytes {
+    frame(&(record, &record.traces))
 }
 
 /// What the disk's node has last signed. Writes nothing.
@@ -77,19 +88,50 @@ impl CouncilMembership {
         Some(signed.mark.as_witness(|statement| self.sign(generation, statement)))
     }
 
-    /// A holder that has not signed a mark must know of it all the same. Otherwise, if the witnesses forgot the mark, it would take
-    /// its copies of those saves for attempts that a restart had cut short. The leader's word is enough, since a false one only
-    /// makes it keep more.
+    /// A member that has not signed a mark must know of it all the same. If the witnesses forget the mark, it then vetoes their
+    /// restart, or at least doesn't take its copies of those saves for attempts. That the mark had a majority is the leader's word,
+    /// but no restart loses anything by going on from a state that two replicas have signed.
     pub fn hear_of_confirmed(self: &Arc<Self>, mark: EraPlace) {
         let record = &mut *self.witness.record.lock();
         if self.has_read_files() && record.unaudited.len() < ERAS_HEARD_OF_MAX && record.remember(mark) {
-            let membership = self.clone();
-            self.world().spawn(async move { _ = membership.sync_record().await });
+            self.sync_news(record, mark);
         }
+    }
+
+    /// The same, with the proof that a veto needs.
+    pub fn keep_confirmed(self: &Arc<Self>, signed: SignedMark) {
+        let mark = signed.mark.era_place();
+        self.hear_of_confirmed(mark);
+        let known = self.witness.record.lock().traces.heard.as_ref().map(|heard| heard.mark.place);
+        if self.has_read_files()
+            && known < Some(mark.place)
+            && self.context.directory.is_marked(self.council, &signed, None)
+        {
+            let record = &mut *self.witness.record.lock();
+            record.traces.heard = Some(signed);
+            self.sync_news(record, mark);
+        }
+    }
+
+    fn sync_news(self: &Arc<Self>, record: &WitnessRecord, mark: EraPlace) {
+        let (membership, signed) = (self.clone(), record.place());
+        self.world().spawn(async move {
+            if signed >= mark.place {
+                membership.world().sleep(NEXT_MARK_AWAITED).await;
+            }
+            if membership.witness.record.lock().place() == signed {
+                membership.sync_record().await;
+            }
+        });
     }
 
     pub(super) fn promised(&self) -> Ballot {
         self.witness.record.lock().promised
+    }
+
+    pub(super) fn knows_more_than_it_signed(&self) -> bool {
+        let record = self.witness.record.lock();
+        record.traces.heard.as_ref().is_some_and(|heard| heard.mark.place > record.place())
     }
 
     pub(super) fn has_signed_any(&self) -> bool {
@@ -101,25 +143,37 @@ impl CouncilMembership {
         self.witness.record.lock().last_marks().collect()
     }
 
+    /// Those of them that it knows to have been confirmed.
+    pub fn confirmed_marks(&self) -> Vec<EraPlace> {
+        self.witness.record.lock().unaudited.clone()
+    }
+
     /// The council's history has these marks. Those of the era in which it was `asked` stay, since the next restart may yet pass
     /// over them. The disk learns of this with the next mark.
     pub fn clear_marks(&self, marks: &[EraPlace], asked: Ballot) {
         let stays = |mark: &EraPlace| !marks.contains(mark) || mark.place.ballot() >= asked;
-        self.witness.record.lock().unaudited.retain(stays);
+        let record = &mut *self.witness.record.lock();
+        record.unaudited.retain(stays);
+        record.traces.signed.retain(stays);
     }
 
     /// It binds this node to nothing.
     pub async fn stance(&self, candidate: PeerId, asked: &AskStance) -> Stance {
-        let WitnessRecord { promised, mark, .. } = self.witness.record.lock().clone();
+        let WitnessRecord { promised, mark, traces, .. } = self.witness.record.lock().clone();
         let needs_log_end = mark.as_ref().is_none_or(|own| own.mark.place.generation < asked.generation);
         let own = if needs_log_end { self.own_state().await } else { None };
-        let offered = self.leader.lock().offered;
+        let (offered, is_leaving) = {
+            let leader = self.leader.lock();
+            (leader.offered, leader.is_leaving)
+        };
         Stance {
             promised,
             mark,
+            heard: traces.heard,
+            is_leaving,
             remembers: self.witness.has_signed.load(Ordering::Relaxed),
             log_end: own.filter(|own| own.mark.is_none()).map(|own| own.place),
-            refuses: self.context.directory.refused(self.council).filter(|_| self.is_working()),
+            refuses: self.context.directory.refused(self.council),
             uptime: self.context.uptime(),
             is_willing: self.is_willing(candidate),
             // Nobody gives way to a candidate that has had its turn.
@@ -222,11 +276,11 @@ impl CouncilMembership {
         }
         *appends_left = match std::mem::take(appends_left) {
             0 => {
-                disk.replace(&name, [&RECORDS.header()[..], &frame(&record)].concat().into()).await?;
+                disk.replace(&name, [&RECORDS.header()[..], &frame_of(&record)].concat().into()).await?;
                 APPENDS_MAX
             }
             left => {
-                disk.append(&name, frame(&record)).await?;
+                disk.append(&name, frame_of(&record)).await?;
                 disk.sync(&name).await?;
                 left - 1
             }

@@ -129,9 +129,10 @@ impl Replica {
             let chain = &council_state.authority.chain;
             let replaces = chain.can_be_replaced_by([from, self.directory.net.id()]);
             may_succeed(present, &signers, configuration)
-                .then(|| (newcomers(), replaces, chain.dropped_by(&signers)))
+                .then(|| (newcomers(), replaces, chain.dropped_by(&signers), configuration.clone()))
         });
-        let (newcomers, replaces, dropped) = newcomers.await?;
+        let (newcomers, replaces, dropped, configuration) = newcomers.await?;
+        (!self.is_coup(&configuration).await).then_some(())?;
         let is_free = replaces || self.state.lock().chain_growth.may_grow(self.world().now());
 
         let answers =

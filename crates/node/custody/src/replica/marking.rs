@@ -23,7 +23,7 @@ use crate::consensus::{AppliedState, Base, RaftMessage, RaftNode, ReplicaId};
 use crate::limits::{CALL_TIME, HEDGE_AFTER, TICK};
 use crate::state_machine::{CouncilState, Effect};
 use crate::wire::{Confirm, Cosign, Witness};
-use crate::witness::{Basis, Confirmation, Electorate, EraPlace, Mark, Place, SignedMark};
+use crate::witness::{Basis, Confirmation, Electorate, Mark, Place, SignedMark};
 
 /// A leader whose mark has waited for this long is stalled. It tells its members so, and changes no owner and no voter.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
@@ -77,11 +77,11 @@ impl Replica {
     }
 
     /// The last mark that witnesses have confirmed in this era.
-    pub(super) fn last_witnessed(&self, raft: &RaftNode<CouncilState>) -> Option<EraPlace> {
+    pub(super) fn last_witnessed(&self, raft: &RaftNode<CouncilState>) -> Option<SignedMark> {
         let Basis::Confirmed(Confirmation { signed, signatures }) = &raft.base()?.1.basis else {
             return None;
         };
-        (!signatures.is_empty()).then(|| signed.mark.era_place())
+        (!signatures.is_empty()).then(|| signed.clone())
     }
 
     async fn keep_marking(self: Arc<Self>) {
@@ -269,7 +269,10 @@ impl Replica {
     /// A follower's signature on its leader's mark. That the entry is committed is the leader's word, as it always is in Raft.
     pub async fn cosign(&self, from: PeerId, mark: Mark) -> Option<Signature> {
         let (applied, _) = self.replay_for(from, mark).await?;
-        (applied.digest() == mark.digest)
+        // A mark that named a later one as confirmed would veto every restart.
+        (applied.digest() == mark.digest
+            && mark.confirmed < mark.place
+            && !self.is_coup(&applied.configuration).await)
             .then(|| mark.as_replica(|statement| self.endorse(statement)).signature)
     }
 

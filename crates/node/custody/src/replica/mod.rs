@@ -28,6 +28,7 @@ pub mod attack;
 mod barred_suspects;
 mod chain_growth;
 mod commit;
+mod coup;
 
 mod cross_checks;
 mod former_leaders;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{PeerId, Version};
 use hivemesh_trust::LeaderCertificate;
 
 use super::Replica;
@@ -18,8 +18,8 @@ use crate::consensus::Configuration;
 use crate::limits::CALL_TIME;
 use crate::scheduler::DuePoll;
 use crate::state_machine::CouncilState;
-use crate::wire::{Assignment, Poll, PollReply, TaskKind};
-use crate::witness::EraPlace;
+use crate::wire::{Assignment, ConfirmedHistory, Poll, PollReply, TaskKind};
+use crate::witness::SignedMark;
 
 /// The window holds what the uplink sends in this long: half of a usual round trip.
 const WINDOW_TIME: Duration = Duration::from_millis(250);
@@ -34,6 +34,7 @@ pub struct Polling {
     /// Of the polls under way that had to fit in the window.
     bytes_in_flight: usize,
     sent_contacts: BTreeMap<PeerId, SentContacts>,
+    forgetful_restart: Option<Version>,
 }
 
 /// The contacts that one member has been sent, of the peers that its assignment names. They would be three quarters of
@@ -99,7 +100,7 @@ impl Replica {
         self: &Arc<Self>,
         configuration: &Configuration,
         council_state: &CouncilState,
-        confirmed: Option<EraPlace>,
+        confirmed: Option<SignedMark>,
         leader_state: &mut LeaderState,
     ) {
         let LeaderState { scheduler, polling, leader_certificate, marking, .. } = leader_state;
@@ -116,6 +117,8 @@ impl Replica {
             }
         }
         scheduler.update_assignments(configuration, council_state);
+        let (forgetful_restart, refuses) = (polling.forgetful_restart, self.directory.refused(self.council));
+        let confirmed = confirmed.map(|mark| ConfirmedHistory { mark, forgetful_restart, refuses });
         for due in scheduler.take_due_polls() {
             let named = due.assignment.iter().flat_map(|(_, assignment)| peers_named(assignment));
             let mut poll = Poll {
@@ -124,7 +127,7 @@ impl Replica {
                 leader_certificate: polling.certificate_for(&due, leader_certificate),
                 echo: due.echo,
                 is_stalled: self.is_stalled(marking),
-                confirmed,
+                confirmed: confirmed.clone(),
                 contacts: self.directory.contacts(named),
                 assignment: due.assignment,
             };
@@ -144,8 +147,11 @@ impl Replica {
         let ((_, term), shown) = (poll.rank, poll.leader_certificate.map(|one| one.precedence()));
         self.with_leader_state(term, |LeaderState { scheduler, polling, leader_certificate, .. }| {
             polling.bytes_in_flight = polling.bytes_in_flight.saturating_sub(bytes);
+            if let Some(PollReply::ForgetfulRestart(_, restart)) = reply {
+                polling.forgetful_restart = polling.forgetful_restart.max(Some(restart));
+            }
             match reply {
-                Some(PollReply::MemberReport(report))
+                Some(PollReply::MemberReport(report) | PollReply::ForgetfulRestart(report, _))
                     if report.running.len() <= self.layout.parts as usize =>
                 {
                     if let Some((_, assignment)) = &poll.assignment {

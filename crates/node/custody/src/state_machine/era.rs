@@ -130,6 +130,25 @@ impl RestartPoint {
         &self.state.machine.authority.chain
     }
 
+    /// Gives a council that is founded anew each part's descent as far as this state knows it. Its census cuts that back to the
+    /// copy that it finds, or drops it if that copy is from beyond. A save that a rollback left unchanged is named as `previous`, since
+    /// its label doesn't show that.
+    pub fn pass_on_lineages(&self, new: &mut CouncilState) {
+        let old = &self.state.machine;
+        for (part, record) in &mut new.records {
+            let Some(known) = old.records.get(part) else { continue };
+            if known.saved.as_ref().is_some_and(|saved| saved.label.rollback < known.rollback)
+                && !known.rewound
+            {
+                (record.previous, record.rollback) = (known.saved_digest(), known.rollback);
+            }
+            if !known.rewound && !known.in_census {
+                let end = Version { generation: old.generation(), epoch: known.epoch, step: u64::MAX };
+                record.lineage = known.lineage.branch(Some(end), record.lineage.since);
+            }
+        }
+    }
+
     /// Whether a marked state at `place` is to be preferred.
     pub fn is_before(&self, place: Place) -> bool {
         let own = self.offered.place;

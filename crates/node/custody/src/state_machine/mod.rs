@@ -191,9 +191,13 @@ impl CouncilState {
         let goes_back = resumed < lost || (record.in_census && record.given_up);
         let (rewound, has_lost) = (record.rewound || goes_back, record.has_lost || goes_back);
         let salvaged = rewound || from.is_some();
-        // Weights from before a rollback are still to be rolled back, unless they are the ones that it restored.
-        let is_other =
-            |copies: &&Copies| !record.rewound || record.saved_digest() != Some(copies.label.digest);
+        // Weights from before a rollback are still to be rolled back, unless they are the ones that it restored or left.
+        let kept = if record.in_census && record.saved.is_none() {
+            record.previous
+        } else {
+            record.saved_digest().filter(|_| record.rewound)
+        };
+        let is_other = |copies: &&Copies| kept != Some(copies.label.digest);
         let rollback = from.as_ref().filter(is_other).map_or(record.rollback, |copies| copies.label.rollback);
         *record = PartRecord {
             epoch,

@@ -30,10 +30,12 @@ impl CouncilState {
             0
         };
         let epoch = before.epoch.max(self.era.epoch_floor).max(forgotten);
+        let rollback = before.rollback.max(copies.label.rollback);
         let mut record = PartRecord { epoch, given_up: true, ..before.clone() };
         let effect = Self::resume(&mut record, part, Some(copies), generation);
         if !record.given_up {
-            self.records.insert(part, PartRecord { rewound: true, has_lost: true, ..record });
+            // A rollback that was ordered before must not undo this order.
+            self.records.insert(part, PartRecord { rewound: true, has_lost: true, rollback, ..record });
         }
         effect
     }

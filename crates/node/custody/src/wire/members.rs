@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Assignment, MemberReport};
 use crate::checkpoint::Digest;
-use crate::witness::EraPlace;
+use crate::witness::SignedMark;
 
 /// Anyone to member: are you there?
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,17 +46,30 @@ pub struct Poll {
     pub echo: Option<(u64, u64)>,
     /// The leader's witnesses have long confirmed nothing.
     pub is_stalled: bool,
-    /// The last mark that they have confirmed.
-    pub confirmed: Option<EraPlace>,
+    /// `None` until they have confirmed a mark in this era.
+    pub confirmed: Option<ConfirmedHistory>,
     /// With its revision. Left out once the member has it.
     pub assignment: Option<(u64, Assignment)>,
     /// For the peers that the assignment names.
     pub contacts: Vec<Contact>,
 }
 
+/// What every member must know so that no confirmed save is passed over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmedHistory {
+    /// The last that the witnesses have confirmed.
+    pub mark: SignedMark,
+    /// Where the last restart began that passed over a confirmed mark, by some member's word. It only makes holders keep more.
+    pub forgetful_restart: Option<Version>,
+    /// The later generation that the leader refuses to follow.
+    pub refuses: Option<u32>,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PollReply {
     MemberReport(MemberReport),
+    /// The same, with news for [`ConfirmedHistory::forgetful_restart`].
+    ForgetfulRestart(MemberReport, Version),
     /// The member has restarted.
     ShowLeaderCertificate,
     Superseded(LeaderCertificate),

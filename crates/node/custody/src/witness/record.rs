@@ -16,9 +16,30 @@ pub struct WitnessRecord {
     offer: Option<[u8; 32]>,
     /// The latest that it has signed.
     pub mark: Option<SignedMark>,
-    /// The last marks that it signed in earlier eras, or only heard to be confirmed, until an audit has shown that no restart
-    /// passed over them. They bind it to nothing.
+    /// The last mark of each era that it knows to be confirmed, until an audit has shown that no restart passed over it. They
+    /// bind it to nothing.
     pub unaudited: Vec<EraPlace>,
+    /// Older files lack it, so it is stored behind the rest.
+    #[serde(skip)]
+    pub traces: Traces,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traces {
+    /// The latest mark that its leader has called confirmed. With it a member that is no witness can veto a restart too.
+    pub heard: Option<SignedMark>,
+    /// Like `unaudited`, the last marks that it signed in earlier eras. They may never have had a majority.
+    pub signed: Vec<EraPlace>,
+}
+
+/// Notes that an era has come this far. Returns whether that is news.
+fn advance(marks: &mut Vec<EraPlace>, mark: EraPlace) -> bool {
+    let is_news = !marks.iter().any(|known| known.is_in_era_of(mark) && known.place >= mark.place);
+    if is_news {
+        marks.retain(|known| !known.is_in_era_of(mark));
+        marks.push(mark);
+    }
+    is_news
 }
 
 impl WitnessRecord {
@@ -33,24 +54,26 @@ impl WitnessRecord {
         let may_sign = place.ballot() >= self.promised && (place > self.place() || is_repeat);
         if may_sign {
             let last = self.mark.replace(signed.clone()).map(|last| last.mark.era_place());
-            last.map(|last| self.remember(last));
+            let own = signed.mark.era_place();
+            if let Some(last) = last.filter(|last| !last.is_in_era_of(own)) {
+                advance(&mut self.traces.signed, last);
+            }
+            if signed.mark.confirmed.index > 0 && signed.mark.confirmed.ballot() == place.ballot() {
+                self.remember(EraPlace { place: signed.mark.confirmed, ..own });
+            }
             (self.promised, self.offer) = (place.ballot(), None);
         }
         may_sign
     }
 
-    /// Notes that an era has come this far. Returns whether that is news.
+    /// Notes that a mark was confirmed. Returns whether that is news.
     pub fn remember(&mut self, mark: EraPlace) -> bool {
-        let is_news = !self.last_marks().any(|known| known.is_in_era_of(mark) && known.place >= mark.place);
-        if is_news {
-            self.unaudited.retain(|known| !known.is_in_era_of(mark));
-            self.unaudited.push(mark);
-        }
-        is_news
+        advance(&mut self.unaudited, mark)
     }
 
     pub fn last_marks(&self) -> impl Iterator<Item = EraPlace> {
-        self.unaudited.iter().copied().chain(self.mark.iter().map(|signed| signed.mark.era_place()))
+        let earlier = self.unaudited.iter().chain(&self.traces.signed).copied();
+        earlier.chain(self.mark.iter().map(|signed| signed.mark.era_place()))
     }
 
     /// Whether it may promise to follow the offer: only if that has the highest era, and passes over no mark that it has signed.

@@ -42,17 +42,21 @@ pub struct Offer {
 pub struct Stance {
     pub promised: Ballot,
     pub mark: Option<SignedMark>,
-    /// It has signed that mark since it started, so its disk can't have gone back.
+    /// The latest that a leader has told it was confirmed.
+    pub heard: Option<SignedMark>,
+    /// It has signed its own mark since it started, so its disk can't have gone back.
     pub remembers: bool,
     /// The end of its log, if that has no witnesses yet. It stands in for a mark.
     pub log_end: Option<Place>,
     /// It knows of no working leader, and has not just promised another candidate.
     pub is_willing: bool,
+    /// It has told its leader that it wants to go.
+    pub is_leaving: bool,
     /// It is a candidate too.
     pub is_standing: bool,
     /// `None` if it can't write to its disk, and so can neither promise nor vote.
     pub life: Option<u64>,
-    /// Its council is working, and it refuses to follow this later generation.
+    /// It refuses to follow this later generation.
     pub refuses: Option<u32>,
     /// How long its process has run.
     pub uptime: Duration,
@@ -109,7 +113,7 @@ impl Stance {
 impl Canvass {
     /// The marks that were shown, the latest first.
     pub fn marks(&self) -> Vec<&SignedMark> {
-        let marks = self.0.values().flat_map(|stance| &stance.mark);
+        let marks = self.0.values().flat_map(|stance| stance.mark.iter().chain(&stance.heard));
         marks
             .map(|signed| (signed.mark.place, signed))
             .collect::<BTreeMap<_, _>>()
@@ -125,7 +129,10 @@ impl Canvass {
             Some(_) => mark.confirmed > state.place,
             None => mark.place.generation >= state.place.generation,
         };
-        self.marks().into_iter().any(|signed| knows_better(signed) && is_genuine(signed))
+        self.0.values().any(|Stance { mark, heard, .. }| {
+            let heard = heard.iter().filter(|heard| knows_better(heard) || heard.mark.place > state.place);
+            mark.iter().filter(|own| knows_better(own)).chain(heard).any(&is_genuine)
+        })
     }
 
     /// Of these witnesses, a majority has signed something. Those that show no trace of it may have lost their disks, so no more of

@@ -504,35 +504,50 @@ fn a_leader_can_have_no_snapshot_forgotten_before_its_time() {
 
 /// They sign that one of them is now the only voter, as the last two of a council that has shrunk would. That one then calls
 /// every copy needless.
-#[test]
-#[should_panic(expected = "no honest member has the last save")]
-fn known_bug_two_replicas_together_cannot_erase_a_councils_parts() {
-    run(69, async |bed| {
-        let (swarm, liar) = rested(bed).await;
-        let (liars, leader) = ([liar, swarm.voters()[2]], swarm.life(liar).net.id());
-        let mut chain = council_state(&swarm).authority.chain;
-        let (scope, term) = (chain.scope, 1 << 40);
-        let endorse = |node, statement| scope.endorse(swarm.life(node).net.identity(), statement);
-        let signers = Signers { number: chain.signers().number + 1, peers: vec![leader], sole: vec![leader] };
-        let endorsements = liars.map(|node| endorse(node, Statement::Signers(&signers))).into();
-        assert!(chain.append(SignersCertificate { signers: signers.clone(), endorsements }));
-        let vote = endorse(liar, Statement::Leads { term, leader });
-        let certificate = LeaderCertificate::new(&chain, term, leader, &[vote]).unwrap();
-        as_usurper(&swarm, liar, async |usurper| usurper.answer_falsely()).await;
+async fn taken_by_two(bed: Testbed) -> (Swarm, Vec<usize>) {
+    let (swarm, liar) = rested(bed).await;
+    let (liars, leader) = ([liar, swarm.voters()[2]], swarm.life(liar).net.id());
+    let mut chain = council_state(&swarm).authority.chain;
+    let (scope, term) = (chain.scope, 1 << 40);
+    let endorse = |node, statement| scope.endorse(swarm.life(node).net.identity(), statement);
+    let signers = Signers { number: chain.signers().number + 1, peers: vec![leader], sole: vec![leader] };
+    let endorsements = liars.map(|node| endorse(node, Statement::Signers(&signers))).into();
+    assert!(chain.append(SignersCertificate { signers: signers.clone(), endorsements }));
+    let vote = endorse(liar, Statement::Leads { term, leader });
+    let certificate = LeaderCertificate::new(&chain, term, leader, &[vote]).unwrap();
+    as_usurper(&swarm, liar, async |usurper| usurper.answer_falsely()).await;
 
-        let honest = Vec::from_iter(swarm.up().into_iter().filter(|node| !liars.contains(node)));
-        let poll = Poll {
-            council: 0,
-            rank: certificate.rank(),
-            leader_certificate: Some(certificate),
-            echo: None,
-            is_stalled: false,
-            confirmed: None,
-            assignment: None,
-            contacts: Vec::new(),
-        };
-        futures::future::join_all(honest.iter().map(|&node| call(&swarm, liar, node, &poll))).await;
-        swarm.wait(120).await;
+    let honest = Vec::from_iter(swarm.up().into_iter().filter(|node| !liars.contains(node)));
+    let poll = Poll {
+        council: 0,
+        rank: certificate.rank(),
+        leader_certificate: Some(certificate),
+        echo: None,
+        is_stalled: false,
+        confirmed: None,
+        assignment: None,
+        contacts: Vec::new(),
+    };
+    futures::future::join_all(honest.iter().map(|&node| call(&swarm, liar, node, &poll))).await;
+    swarm.wait(120).await;
+    (swarm, honest)
+}
+
+#[test]
+#[should_panic(expected = "members follow the two")]
+fn known_bug_two_replicas_together_cannot_take_over_their_council() {
+    run(69, async |bed| {
+        let (swarm, honest) = taken_by_two(bed).await;
+        let follows =
+            |&node: &usize| swarm.life(node).custody.member().context.directory.rank(0) == Some((0, 1 << 40));
+        assert!(!honest.iter().any(follows), "members follow the two");
+    });
+}
+
+#[test]
+fn two_replicas_together_cannot_erase_a_councils_parts() {
+    run(69, async |bed| {
+        let (swarm, honest) = taken_by_two(bed).await;
         for part in swarm.parts() {
             let read = |&node| read_checkpoint(swarm.machine(node).disk(), part, swarm.saved(part).unwrap());
             let copies = futures::future::join_all(honest.iter().map(read)).await;

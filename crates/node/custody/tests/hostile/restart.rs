@@ -43,6 +43,8 @@ fn lie(swarm: &Swarm, liar: usize, mut state: CouncilState) -> Arc<AtomicBool> {
         .map(|key| mark.as_replica(|statement| scope.endorse(key, statement)));
     let signed = Some(SignedMark { mark, endorsements: endorsements.into() });
     let stance = Stance {
+        heard: signed.clone(),
+        is_leaving: false,
         refuses: None,
         remembers: true,
         uptime: Default::default(),

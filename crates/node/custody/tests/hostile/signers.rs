@@ -57,22 +57,33 @@ fn the_leader_of_a_swarm_of_three_does_not_come_to_sign_alone_when_a_member_leav
     });
 }
 
-/// Followers don't check that the voters who are removed have gone. The one that is left can't outvote the leader.
+/// The one that is left couldn't outvote the leader. Raft applies the change, but it never counts.
 #[test]
-#[should_panic(expected = "only two voters are left")]
-fn known_bug_a_leader_cannot_remove_all_but_one_of_the_voters_that_run() {
-    run(446, async |bed| {
-        let swarm = Swarm::invited(bed, 12, 12).await;
-        let (liar, usurper) = usurp(&swarm).await;
-        let (kept, id) = (swarm.voters()[1], |node| swarm.life(node).net.id());
-        let voters = || swarm.life(kept).custody.status().replicas[0].voters.len();
-        assert!(voters() > 4);
-        for _ in 0..100 {
-            swarm.machine(liar).run(async { usurper.keep_only(&[id(liar), id(kept)]) }).await;
-            swarm.bed.sleep(std::time::Duration::from_millis(100)).await;
-            assert!(voters() > 2, "only two voters are left");
-        }
-    });
+fn a_leader_cannot_remove_all_but_one_of_the_voters_that_run() {
+    for by_way_of in [2, 3] {
+        run(446, async |bed| {
+            let swarm = Swarm::invited(bed, 12, 12).await;
+            let (liar, usurper) = usurp(&swarm).await;
+            let (kept, ids) = (
+                swarm.voters()[1],
+                Vec::from_iter(swarm.voters().into_iter().map(|node| swarm.life(node).net.id())),
+            );
+            let voters = || {
+                let base = swarm.life(kept).custody.member().memberships[0].replica()?.log().base?;
+                Some(base.state.configuration.next_voters().len())
+            };
+            assert!(voters() > Some(4));
+            for tenths in 0..200 {
+                let keep = &ids[..if tenths < 100 { by_way_of } else { 2 }];
+                swarm.machine(liar).run(async { usurper.keep_only(keep) }).await;
+                swarm.bed.sleep(std::time::Duration::from_millis(100)).await;
+                assert!(voters() > Some(2), "only two voters are left");
+            }
+            swarm.kill(&[liar]);
+            swarm.train(true);
+            swarm.save_all(120).await;
+        });
+    }
 }
 
 /// A chain that outgrows a call can be shown to nobody.

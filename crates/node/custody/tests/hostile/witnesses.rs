@@ -10,7 +10,7 @@ use crate::codec::{decode, encode};
 use crate::consensus::AppliedState;
 use crate::read_checkpoint;
 use crate::state_machine::CouncilState;
-use crate::wire::{AskStance, BeginEra, Confirm, Promise, Witness};
+use crate::wire::{AskStance, BeginEra, Confirm, Cosign, Promise, Witness};
 use crate::witness::{Ballot, Mark, Offer, OfferedState, Place, SignedMark, Stance};
 
 fn signed_alone(swarm: &Swarm, liar: usize, chain: &Chain, mark: Mark) -> SignedMark {
@@ -45,6 +45,8 @@ fn no_witness_signs_a_mark_that_one_replica_has_made_up_and_no_such_mark_vetoes_
         let promised = Ballot { generation: 0, era: u32::MAX };
         let life = Some(swarm.life(liar).custody.life());
         let lie = Stance {
+            heard: Some(signed.clone()),
+            is_leaving: false,
             refuses: None,
             remembers: true,
             promised,
@@ -64,6 +66,21 @@ fn no_witness_signs_a_mark_that_one_replica_has_made_up_and_no_such_mark_vetoes_
 async fn own_state(swarm: &Swarm, node: usize) -> OfferedState {
     let membership = swarm.life(node).custody.member().memberships[0].clone();
     swarm.machine(node).run(membership.state_for(None)).await.unwrap().unwrap()
+}
+
+#[test]
+fn no_follower_signs_a_mark_that_would_veto_every_restart() {
+    run(624, async |bed| {
+        let swarm = Swarm::invited(bed, 12, 12).await;
+        swarm.rest().await;
+        let (liar, follower) = (swarm.voters()[0], swarm.voters()[1]);
+        let mark = own_state(&swarm, liar).await.mark.unwrap().mark;
+        let asked = [mark.confirmed, far_ahead().place]
+            .map(|confirmed| Cosign { council: 0, mark: Mark { confirmed, ..mark } });
+        let signed =
+            futures::future::join_all(asked.iter().map(|one| call(&swarm, liar, follower, one))).await;
+        assert_eq!(Vec::from_iter(signed.iter().map(Option::is_some)), [true, false]);
+    });
 }
 
 /// Asks everyone for a promise, and then asks the voters to begin. Returns how many promised, and how many began.

@@ -226,7 +226,7 @@ fn saves_that_turn_up_after_a_recovery_are_kept_and_reported() {
 #[test]
 fn the_saves_of_a_council_that_was_given_up_while_it_ran_are_kept_and_reported() {
     run(54, async |bed| {
-        let mut swarm = Swarm::training(bed, 20, 40).await;
+        let swarm = Swarm::training(bed, 20, 40).await;
         let voters = swarm.voters();
         let side = Vec::from_iter(swarm.up().into_iter().filter(|node| !voters.contains(node)).take(7));
         let rest = Vec::from_iter(swarm.up().into_iter().filter(|node| !side.contains(node)));
@@ -245,10 +245,7 @@ fn the_saves_of_a_council_that_was_given_up_while_it_ran_are_kept_and_reported()
         swarm.bed.heal();
         swarm.wait(120).await;
         assert!(swarm.leaders().len() == 2 && swarm.losses() == 0);
-        swarm.kill(&rest);
-        for &node in &rest {
-            swarm.restart(node).await;
-        }
+        swarm.give_up_council(side[0], 2).await.unwrap();
         swarm.settle(180).await;
         swarm.train(true);
         swarm.wait(120).await;
@@ -517,8 +514,7 @@ async fn await_a_lone_signer(swarm: &Swarm) -> usize {
 
 /// The first blackout is aimed by reading the disks, since the sixty meet such a moment only by chance.
 #[test]
-#[should_panic(expected = "copies are listed as abandoned")]
-fn known_bug_a_blackout_leaves_no_abandoned_copies_even_on_those_who_miss_the_restart() {
+fn a_blackout_leaves_no_abandoned_copies_even_on_those_who_miss_the_restart() {
     run(654, async |bed| {
         let mut swarm = Swarm::training(bed, 9, 18).await;
         let signer = swarm.bed.within(Duration::from_secs(300), await_a_lone_signer(&swarm)).await.unwrap();

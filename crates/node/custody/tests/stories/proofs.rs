@@ -233,13 +233,20 @@ fn a_save_that_was_passed_over_is_still_kept_and_reported_after_a_census() {
 }
 
 /// Node 3 returns with plain ancestors of the saves that a census has gone on from.
-async fn back_after_a_census_that_lost_nothing(bed: Testbed) -> Swarm {
+async fn back_after_a_census_that_lost_nothing(bed: Testbed, has_logs: bool) -> Swarm {
     let mut swarm = Swarm::training(bed, 6, 12).await;
     swarm.kill(&[3]);
     swarm.settle(90).await;
     swarm.save_all(60).await;
     swarm.rest().await;
-    swarm.give_up_council(swarm.voters()[0], 1).await.unwrap();
+    let (founder, running) = (swarm.voters()[0], swarm.up());
+    if !has_logs {
+        swarm.kill(&running);
+        running.iter().for_each(|&node| swarm.machine(node).disk().remove_where(|name| name == "council-0"));
+        restart_all(&mut swarm, &running).await;
+        swarm.wait(30).await;
+    }
+    swarm.give_up_council(founder, 1).await.unwrap();
     swarm.wait(150).await;
     swarm.train(true);
     swarm.save_all(90).await;
@@ -252,7 +259,7 @@ async fn back_after_a_census_that_lost_nothing(bed: Testbed) -> Swarm {
 #[test]
 fn no_ancestor_is_said_to_be_passed_over_after_a_census_that_lost_nothing() {
     run(930, async |bed| {
-        let swarm = back_after_a_census_that_lost_nothing(bed).await;
+        let swarm = back_after_a_census_that_lost_nothing(bed, false).await;
         assert_ne!(swarm.life(3).custody.status().abandoned, []);
         for node in swarm.up() {
             let status = swarm.life(node).custody.status();
@@ -263,10 +270,9 @@ fn no_ancestor_is_said_to_be_passed_over_after_a_census_that_lost_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "ancestors keep the folder needed")]
-fn known_bug_a_member_with_only_ancestors_can_leave_after_a_census_that_lost_nothing() {
+fn a_member_with_only_ancestors_can_leave_after_a_census_that_lost_nothing() {
     run(930, async |bed| {
-        let swarm = back_after_a_census_that_lost_nothing(bed).await;
+        let swarm = back_after_a_census_that_lost_nothing(bed, true).await;
         let left = swarm.machine(3).run(swarm.life(3).custody.hand_over()).await.unwrap();
         assert!(!left.needs_folder, "ancestors keep the folder needed");
     });
@@ -309,7 +315,7 @@ fn a_member_that_has_missed_twenty_blackouts_reports_nothing_and_can_leave() {
 }
 
 /// Trains until `node` has stored a copy of the part that is not yet saved.
-async fn await_attempt(swarm: &Swarm, part: PartId, nodes: &[usize]) {
+pub async fn await_attempt(swarm: &Swarm, part: PartId, nodes: &[usize]) {
     swarm.train(true);
     while !nodes.iter().all(|&node| swarm.history(part).has_unsaved_copy(swarm.life(node).net.id())) {
         swarm.bed.sleep(Duration::from_millis(2)).await;

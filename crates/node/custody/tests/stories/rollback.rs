@@ -358,3 +358,63 @@ fn owners_go_on_when_every_copy_of_a_rollbacks_order_is_lost() {
         assert!(swarm.up().into_iter().all(|node| swarm.life(node).custody.unheard_rollbacks().is_empty()));
     });
 }
+
+#[test]
+fn a_save_from_before_a_rollback_stays_once_it_is_reclaimed() {
+    run(682, async |bed| {
+        let (mut swarm, snapshot) = ruined(bed, 24).await;
+        swarm.rest().await;
+        let (part, _) = swarm.ordinary_part();
+        let (wanted, holders, parts) = (swarm.saved(part).unwrap(), swarm.holders(part), [part]);
+        swarm.kill(&holders);
+        swarm.wait(90).await;
+        let node = swarm.up()[0];
+        swarm
+            .machine(node)
+            .run(swarm.life(node).archive.give_up(&swarm.organiser, &parts))
+            .await
+            .unwrap()
+            .unwrap();
+        swarm.wait(60).await;
+        for holder in holders {
+            swarm.restart(holder).await;
+        }
+        swarm.wait(60).await;
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm.wait(90).await;
+        swarm.histories.lock().get_mut(&part).unwrap().is_split = true;
+        let reclaim = swarm.life(node).archive.reclaim(&swarm.organiser, &parts);
+        assert_eq!(swarm.machine(node).run(reclaim).await.unwrap().unwrap(), parts);
+        swarm.wait(90).await;
+        assert_eq!(swarm.history(part).restored().map(|from| from.step), Some(wanted.step));
+    });
+}
+
+#[test]
+fn a_census_keeps_the_rollback_that_left_a_save_unchanged() {
+    run(683, async |bed| {
+        let (mut swarm, snapshot) = ruined(bed, 24).await;
+        swarm.rest().await;
+        swarm.wait(60).await;
+        let ((part, _), mut keepers) = (swarm.ordinary_part(), Vec::new());
+        for node in swarm.up() {
+            let names = hivemesh_world::Disk::list(swarm.machine(node).disk(), "snapshot-").await.unwrap();
+            let has_part = |name: &String| name.split('-').skip(2).any(|listed| listed.parse() == Ok(part.0));
+            keepers.extend(names.iter().any(has_part).then_some(node));
+        }
+        let step = swarm.saved(part).unwrap().step;
+        swarm.kill(&keepers);
+        swarm.wait(90).await;
+        swarm.sign_rollback(&snapshot, true);
+        swarm.spread_orders();
+        swarm.wait(120).await;
+        for keeper in keepers {
+            swarm.restart(keeper).await;
+        }
+        swarm.wait(5).await;
+        swarm.give_up_council(swarm.voters()[0], 1).await.unwrap();
+        swarm.wait(240).await;
+        assert_eq!(swarm.served()[&part].0.step, step);
+    });
+}

@@ -212,6 +212,9 @@ fn return_with_the_forgotten_entries(is_only_paused: bool, are_in_time: bool, wa
         }))
         .collect();
         swarm.kill(&voters[2..]);
+        if is_only_paused && !wants_their_saves {
+            swarm.histories.lock().values_mut().for_each(|history| history.forget_attempts());
+        }
         forget_all_since(&swarm, if wants_their_saves { &older } else { &on_old_disks });
         go_back(&mut swarm, &disks).await;
         if are_in_time {

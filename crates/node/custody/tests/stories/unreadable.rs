@@ -1,7 +1,7 @@
 //! Files that a node can't read, whether another release wrote them or a disk corrupted them.
 
 #[path = "proofs.rs"]
-mod proofs;
+pub mod proofs;
 #[path = "room.rs"]
 mod room;
 

@@ -3,6 +3,7 @@
 
 mod disks;
 mod dwindling;
+mod forgotten;
 mod orders;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -317,5 +318,21 @@ fn known_bug_work_is_saved_within_85_s_though_a_restart_misses_a_witness_that_ha
         let are_saved =
             |swarm: &Swarm| running.keys().all(|&part| swarm.saved(part) > before[part.0 as usize]);
         swarm.until("they are saved again", 85 - 30, are_saved).await;
+    });
+}
+
+/// Five voters restart and a sixth member has gone. Every majority has one of the six that have run all along.
+#[test]
+fn nobody_is_awaited_if_those_who_never_restarted_would_know_of_any_later_save() {
+    run(617, async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 14).await;
+        swarm.wait(70).await;
+        let voters = swarm.voters();
+        swarm.kill(&voters[..6]);
+        for &node in &voters[..5] {
+            swarm.restart(node).await;
+        }
+        swarm.until("there is a leader", 55, |swarm| !swarm.leaders().is_empty()).await;
+        swarm.save_all(60).await;
     });
 }

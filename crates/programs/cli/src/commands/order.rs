@@ -115,6 +115,9 @@ enum OrderCommand {
     Recover {
         /// The council to restart on the local node, as `status` names it
         council: Option<u16>,
+        /// After a council has split, keep the newer half, which the local node is in. That abandons the older half's later saves
+        #[arg(long, requires = "council")]
+        keep_newer: bool,
     },
 }
 
@@ -191,10 +194,11 @@ pub fn main(args: Args) -> Result<()> {
         OrderCommand::Mix(ref weights) => {
             return visit(&folder, &args.target, async |guest| mix::main(guest, &folder, weights).await);
         }
-        OrderCommand::Recover { council } => {
+        OrderCommand::Recover { council, keep_newer } => {
             let council =
                 council.context("this node needs no confirmation; to recover a council, give its number")?;
-            return recover::recover(&folder, &args.target, council);
+            let order = if keep_newer { recover::keep_newer } else { recover::recover };
+            return order(&folder, &args.target, council);
         }
     };
     visit(&folder, &args.target, async |guest| {

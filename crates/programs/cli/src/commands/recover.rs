@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use hivemesh_custody::Outage;
+use hivemesh_custody::{Outage, RecoverError};
 use hivemesh_node::Guest;
 use hivemesh_trust::FoundingKey;
 
@@ -21,6 +21,29 @@ pub fn recover(folder: &OrganiserFolder, target: &Target, council: u16) -> Resul
     }
 }
 
+/// Gives the council up again, in sight of the half that has refused the first order.
+pub fn keep_newer(folder: &OrganiserFolder, target: &Target, council: u16) -> Result<()> {
+    let control = local_node(folder, target)?;
+    match try_to_recover(&control, folder, council) {
+        Err(error) if format!("{error:#}").contains(&RecoverError::Split.to_string()) => {
+            give_up(&control, folder, council)
+        }
+        Ok(Some(outage)) => bail!("this node knows of no older half, and {outage}"),
+        other => other.map(drop),
+    }
+}
+
+fn give_up(control: &Control, folder: &OrganiserFolder, council: u16) -> Result<()> {
+    let key = next_key(control, folder, council)?;
+    let () = control.post("give-up-council", &key)?;
+    println!(
+        "Council {council} is given up, and founded anew in generation {}. Its parts go on from the newest \
+         copies that running members have. With under three members it may wait for more.",
+        key.generation()
+    );
+    Ok(())
+}
+
 /// Gives up only the councils that no recovery can restart. Returns whether any had stopped.
 pub async fn give_up_stopped_councils(
     guest: &Guest,
@@ -33,13 +56,7 @@ pub async fn give_up_stopped_councils(
             format!("council {council} has stopped, and is started again on your own node")
         })?;
         if try_to_recover(&control, folder, council)?.is_some() {
-            let key = next_key(&control, folder, council)?;
-            let () = control.post("give-up-council", &key)?;
-            println!(
-                "Council {council} is given up, and founded anew in generation {}. Its parts go on from the newest \
-                 copies that running members have. With under three members it may wait for more.",
-                key.generation()
-            );
+            give_up(&control, folder, council)?;
         }
     }
     if !stopped.is_empty() {

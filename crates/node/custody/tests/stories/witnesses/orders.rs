@@ -183,15 +183,34 @@ fn the_organiser_keeps_the_older_half_through_a_new_node() {
     });
 }
 
-/// A member's refusal is only in its memory.
 #[test]
-#[should_panic(expected = "the older half has given way with no order")]
-fn known_bug_a_council_that_outlasts_the_order_to_give_it_up_also_outlasts_a_blackout() {
+fn a_council_that_outlasts_the_order_to_give_it_up_also_outlasts_a_blackout() {
     run(671, async |bed| {
         let (mut swarm, _) = given_up_while_it_works(bed).await;
         crate::forks::black_out(&mut swarm).await;
         swarm.wait(300).await;
         let goes_on = swarm.leaders().iter().any(|(_, replica)| replica.generation == 0);
         assert!(goes_on, "the older half has given way with no order");
+    });
+}
+
+/// The newer half runs all night, and the older half's members return five minutes apart.
+#[test]
+fn the_older_half_keeps_every_save_however_slowly_it_wakes() {
+    run(672, async |bed| {
+        let (mut swarm, saves) = given_up_while_it_works(bed).await;
+        swarm.kill(&[3, 4, 5, 6, 7]);
+        for node in 3..8 {
+            swarm.wait(300).await;
+            swarm.restart(node).await;
+        }
+        swarm.wait(150).await;
+        swarm.recover(3, &swarm.organiser, 2).await.unwrap();
+        swarm.settle(180).await;
+        swarm.train(true);
+        swarm.save_all(60).await;
+        for (part, save) in swarm.parts().zip(saves) {
+            assert!(swarm.history(part).descends(swarm.saved(part), save), "{part:?}");
+        }
     });
 }

@@ -13,7 +13,14 @@ use rules::Without;
 
 /// Members are numbered from 0. The first `listed` are the first witnesses, and the first `unreliable` agree to everything.
 fn bounds(members: usize, listed: u8, unreliable: u8, eras: &'static [u32], entries: u8) -> Bounds {
-    Bounds { members, first: (1 << listed) - 1, unreliable: (1 << unreliable) - 1, eras, entries }
+    Bounds {
+        members,
+        first: (1 << listed) - 1,
+        unreliable: (1 << unreliable) - 1,
+        eras,
+        entries,
+        given_up: None,
+    }
 }
 
 /// A search that never got as far as a restart would show nothing.
@@ -50,6 +57,17 @@ fn a_list_that_changes_up_to_twice_around_a_restart_loses_nothing() {
 fn of_two_candidates_for_one_era_at_most_one_begins_it() {
     assert_is_safe(bounds(3, 3, 1, &[0, 1, 1], 2));
     assert_is_safe(bounds(7, 7, 2, &[0, 1, 1], 0));
+}
+
+/// The council is given up while it works, and then either half restarts, by itself or on the order to recover.
+#[test]
+fn after_a_give_up_each_half_keeps_its_own_saves_and_only_the_organiser_can_choose_between_them() {
+    for eras in [&[0, 100, 101], &[0, 100, 200]] {
+        let bounds = Bounds { given_up: Some(1), ..bounds(4, 3, 1, eras, 1) };
+        assert_is_safe(bounds);
+        assert_eq!(search(bounds, Some(Without::TheOrganisersChoice)).err(), Some(LosesAConfirmedState));
+        assert_eq!(search(bounds, Some(Without::ComparingMarks)).err(), Some(LosesAConfirmedState));
+    }
 }
 
 /// With the rule, a test above finds the same bounds safe, or wider ones.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use super::rules::{ListId, RecordId, Request, Rules, Set, Without};
+use super::rules::{ListId, RecordId, Request, Rules, Set, Without, ballot};
 use crate::witness::Place;
 use crate::witness::list::UNRELIABLE_MAX;
 
@@ -23,6 +23,8 @@ pub struct Bounds {
     pub eras: &'static [u32],
     /// How many entries are added in all, each of them a save or a step of the list.
     pub entries: u8,
+    /// The era that `give-up --all` begins: from any state, with any list, and with no promises.
+    pub given_up: Option<u8>,
 }
 
 /// An era's position in [`Bounds::eras`], and an entry's in that era.
@@ -112,7 +114,12 @@ impl Model {
     }
 
     fn place(&self, (era, entry): Position) -> Place {
-        Place { generation: 0, term: u64::from(self.era_number(era)) << 32 | 1, index: u64::from(entry) + 1 }
+        let ballot = ballot(self.era_number(era));
+        Place {
+            generation: ballot.generation,
+            term: u64::from(ballot.era) << 32 | 1,
+            index: u64::from(entry) + 1,
+        }
     }
 
     /// Every era that has begun must have all that any earlier one confirms, before that or afterwards.
@@ -122,8 +129,12 @@ impl Model {
             return Some(Violation::BeginsAnEraTwice);
         }
         let mut confirmed = state.positions().filter(|&position| state.entry(position).is_confirmed);
-        let is_lost =
-            |entry: Position| begun().any(|first| first.0 > entry.0 && !state.descends(first, entry));
+        let founded_anew = self.bounds.given_up.filter(|_| !self.rules.lacks(Without::TheOrganisersChoice));
+        let half = |position| founded_anew.map(|era| state.descends(position, (era, 0)));
+        let is_lost = |entry: Position| {
+            begun()
+                .any(|first| first.0 > entry.0 && half(first) == half(entry) && !state.descends(first, entry))
+        };
         confirmed.any(is_lost).then_some(Violation::LosesAConfirmedState)
     }
 
@@ -174,11 +185,19 @@ impl Model {
     }
 
     /// Any state that ever existed may be offered, so any number of replicas may have old disks.
-    fn offer(&self, state: &State, era: u8, found: &mut Vec<State>) {
+    fn offer(&mut self, state: &State, era: u8, found: &mut Vec<State>) {
+        let is_ordered = self.bounds.given_up == Some(era);
+        let sets = (1..1 << self.bounds.members).filter(|&set| is_ordered && self.is_within_the_bound(set));
+        let lists = Vec::from_iter(Vec::from_iter(sets).into_iter().map(|set| self.rules.change(0, set)));
         for from in state.positions().filter(|from| self.era_number(from.0) < self.era_number(era)) {
             let mut next = *state;
             next.eras[usize::from(era)].offered = Some(from);
-            found.push(next);
+            found.extend((!is_ordered).then_some(next));
+            for &list in lists.iter().filter(|&&list| list != 0) {
+                let mut founded = next;
+                founded.eras[usize::from(era)].push(list);
+                found.push(founded);
+            }
         }
     }
 

@@ -34,6 +34,8 @@ pub enum Without {
     TwoWitnesses,
     /// One more witness is unreliable than we assume.
     TheBound,
+    /// Of a council that was given up and the one founded in its place, one may outrank the other with no further order.
+    TheOrganisersChoice,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +63,11 @@ pub struct Rules {
     changes: BTreeMap<(ListId, Set), ListId>,
     records: Vec<WitnessRecord>,
     answers: BTreeMap<(RecordId, Request), (RecordId, bool)>,
+}
+
+/// The hundreds of an era's number are its generation.
+pub fn ballot(era: u32) -> Ballot {
+    Ballot { generation: era / 100, era: era % 100 }
 }
 
 fn peers(set: Set) -> Vec<PeerId> {
@@ -170,7 +177,7 @@ impl Rules {
     }
 
     fn promise(&self, record: &mut WitnessRecord, era: u32, from: Place, draw: u64) -> bool {
-        let (ballot, digest) = (Ballot { generation: 0, era }, Default::default());
+        let (ballot, digest) = (ballot(era), Default::default());
         let offer =
             Offer { ballot, from, digest, is_marked: true, voters: Vec::new(), is_certain: false, draw };
         match self.without {

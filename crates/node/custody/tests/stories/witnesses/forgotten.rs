@@ -1,0 +1,87 @@
+//! More witnesses forget than we assume, and one member knows better.
+
+use hivemesh_custody::{Lack, read_checkpoint};
+use hivemesh_testbed::run;
+
+use super::{outage, replicas, witnesses};
+use crate::stale::{copy_disks, forget_all_since, go_back, last_saves};
+use crate::swarm::Swarm;
+use crate::unreadable::proofs::await_attempt;
+
+/// Of 70 members, all go back but one that has never signed a mark, and the leader, which is late.
+#[test]
+fn a_member_that_is_no_witness_vetoes_a_restart_from_old_disks() {
+    run(680, async |bed| {
+        let mut swarm = Swarm::training(bed, 20, 22).await;
+        swarm.grow(50).await;
+        swarm.wait(60).await;
+        let (leader, signers) = (swarm.voters()[0], [witnesses(&swarm), replicas(&swarm)].concat());
+        let plain = swarm.up().into_iter().rfind(|node| !signers.contains(node)).unwrap();
+        let others = Vec::from_iter((0..70).filter(|node| ![leader, plain].contains(node)));
+        let disks = copy_disks(&swarm, &others);
+        swarm.save_all(60).await;
+        swarm.wait(4).await;
+        swarm.kill(&swarm.up());
+        go_back(&mut swarm, &disks).await;
+        swarm.restart(plain).await;
+        swarm.wait(90).await;
+        assert!(swarm.leaders().is_empty());
+        assert_eq!(outage(&swarm).lacks, Lack::Log);
+        swarm.restart(leader).await;
+        swarm.until("there is a leader", 90, |swarm| !swarm.leaders().is_empty()).await;
+    });
+}
+
+/// The holder goes off before the save is confirmed. Only the leader remembers that, and it returns when the part has gone on.
+#[test]
+fn a_save_that_was_taken_for_an_attempt_is_kept_for_good_once_any_member_knows_better() {
+    run(681, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        swarm.rest().await;
+        let (leader, (part, owner)) = (swarm.voters()[0], swarm.ordinary_part());
+        let holder = swarm.holders(part).into_iter().find(|node| ![leader, owner].contains(node)).unwrap();
+        await_attempt(&swarm, part, &[holder]).await;
+        swarm.kill(&[holder]);
+        let others = Vec::from_iter((0..9).filter(|&node| node != leader));
+        let (older, disks) = (last_saves(&swarm), copy_disks(&swarm, &others));
+        swarm.until("it is confirmed", 30, |swarm| swarm.saved(part) > older[part.0 as usize]).await;
+        let forgotten = swarm.saved(part).unwrap();
+        swarm.wait(4).await;
+        swarm.kill(&swarm.up());
+        forget_all_since(&swarm, &older);
+        go_back(&mut swarm, &disks).await;
+        swarm.train(true);
+        swarm.wait(240).await;
+        assert_ne!(swarm.life(holder).custody.status().unconfirmed, [""; 0]);
+
+        swarm.restart(leader).await;
+        swarm.wait(120).await;
+        assert!(read_checkpoint(swarm.machine(holder).disk(), part, forgotten).await.is_some());
+        let left = swarm.machine(holder).run(swarm.life(holder).custody.hand_over()).await.unwrap();
+        assert!(left.needs_folder);
+    });
+}
+
+/// The forgotten history has had three restarts, and the present one only one.
+#[test]
+#[should_panic(expected = "until the swarm has settled")]
+fn known_bug_latecomers_from_a_forgotten_higher_era_join_the_council_that_works() {
+    run(684, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        swarm.rest().await;
+        let (disks, before) = (copy_disks(&swarm, &[2, 3, 4, 5, 6, 7, 8]), swarm.histories.lock().clone());
+        swarm.train(true);
+        for _ in 0..3 {
+            crate::forks::black_out(&mut swarm).await;
+            swarm.save_all(120).await;
+        }
+        swarm.kill(&swarm.up());
+        *swarm.histories.lock() = before;
+        go_back(&mut swarm, &disks).await;
+        swarm.wait(200).await;
+        swarm.restart(0).await;
+        swarm.restart(1).await;
+        swarm.settle(180).await;
+        swarm.save_all(60).await;
+    });
+}
