@@ -8,6 +8,7 @@ mod connectivity;
 mod dial_back;
 mod family;
 mod far_relays;
+mod light_flows;
 mod offers;
 mod reflexive;
 mod relay_client;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use hivemesh_ids::PeerId;
 use hivemesh_ids::stand_in::scaled;
 
+use super::light_flows::LightFlows;
 use super::{ALLOCATION_LIFETIME, is_public, network_of};
 use crate::Purpose;
 use crate::handles::ConnectionNumber;
@@ -46,13 +47,21 @@ pub struct RelayServer {
     offered_in_all: usize,
     /// Those on this machine or its LAN that have sent a client something, and when. Only they are sent its answers.
     local_senders: BTreeMap<SocketAddr, Instant>,
+    light_flows: LightFlows,
     bucket: LeakyBucket,
 }
 
 impl RelayServer {
     pub(super) fn new(now: Instant) -> Self {
         let (clients, offered, local_senders) = Default::default();
-        Self { clients, offered, offered_in_all: 0, local_senders, bucket: LeakyBucket::new(now) }
+        Self {
+            clients,
+            offered,
+            offered_in_all: 0,
+            local_senders,
+            light_flows: LightFlows::new(now),
+            bucket: LeakyBucket::new(now),
+        }
     }
 
     pub fn on_allocate(&mut self, transport: &mut Transport, number: ConnectionNumber) {
@@ -119,9 +128,11 @@ impl RelayServer {
         if !is_from_client && !self.clients.contains_key(&to) {
             return;
         }
-        let is_modest = self.note_offer(network_of(from.ip()), inner.len() + HEADER_BYTES);
+        let (bytes, rate) = (inner.len() + HEADER_BYTES, link.up.rate() * RELAY_SHARE);
+        let is_modest = self.note_offer(network_of(from.ip()), bytes)
+            || is_from_client && self.light_flows.admit(now, (from, to), bytes, rate);
         if self.bucket.queue(now) < if is_modest { MODEST_BURST_TIME } else { BURST_TIME } {
-            self.bucket.charge(now, inner.len() + HEADER_BYTES, link.up.rate() * RELAY_SHARE);
+            self.bucket.charge(now, bytes, rate);
             link.tally.overhead("relayed", inner.len());
             link.send(now, Route::Direct(to), Packet::Forwarded { from, inner }, Purpose::Relay);
         }
@@ -148,5 +159,6 @@ impl RelayServer {
         self.offered.values_mut().for_each(|bytes| *bytes /= 2);
         self.offered.retain(|_, bytes| *bytes >= HEADER_BYTES);
         self.offered_in_all = self.offered.values().sum();
+        self.light_flows.tick();
     }
 }

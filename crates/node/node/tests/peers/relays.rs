@@ -86,12 +86,25 @@ fn neither_a_banned_key_nor_one_members_pure_clients_can_take_all_of_a_relays_pl
     }
 }
 
-/// Callers offer the only relay several times what it passes on, and it drops a newcomer's packets as readily as
-/// theirs. See `journal/cost-of-nat.md`.
+#[test]
+fn nearly_all_newcomers_reach_a_host_whose_relay_is_overloaded() {
+    let late = late_joins_through_an_overloaded_relay(seed());
+    assert!(late <= 3, "{late} of 60 joins were late");
+}
+
+/// About one join in 200 is late. See `journal/bug-joins-through-a-full-relay.md`.
 #[test]
 #[should_panic(expected = "joins were late")]
 fn known_bug_newcomers_reach_a_host_whose_relay_is_overloaded() {
-    run(seed(), |bed| async move {
+    for seed in seed()..seed() + 20 {
+        let late = late_joins_through_an_overloaded_relay(seed);
+        assert!(late == 0, "{late} of 60 joins were late");
+    }
+}
+
+/// Callers offer the only relay several times what it passes on.
+fn late_joins_through_an_overloaded_relay(seed: u64) -> usize {
+    run(seed, |bed| async move {
         let mut swarm = Swarm::of(&bed, 1, 8).await;
         swarm.members[0].machine.set_mbps(10.0, 10.0);
         for _ in 0..3 {
@@ -121,7 +134,6 @@ fn known_bug_newcomers_reach_a_host_whose_relay_is_overloaded() {
             swarm.a_newcomer_reaches(part).await
         };
         let joins = futures::future::join_all((0..60).zip(experts.iter().cycle()).map(join)).await;
-        let late = joins.iter().filter(|&&in_time| !in_time).count();
-        assert!(late == 0, "{late} of 60 joins were late");
-    });
+        joins.iter().filter(|&&in_time| !in_time).count()
+    })
 }
