@@ -147,3 +147,17 @@ Both changes were in one binary, so neither was measured alone. Neither has a te
 A save there takes 4 to 5 s, with its wait for the witnesses. A handover is such a save, and first waits for the one that is under way: its checkpoint was taken 3.7 and 4.9 s after the leader had planned it, in the two runs that we traced.
 The test passed on seven of seeds 1 to 8, and failed so on 3, before the two changes above. An owner could put off ordinary saves once it has lowered its `parts_max`, but only tests do that, so it would help no user.
 Proposing a handover's entries at once [was tried and reverted](witnesses.md#stories-at-their-limits).
+
+## More attempts that failed
+
+Each ran once, on virtual time, against its `known_bug_` test. None was kept.
+
+| bug | tried | outcome |
+| --- | --- | --- |
+| Dialled callers lower the estimate | No peer that has had a long reply counts as a witness of a full uplink. | The test passed. But a node whose uplink truly fell to 1 Mbps then took it for 4.9, which is the likelier fault. `a_node_that_hears_only_callers_learns_that_its_uplink_has_collapsed` guards that. |
+| Joins just as an uplink collapses | After one second in which under half was acknowledged, send only as much as was, and half as much again each second. | The first seed that failed had 9 late joins of 16, against 4 without it. |
+| An owner with a thousandth of a core | It says that it is starved at the first long lag, and not after 8 s. | A join was still late. |
+| [250 join through a founder on 0.3 Mbps](four-thousand-members.md#two-crowds-by-themselves) | It takes only 16 handshakes at once, or 4. | 144 and 61 joined in 150 s, against 16 without it. |
+| The same | Newcomers repeat their dials ever more slowly. | 32 joined, and 139 together with 16 handshakes. |
+| A downlink of 2 Mbps | The DHT begins with 32 calls in flight, or 16. Eight prompt replies add one, and a late one takes it back. | It reached 82% and 85%, against 23% without it. |
+| The same | It begins with 8. | It reached over 90%, but `a_newcomer_finds_its_first_peers_own_records_when_everybody_else_has_just_died` failed. Calls to the dead keep their places for 6 s. Freeing those sooner is the next thing to try. |

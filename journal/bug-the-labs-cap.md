@@ -23,4 +23,4 @@ says only that the lab still works. **The whole of `modest` was not run.** The s
 **The attempt that failed.** With `CpuCap` in the simulator, one story turned red by [a bug in placement](bug-more-experts-for-a-late-host.md), and stayed red after a fix of that. So the simulator still has the old rules,
 and those two tests are `known_bug_` tests. Mend placement first.
 
-**Still open.** That host kept its parts, since a node gives up hosting only when its own thread lags. `known_bug_a_host_whose_arithmetic_gets_no_processor_loses_its_experts` shows it, in a swarm that has a caller but no trainer. No fix was tried.
+**Still open.** That host kept its parts, since a node gives up hosting only when its own thread lags. `known_bug_a_host_whose_arithmetic_gets_no_processor_loses_its_experts` shows it, in a swarm that has a caller but no trainer. We had a node also call itself starved once its oldest call's arithmetic had been over 3 s old for 8 s, and then without those 8 s. It kept its experts either way. We didn't trace why, but a handover needs a checkpoint, which is arithmetic too.

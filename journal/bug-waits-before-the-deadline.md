@@ -39,6 +39,7 @@ a round trip late, in another reply's time. Either way the call then needs a res
 
 **Test.** `a_round_too_large_for_one_deadline_gets_through_when_the_trainer_asks_in_instalments` now has ten seeds, on paths that lose nothing by themselves. It failed before, and 40 other seeds pass too.
 On lossy paths 10 seeds of 40 still lose a call, where 16 did. The test's old form is `known_bug_a_large_round_loses_no_call_on_lossy_paths`, and `large_rounds_in_instalments_lose_under_a_tenth_of_their_calls_on_lossy_paths` bounds the loss.
+A parity packet for every eight packets, or every four, in place of sixteen did not make the old form pass.
 
 **Cost.** Such a round takes up to a second longer to ask for.
 

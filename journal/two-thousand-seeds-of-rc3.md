@@ -46,11 +46,11 @@ A node whose clocks all stood still learns of it when a peer's timestamp jumps. 
 
 **The false alarms.** After a sleep, a node takes its next message from each peer as a new reading of that peer's clock. Host 0's had been held up for
 about 11 s, and the one behind it was stamped 4.4 s later, which looked like a jump.
-`known_bug_messages_held_up_by_a_partition_raise_no_false_alarm_after_a_sleep` forces this. With a call every 4 s, its story raised a false alarm on 16 runs of 16 at round trips
+`messages_held_up_by_a_partition_raise_no_false_alarm_after_a_sleep` forces this. With a call every 4 s, its story raised a false alarm on 16 runs of 16 at round trips
 of 100 and 400 ms, and on none without the sleep. It raised none with a call every second, or at 1,000 ms, and we didn't find out why.
 
 **The doubted one.** While an alarm is in doubt, the DHT still vouches for its leases. We had counted that wait's cost as 4 s, but a lease that is copied in
-that time lives for up to 26 s. `known_bug_a_fifth_sleep_does_not_lengthen_a_lease` forces this. Its assertion holds after no earlier sleep or one, and fails after four.
+that time lives for up to 26 s. `a_fifth_sleep_does_not_lengthen_a_lease` forces this. Its assertion holds after no earlier sleep or one, and fails after four.
 
 The probes use `Client::listed`, by which calls are routed, so calls go to a dead host and fail. By our reading `lookup` is not misled, since it asks each host itself.
 

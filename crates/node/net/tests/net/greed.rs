@@ -390,6 +390,22 @@ fn known_bug_dialled_callers_do_not_lower_the_uplink_of_a_node_that_hears_nobody
     }
 }
 
+/// The other side of that case, which a fix must keep.
+#[test]
+fn a_node_that_hears_only_callers_learns_that_its_uplink_has_collapsed() {
+    run(11, |bed| async move {
+        bed.set_links(Links::steady(20.0));
+        let (holder, callers) = (Node::new(&bed), nodes(&bed, 20));
+        holder.machine.set_mbps(20.0, 50.0);
+        holder.meet(&callers).await;
+        pester_with::<CALL>(&callers, &holder, 8, (0, 1 << 20, 600.0), |_: &Node| ()).await;
+        holder.machine.set_mbps(1.0, 50.0);
+        bed.sleep(s(30.0)).await;
+        let rate = holder.net.uplink_bytes_per_s();
+        assert!(rate < 250_000, "it takes its uplink for {rate} bytes a second");
+    });
+}
+
 fn dialled_callers_lose_nearly_everything(
     is_polled: bool,
     (losers, loops, reply_bytes): (usize, usize, usize),
