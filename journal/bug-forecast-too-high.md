@@ -14,4 +14,4 @@ This is a fit to two runs, and no explanation: the shape between them is a guess
 **The cost.** For `tiny` on 1,000 nodes it now gives 229,000 tokens/s, where it gave 687,000 and the real run made 385,000.
 
 **Why the real rate fell is still not known.** We suspected the trainers' controller, which aims to miss 5% of the rows though a round may cut off 10% however idle the hosts are. Real swarms of 50 and 100 missed 6.5 and 7.4% in all.
-By its formula, sound hosts would have to miss 11% to hold a trainer at the last rate that was seen. The run left no report that could show that, so we didn't change the controller.
+By its formula, sound hosts would have to miss 11% to hold a trainer at the last rate that was seen. The run left no report that could show that, so we didn't change the controller. The stand-in for 200 still shows no such fall: it made 69 tokens/s a node over 1,300 s.

@@ -114,8 +114,13 @@ impl Admission {
         self.pressure > CROWDED_PRESSURE && self.is_greedy(caller)
     }
 
-    pub fn is_greedy(&self, caller: PeerId) -> bool {
-        self.usage.get(&caller).zip(self.median).is_some_and(|(&used, median)| used > median * GREED_FACTOR)
+    fn is_greedy(&self, caller: PeerId) -> bool {
+        self.takes_over(GREED_FACTOR, caller)
+    }
+
+    /// Whether the caller lately took over so many times the median caller's bytes.
+    pub fn takes_over(&self, medians: f64, caller: PeerId) -> bool {
+        self.usage.get(&caller).zip(self.median).is_some_and(|(&used, median)| used > median * medians)
     }
 
     /// From 0 to 1.

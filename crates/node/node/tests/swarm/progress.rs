@@ -193,8 +193,7 @@ fn a_fast_clock_takes_no_point_off_the_others_curve() {
 
 /// See `journal/bug-scores-and-wrong-clocks.md`.
 #[test]
-#[should_panic(expected = "points have gone")]
-fn known_bug_a_fast_clock_takes_no_point_off_the_curve_in_a_swarm_of_two() {
+fn a_fast_clock_takes_no_point_off_the_curve_in_a_swarm_of_two() {
     assert_the_curve_stands_beside_a_fast_clock(2);
 }
 

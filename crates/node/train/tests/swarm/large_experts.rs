@@ -60,16 +60,47 @@ async fn loss_after(bed: &Testbed, member: &Member, trainer: &Trainer, time: Dur
     member.run(trainer.rehearse(&batches)).await.unwrap().into()
 }
 
+/// The large expert's takes so long to come.
+fn slow_saves(states: &[PartState], member: &Member, fetch_s: u64) -> SavedParts {
+    let (states, world) = (states.to_vec(), member.client.world().clone());
+    SavedParts(Arc::new(move |part| {
+        let (state, world) = (states[part.0 as usize].clone(), world.clone());
+        Box::pin(async move {
+            world.sleep(seconds(if part == EXPERT { fetch_s } else { 0 })).await;
+            Some((state.version, small_spec().weights_in(part, Some(&state.bytes)).unwrap()))
+        })
+    }))
+}
+
+fn exported_bits(states: &[PartState]) -> f64 {
+    let mut model = Model::initial(&small_spec());
+    (0..).zip(states).for_each(|(part, state)| model.load(PartId(part), &state.bytes).unwrap());
+    model.bits_per_token_over(&Vec::from_iter(tokens().chunks(small_spec().context + 1)), 1)
+}
+
+/// See `journal/bug-large-experts.md`.
+#[test]
+#[should_panic(expected = "a step goes without the expert")]
+fn known_bug_no_step_goes_without_a_large_expert_whose_save_takes_minutes() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), HOSTS, 1).await;
+        let (states, member) = (stop_with_large_experts(&bed, &swarm, 1).await, &swarm.members[HOSTS]);
+        let trainer = paused_trainer(&bed, member, slow_saves(&states, member, 200)).await;
+        for _ in 0..3 {
+            let seen = member.run(trainer.rehearse(&[Batch::new(tokens(), small_spec().context)])).await;
+            let is_as_exported = |seen| (exported_bits(&states) - f64::from(seen)).abs() < 0.03;
+            assert!(seen.is_none_or(is_as_exported), "a step goes without the expert");
+            bed.sleep(seconds(60)).await;
+        }
+    });
+}
+
 #[test]
 fn steps_wait_for_a_large_experts_save_or_are_dropped_and_use_it_however_slowly_it_comes() {
     hivemesh_testbed::run(1, |bed| async move {
         let swarm = Swarm::start(&bed, small_spec(), HOSTS, 1).await;
         let (states, member) = (stop_with_large_experts(&bed, &swarm, 1).await, &swarm.members[HOSTS]);
-        let mut model = Model::initial(&small_spec());
-        (0..).zip(&states).for_each(|(part, state)| model.load(PartId(part), &state.bytes).unwrap());
-        let exported =
-            model.bits_per_token_over(&Vec::from_iter(tokens().chunks(small_spec().context + 1)), 1);
-
+        let exported = exported_bits(&states);
         let unaided =
             Trainer::start(member.client.clone(), Arc::new(bytes::Bytes::from(TEXT)), TrainConfig::default());
         bed.sleep(seconds(30)).await;
@@ -78,15 +109,7 @@ fn steps_wait_for_a_large_experts_save_or_are_dropped_and_use_it_however_slowly_
         drop(unaided);
 
         for fetch_s in [25, 45, 200] {
-            let (states, world) = (states.clone(), member.client.world().clone());
-            let saves = SavedParts(Arc::new(move |part| {
-                let (state, world) = (states[part.0 as usize].clone(), world.clone());
-                Box::pin(async move {
-                    world.sleep(seconds(if part == EXPERT { fetch_s } else { 0 })).await;
-                    Some((state.version, small_spec().weights_in(part, Some(&state.bytes)).unwrap()))
-                })
-            }));
-            let trainer = paused_trainer(&bed, member, saves).await;
+            let trainer = paused_trainer(&bed, member, slow_saves(&states, member, fetch_s)).await;
             let first = member.run(trainer.rehearse(&[Batch::new(tokens(), small_spec().context)])).await;
             let is_as_exported = first.map(|seen| (exported - f64::from(seen)).abs() < 0.03);
             assert_eq!(is_as_exported, (fetch_s < 30).then_some(true), "{first:?}, and not {exported}");

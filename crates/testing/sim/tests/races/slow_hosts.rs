@@ -80,6 +80,15 @@ fn experts_learn_from_most_of_their_rows_though_most_trainers_are_slow() {
     rows_by_host(SLOW, &[THREE_OF_FIVE_SLOW], 150);
 }
 
+/// See `journal/bug-rows-learned-counted-discarded-rows.md`.
+#[test]
+#[should_panic(expected = "learn from too few of their rows")]
+fn known_bug_experts_learn_from_most_of_their_rows_though_slow_trainers_train_in_fits() {
+    for seed in ["seed=5", "seed=6", "seed=7"] {
+        rows_by_host(SLOW, &[THREE_OF_FIVE_SLOW, seed], 150);
+    }
+}
+
 /// Half of the nodes are behind relays. No one relay can carry all their calls.
 #[test]
 fn hosts_behind_relays_learn_from_their_rows() {
