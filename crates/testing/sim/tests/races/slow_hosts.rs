@@ -61,7 +61,9 @@ fn slow_hosts_give_up_the_experts_that_they_cannot_serve() {
 #[test]
 #[should_panic(expected = "learn from too few of their rows")]
 fn known_bug_a_slow_hosts_experts_learn_from_their_rows_from_the_start() {
-    rows_by_host(SLOW, &[], 0);
+    for seed in ["seed=4", "seed=5", "seed=6", "seed=7"] {
+        rows_by_host(SLOW, &[seed], 0);
+    }
 }
 
 const THREE_OF_FIVE_SLOW: &str = r#"links.classes=[
