@@ -383,6 +383,10 @@ impl Node {
         let progress = self.progress();
         let mut hosted = host.status();
         hosted.parts.retain(|held| host.has_begun(held.part));
+        let (custody, mut corpus) = (custody.status(), corpus.as_deref().map(CorpusStore::status));
+        if let Some(replication) = corpus.as_mut().and_then(|corpus| corpus.replication.as_mut()) {
+            replication.safe_to_leave &= custody.imports_held == 0;
+        }
         NodeStatus {
             peers: dht.peers().len(),
             founding: net.founding().map(|founding| founding.to_string()).unwrap_or_default(),
@@ -403,9 +407,9 @@ impl Node {
             invite_only: self.0.run.invite_only,
             duplicate: net.duplicate(),
             host: hosted,
-            custody: custody.status(),
+            custody,
             train: trainer.as_ref().map(Trainer::status),
-            corpus: corpus.as_deref().map(CorpusStore::status),
+            corpus,
         }
     }
 

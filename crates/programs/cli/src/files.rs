@@ -33,6 +33,15 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     write().map_err(|error| unwritable(path, error))
 }
 
+/// Removes what [`replace`] has left in a folder when its process was killed.
+pub fn remove_drafts(dir: &Path) -> Result<()> {
+    let entries = fs::read_dir(dir).map_err(|error| unwritable(dir, error))?.flatten();
+    let is_draft = |name: &str| name.strip_prefix(".tmp").is_some_and(|rest| rest.len() == 6);
+    let mut drafts =
+        entries.filter(|entry| entry.file_name().to_str().is_some_and(is_draft) && entry.path().is_file());
+    drafts.try_for_each(|draft| remove(&draft.path()))
+}
+
 /// Needs no room on the disk, if the old file's blocks can hold the new. A power cut may leave a mixture of both.
 pub fn overwrite_json(path: &Path, json: &[u8]) -> io::Result<()> {
     let mut file = File::options().write(true).open(path)?;

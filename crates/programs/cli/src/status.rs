@@ -365,7 +365,7 @@ fn imports_text(node: &NodeStatus) -> Option<String> {
 fn corpus_in_words(corpus: &CorpusStatus, has_imports: bool) -> String {
     let held = format!("{} of {} pieces here", corpus.held, corpus.pieces);
     match corpus.replication {
-        Some(Replication { safe_to_leave: true, .. }) if has_imports => {
+        Some(Replication { copies_missing: 0, .. }) if has_imports => {
             format!("{held}; each is on {COPIES_WANTED} other disks, but the imported parts are not")
         }
         Some(Replication { safe_to_leave: true, is_on_this_machine: true, .. }) => format!(

@@ -18,7 +18,11 @@ pub struct Origin {
 
 /// A path up the tree. The default includes everything.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Ancestry([Option<Stretch>; SIDES_MAX]);
+pub struct Ancestry {
+    path: [Option<Stretch>; SIDES_MAX],
+    /// The dates between which models don't count, the last to be added first.
+    left_out_s: [(u64, u64); SIDES_MAX],
+}
 
 /// A side, from its start until a date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,12 +39,22 @@ impl Ancestry {
             Some(Stretch { side, until_s: snapshot.0 })
         };
         let mut path = std::iter::successors(Some(Stretch { side: Some(side), until_s: u64::MAX }), before);
-        Self(std::array::from_fn(|_| path.next()))
+        Self { path: std::array::from_fn(|_| path.next()), ..Self::default() }
+    }
+
+    /// Leaves out the models from between these two dates.
+    pub fn without(mut self, (after_s, before_s): (u64, u64)) -> Self {
+        self.left_out_s.rotate_right(1);
+        self.left_out_s[0] = (after_s, before_s);
+        self
     }
 
     /// Whether the model of that side and date is on the path. An earlier release named no side, and came before any that does.
     pub fn includes(&self, side: Option<u64>, unix_s: u64) -> bool {
-        let stretches = || self.0.iter().flatten();
+        if self.left_out_s.iter().any(|&(after_s, before_s)| after_s < unix_s && unix_s < before_s) {
+            return false;
+        }
+        let stretches = || self.path.iter().flatten();
         let Some(oldest) = stretches().next_back() else { return true };
         let stretch = stretches().find(|one| one.side == side).or((side < oldest.side).then_some(oldest));
         stretch.is_some_and(|stretch| unix_s <= stretch.until_s)

@@ -57,11 +57,18 @@ impl Rpc for PullCredit {
     const REPLY_BYTES_MAX: usize = ACCOUNTS_MAX * (120 + 4 * NAME_CHARS_MAX);
 }
 
+/// A rollback can make the swarm's count leap either way, so two counts are compared only if none came between them.
+#[derive(Clone, Copy)]
+struct Count {
+    rollback: u64,
+    tokens: u64,
+}
+
 /// One node's copy of the swarm's credit.
 pub struct CreditCounter {
     node: Node,
     /// The table at the last comparison, and the swarm's count of tokens then.
-    settled: Mutex<(Credit, Option<u64>)>,
+    settled: Mutex<(Credit, Option<Count>)>,
     /// The rows that all hosts together have answered, by the swarm's count of tokens.
     rows_due: Mutex<u64>,
     withheld: Mutex<Withheld>,
@@ -97,10 +104,15 @@ impl CreditCounter {
         }
     }
 
+    fn count(&self) -> Option<Count> {
+        Some(Count { rollback: self.node.client().rollback().0, tokens: self.node.counted_tokens()? })
+    }
+
     /// The swarm's tokens and rows since the last comparison.
     fn growth(&self) -> (u64, u64) {
         let before = self.settled.lock().1;
-        let tokens = self.node.counted_tokens().zip(before).map_or(0, |(now, then)| now.saturating_sub(then));
+        let counts = self.count().zip(before).filter(|(now, then)| now.rollback == then.rollback);
+        let tokens = counts.map_or(0, |(now, then)| now.tokens.saturating_sub(then.tokens));
         (tokens, tokens.saturating_mul(self.node.run().model.visits_per_token() as u64))
     }
 
@@ -116,12 +128,32 @@ impl CreditCounter {
     pub async fn run(self: Arc<Self>, founds: bool) {
         let (net, world) = (self.node.net(), self.node.net().world());
         self.settled.lock().0 = FILE.read(world).await.map(|(_, table)| table).unwrap_or_default();
-        let mut stored_withheld = WITHHELD_FILE.read(world).await.unwrap_or_default();
+        let stored_withheld = WITHHELD_FILE.read(world).await.unwrap_or_default();
         *self.withheld.lock() = stored_withheld.clone();
         let counter = Arc::downgrade(&self);
         net.serve::<PullCredit, _, _>(move |_, PullCredit| {
             std::future::ready(counter.upgrade().map(|counter| counter.statement()).unwrap_or_default())
         });
+        join(self.keep_counting(founds), self.keep_storing_bans(stored_withheld)).await;
+    }
+
+    /// Comparisons can be half an hour apart, and the node may stop before the next.
+    async fn keep_storing_bans(&self, mut stored: Withheld) {
+        let (world, mut stored_for) = (self.node.net().world(), None);
+        loop {
+            let orders = Some(self.node.orders(|orders| orders.digest()));
+            let withheld =
+                if orders == stored_for { self.withheld.lock().clone() } else { self.statement().withheld };
+            stored_for = orders;
+            if withheld != stored && WITHHELD_FILE.write(world, &withheld).await.is_ok() {
+                stored = withheld;
+            }
+            world.sleep(RETRY_AFTER).await;
+        }
+    }
+
+    async fn keep_counting(&self, founds: bool) {
+        let (net, world) = (self.node.net(), self.node.net().world());
         if !founds {
             self.catch_up().await;
         }
@@ -131,10 +163,7 @@ impl CreditCounter {
         let mut stored = Credit::default();
         loop {
             self.wait_to_compare().await;
-            let (table, withheld) = (self.compare().await, self.statement().withheld);
-            if withheld != stored_withheld && WITHHELD_FILE.write(world, &withheld).await.is_ok() {
-                stored_withheld = withheld;
-            }
+            let table = self.compare().await;
             if table != stored && FILE.write(world, &(net.id(), table.clone())).await.is_ok() {
                 stored = table;
             }
@@ -171,7 +200,7 @@ impl CreditCounter {
         let accounts = self.settled.lock().0.0.len() as u32;
         let due = world.now() + GAP_MIN.max(GAP_PER_ACCOUNT * accounts);
         while world.now() < due && self.settled.lock().1.is_none() {
-            self.settled.lock().1 = self.node.counted_tokens();
+            self.settled.lock().1 = self.count();
             world.sleep(RETRY_AFTER).await;
         }
         world.sleep_until(due).await;
@@ -184,7 +213,7 @@ impl CreditCounter {
         let rows_before = self.settled.lock().0.rows();
         let rows_due = rows_before.max(*self.rows_due.lock()).saturating_add(self.growth().1);
         *self.rows_due.lock() = rows_due;
-        *self.settled.lock() = (own.1.clone(), self.node.counted_tokens());
+        *self.settled.lock() = (own.1.clone(), self.count());
 
         // Only hosts see who trains, and only trainers see who hosts.
         let [trainers, hosts] =

@@ -186,6 +186,16 @@ impl ScoreGossip {
         })
     }
 
+    /// Leaves out the models that two members agree were far worse than an earlier one.
+    pub fn without_spikes(&self, ancestry: hivemesh_custody::Ancestry) -> hivemesh_custody::Ancestry {
+        let [readings, _] = self.scores.lock().readings_for_best(self.validation.every_s);
+        let on_the_way =
+            readings.iter().filter(|one| ancestry.includes(one.point.rollback, one.point.unix_s));
+        super::spikes::spikes(on_the_way)
+            .into_iter()
+            .fold(ancestry, |ancestry, spike| ancestry.without(spike))
+    }
+
     pub fn last_sure_point(&self) -> Option<Point> {
         let members = self.dht.peers().len();
         self.scores.lock().last_sure_point(self.validation.every_s, members, self.net.id())

@@ -8,6 +8,7 @@ mod gossip;
 mod scores;
 mod settling;
 mod sides;
+mod spikes;
 mod steering;
 
 use hivemesh_run::Schedule;

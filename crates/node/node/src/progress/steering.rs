@@ -6,7 +6,7 @@ use hivemesh_custody::{Best, SnapshotId, SnapshotInfo, SnapshotList, SnapshotOrd
 use hivemesh_run::{OrderSet, RunFile};
 
 use super::ScoreGossip;
-use super::sides::ancestry_of;
+use super::sides::ancestry_of_score;
 use crate::{Guest, Node};
 
 /// A count takes a few seconds. None comes while most experts are away, and the curve's then stands in.
@@ -82,10 +82,7 @@ impl Guest {
 fn add_best(orders: &mut SnapshotOrders, curve: &ScoreGossip, run: &RunFile, set: &OrderSet) {
     let [agreed, lone] = curve.bests(set.schedule(run.schedule)).map(|best| {
         let (until_s, rollback) = best?;
-        Some(Best {
-            until_s,
-            ancestry: rollback.map(|number| ancestry_of(number, set.origins())).unwrap_or_default(),
-        })
+        Some(Best { until_s, ancestry: curve.without_spikes(ancestry_of_score(rollback, until_s, set)) })
     });
     orders.best_until_s = agreed.map(|best| best.until_s);
     (orders.best_ancestry, orders.lone_best) = (agreed.map(|best| best.ancestry).unwrap_or_default(), lone);

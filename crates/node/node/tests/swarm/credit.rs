@@ -87,3 +87,43 @@ fn a_reader_is_given_the_credit_just_after_a_blackout() {
         }
     });
 }
+
+#[test]
+fn undoing_a_rollback_credits_no_work_twice() {
+    run(5, |bed| async move {
+        let swarm = Swarm::of(&bed, 7).await;
+        swarm.members.iter().for_each(|member| member.count_credit(true));
+        swarm.members[..4].iter().for_each(|member| member.node.set_training(true));
+        let (machine, guest) = swarm.guest().await;
+        let mut snapshots = Vec::new();
+        for after_s in [10, 150] {
+            bed.sleep(seconds(after_s)).await;
+            snapshots.push(machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap().id);
+        }
+        for snapshot in snapshots {
+            machine.run(guest.roll_back(&swarm.organiser, snapshot, false)).await.unwrap().unwrap();
+            bed.sleep(seconds(40)).await;
+        }
+        swarm.members.iter().for_each(|member| member.node.set_training(false));
+        bed.sleep(seconds(60)).await;
+        let credited = swarm.credit().await.0.values().map(|account| account.tokens_trained).sum();
+        let share = percent(credited, swarm.members.iter().map(Member::tokens).sum());
+        assert!((75..=105).contains(&share), "{share}% of the work was credited");
+    });
+}
+
+#[test]
+fn folders_withhold_the_credit_of_a_member_that_was_banned_just_before_they_stopped() {
+    run(6, |bed| async move {
+        let swarm = Swarm::after_training(&bed, 4).await;
+        let disks = Vec::from_iter(
+            swarm.members.iter().map(|member| std::sync::Arc::new(member.machine.disk().clone()) as _),
+        );
+        for outcast in &swarm.members[1..4] {
+            assert!(total_of(&Credit::stored(&disks).await, outcast) > 0);
+            swarm.order(&swarm.organiser, Order::Ban(outcast.node.net().id())).await;
+            bed.sleep(seconds(3)).await;
+            assert_eq!(total_of(&Credit::stored(&disks).await, outcast), 0);
+        }
+    });
+}

@@ -64,6 +64,34 @@ fn a_diverged_run_stops_through_a_blackout_and_keeps_its_best_snapshot_for_a_rol
 }
 
 #[test]
+fn a_snapshot_from_a_spike_is_not_the_best_once_the_loss_has_recovered() {
+    run(3, |bed| async move {
+        let untiered = |run| RunFile {
+            snapshots: Retention { tiers: Vec::new(), ..Retention::default() },
+            ..easily_ruined(run)
+        };
+        let swarm = Swarm::of_run(&bed, 5, untiered, TrainConfig { step_tokens_max: Some(64) }).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(0.1)).await;
+        swarm.members[..2].iter().for_each(|member| member.node.set_training(true));
+        let (machine, guest) = swarm.guest().await;
+        let mut snapshots = Vec::new();
+        for next_rate in [10.0, 0.1] {
+            bed.sleep(seconds(25)).await;
+            snapshots.push(machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap().id);
+            bed.sleep(seconds(if next_rate > 1.0 { 20 } else { 0 })).await;
+            swarm.order(&swarm.organiser, Order::ScaleRate(next_rate)).await;
+        }
+        while machine.run(guest.best_until_s()).await.unwrap() < Some(snapshots[1].0) {
+            assert!(bed.now() < seconds(3000), "the loss never recovered");
+            swarm.order(&swarm.organiser, Order::Pause(false)).await;
+            bed.sleep(seconds(40)).await;
+        }
+        let list = machine.run(guest.archive.snapshots()).await.unwrap().unwrap();
+        assert_eq!(machine.run(guest.best_snapshots(&list)).await.unwrap(), [Some(snapshots[0]); 2]);
+    });
+}
+
+#[test]
 fn the_curve_and_the_best_snapshot_follow_a_rollback_and_its_undoing() {
     run(2, |bed| async move {
         let untiered = |run| RunFile {

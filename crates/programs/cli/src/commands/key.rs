@@ -57,6 +57,7 @@ pub fn set_passphrase(args: PassphraseArgs) -> Result<()> {
     let folder = OrganiserFolder::open(&args.key)?;
     let _lock = folder.hold_settled_key()?;
     let (organiser, passphrase) = (folder.organiser()?, passphrase::ask_for_new()?);
+    files::remove_drafts(&folder.dir)?;
     folder.store(organiser, &passphrase)?;
     let has = if passphrase.is_empty() { "no passphrase" } else { "the new passphrase" };
     println!("{KEY} now has {has}. Earlier copies of it are as they were.");

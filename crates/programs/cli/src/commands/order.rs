@@ -221,7 +221,15 @@ pub fn main(args: Args) -> Result<()> {
                 "that id is not banned; if its delegate is, unban the delegate"
             );
         }
-        send_order(guest, &folder, order).await
+        send_order(guest, &folder, order).await?;
+        // Only the member's own certificate names its delegate.
+        let is_ban = |signed: &hivemesh_run::SignedOrder| matches!(signed.order(), Order::Ban(_));
+        if matches!(order, Order::Admit(_)) && guest.orders(|book| book.signed().iter().any(is_ban)) {
+            println!(
+                "Other bans stand. If one is of this member's delegate, it stays out until you unban that too."
+            );
+        }
+        Ok(())
     })
 }
 

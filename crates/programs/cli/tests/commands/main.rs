@@ -12,6 +12,7 @@ mod desktop;
 mod first_weights;
 mod formats;
 mod keys;
+mod leftovers;
 mod lone_founder;
 #[cfg(target_os = "linux")]
 mod memory;
