@@ -28,13 +28,13 @@ fn a_new_loom_of_words_has_induction_heads_only_if_it_asks_for_them() {
 #[test]
 fn it_is_not_safe_to_leave_while_only_the_founder_has_the_imported_parts() {
     let workspace = Workspace::new();
-    workspace.init("");
-    drop(workspace.join("first", "--key run --found"));
+    // With so little room, they gather for good.
+    let small = "--host-only --memory-mb 200";
+    workspace.run(&format!("init run --preset small --bytes --address 127.0.0.1:{}", crate::free_port()));
+    drop(workspace.join("first", &format!("--key run --found {small}")));
     workspace.run("export model --from-folders first");
     let made = workspace
         .json(&format!("init again --from model --data text --address 127.0.0.1:{}", crate::free_port()));
-    // With no room for a part, they gather for good.
-    let small = "--host-only --memory-mb 88";
     let founder = workspace.join("founder", &format!("--key again --found {small}"));
     let flags = format!("{} --port 0 {small}", made["invite"].as_str().unwrap());
     let _others = ["a", "b", "c"].map(|name| workspace.join(name, &flags));
