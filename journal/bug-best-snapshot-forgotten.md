@@ -15,7 +15,8 @@ We didn't store the best on each member. A newcomer that leads would lack it, an
 
 **The cost.** At times one more snapshot, and a second pull of all scores at each start.
 
-**What is left.** A banned member's scores go at a restart. If nobody else had scored the best model, its snapshot then expires.
+**A ban.** A banned member's scores went at a restart, and the best snapshot with them. They now stay in the file, off the curve, and keep
+one further snapshot (`the_best_snapshot_outlasts_the_ban_of_its_only_scorer`). They aren't passed on, so a leader and a second replica that both joined after the ban can still let it go.
 
 `known_bug_the_best_snapshot_follows_a_run_that_is_down_to_one_trainer` still fails, because its run ends 4% above
 its lowest loss. Its premise seems wrong, but no replacement has been as strict, so it stays.

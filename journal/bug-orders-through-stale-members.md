@@ -21,4 +21,5 @@ the folder and most members that are known are from before an order, nothing in 
 **The option that lost.** Sending the whole record with every order would repeat a rollback in a swarm that had been restored from
 backups to undo it.
 
-What stays open is shown by `known_bug_an_order_from_a_backup_through_members_that_were_off_undoes_no_other`.
+**From a backup.** An extension now says what it adds, and all add up, so none can undo another
+(`an_order_from_a_backup_through_members_that_were_off_undoes_no_other`). `mix`, `add-data` and `replace-key` still build on what is in reach.

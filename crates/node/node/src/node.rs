@@ -34,7 +34,7 @@ use crate::{Allowance, Capacity, JoinError, NodeConfig, Profile, Suspect, addres
 const SCHEDULE_READ_EVERY: Duration = Duration::from_secs(2);
 /// Between a run's end and its last snapshot, for the steps in flight to be applied. A council
 /// then waits until they are saved.
-const LAST_SAVES_S: u64 = 120;
+pub(crate) const LAST_SAVES_S: u64 = 120;
 /// Between looks at whether the run has started. It takes no I/O.
 const GATHERING_CHECKED_EVERY: Duration = Duration::from_secs(1);
 const STANDSTILL_CHECKED_EVERY: Duration = Duration::from_secs(2);
@@ -261,6 +261,8 @@ impl Node {
         let progress = self.progress();
         self.0.host.set_rate_scale(snapshot_orders.rate_scale * progress.rate);
         self.0.host.set_paused(paused || progress.has_stopped());
+        snapshot_orders.outcasts_best_until_s =
+            self.0.curve.as_ref().and_then(|curve| curve.outcasts_best_until_s());
         snapshot_orders.last = self.last_snapshot(&progress);
         let signed = self.0.orders.read(|set| postcard::to_stdvec(&set.signed_rollback()));
         self.0.custody.set_signed_rollback(signed.unwrap_or_default().into());

@@ -12,6 +12,7 @@ use hivemesh_run::{Order, OrderSet, Organiser, SignedOrder};
 use hivemesh_world::World;
 use hivemesh_world::history::Event;
 
+use crate::node::LAST_SAVES_S;
 use crate::order_gossip::OrderGossip;
 use crate::{Guest, OrderError};
 
@@ -103,14 +104,17 @@ impl Guest {
 
     async fn order_snapshot(&self, organiser: &Organiser) -> Result<SnapshotInfo, SnapshotError> {
         let (list, retention) = (self.archive.snapshots().await?, &self.run.snapshots);
-        // One that is kept past its time, or that was taken while most calendars were ahead, takes no place.
+        let progress = if list.snapshots.len() >= SNAPSHOTS_MAX { self.progress().await } else { None };
+        let end = progress.and_then(|progress| progress.last_point());
+        let last = end.map(|point| retention.ordered_id(point.unix_s + LAST_SAVES_S));
+        // The run's last takes no place. Nor does one that is kept past its time, or was taken while most calendars were ahead.
         let counts = |id: SnapshotId| {
             retention.is_ordered(id)
                 && list.now_s < retention.expiry_s(id)
                 && id.0 <= list.now_s.saturating_add(DATE_SLACK_S)
         };
         let ordered: Vec<_> = list.snapshots.iter().filter(|one| counts(one.id)).collect();
-        if ordered.len() >= SNAPSHOTS_MAX {
+        if ordered.iter().filter(|one| Some(one.id) != last).count() >= SNAPSHOTS_MAX {
             return Err(SnapshotError::TooMany);
         }
         let after_s = ordered.last().map_or(0, |last| last.id.0.saturating_add(1));

@@ -32,6 +32,9 @@ const WITH_THE_KEY: u64 = 0;
 /// A run has a manifest for each addition. This leaves room for as many again that were lost before they went out.
 const EARLIER_MANIFESTS_MAX: usize = 2 * SOURCES_MAX;
 
+/// One a day for nearly three years.
+const EXTENSIONS_MAX: usize = 1024;
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
     /// Stops or restarts every trainer. Hosts go on keeping their parts.
@@ -46,7 +49,7 @@ pub enum Order {
     Rollback { snapshot: SnapshotId, rate_scale: f32, partial: bool },
     /// Names a manifest that has the sources of the one before it, and more.
     AddData(Digest),
-    /// The run's new length in tokens. It is the whole length, so that only the newest such order need be kept.
+    /// The run's whole length in tokens, as earlier releases extended it.
     Extend(u64),
     /// Ends the gathering, though there may not be room for every part yet.
     Start,
@@ -79,6 +82,8 @@ pub enum Order {
     /// Says where the first rollback with a number above `after` goes back to: a snapshot, and the last rollback before
     /// that was taken, if the snapshot names it. All are kept, since the model's ancestry is read from them.
     NoteOrigin { after: u64, snapshot: SnapshotId, side: Option<u64> },
+    /// Adds to the run's length. All that follow the last `Extend` or `Finish` add up, so none need know of the others.
+    ExtendBy(u64),
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -110,6 +115,7 @@ enum Subject {
     MixNote(u8),
     Message,
     Origin(u64),
+    Extension(u64),
 }
 
 impl Order {
@@ -125,6 +131,7 @@ impl Order {
             Self::AddData(_) => Subject::Data,
             Self::KeepData(manifest) => Subject::EarlierData(manifest),
             Self::Extend(_) | Self::Finish(_) => Subject::Length,
+            Self::ExtendBy(_) => Subject::Extension(stamp),
             Self::Message(_) => Subject::Message,
             Self::Start => Subject::Start,
             Self::Mix(_) => Subject::Mix,
@@ -245,6 +252,7 @@ impl OrderSet {
                 None => match subject {
                     Subject::Peer(_) | Subject::Invites(_) => self.newest.len() < ORDERS_MAX,
                     Subject::EarlierData(_) => self.newest.len() < ORDERS_MAX + EARLIER_MANIFESTS_MAX,
+                    Subject::Extension(_) => self.extensions().count() < EXTENSIONS_MAX,
                     _ => true,
                 },
             };
@@ -502,11 +510,22 @@ impl OrderSet {
 
     /// The run file's schedule, at the length that the organiser last ordered.
     pub fn schedule(&self, planned: Schedule) -> Schedule {
-        match self.newest.get(&Subject::Length).map(SignedOrder::order) {
+        let length = self.newest.get(&Subject::Length);
+        let ordered = match length.map(SignedOrder::order) {
             Some(Order::Extend(tokens)) => Schedule { tokens: Some(tokens), ..planned },
             Some(Order::Finish(finish)) => planned.with_finish(finish),
             _ => planned,
-        }
+        };
+        self.extensions().fold(ordered, |schedule, signed| match signed.order {
+            Order::ExtendBy(more) if Some(signed.stamp) > length.map(SignedOrder::stamp) => {
+                Schedule { tokens: schedule.tokens.map(|tokens| tokens.saturating_add(more)), ..planned }
+            }
+            _ => schedule,
+        })
+    }
+
+    fn extensions(&self) -> impl Iterator<Item = &SignedOrder> {
+        self.newest.range(Subject::Extension(0)..=Subject::Extension(u64::MAX)).map(|(_, signed)| signed)
     }
 
     pub fn bans(&self, peer: PeerId) -> bool {

@@ -88,6 +88,8 @@ pub(crate) struct ScoreGossip {
     dht: Dht,
     pub validation: Validation,
     scores: Mutex<Scores>,
+    /// Those in this node's file whose scorers have been shut out. They may be true, so they still keep a snapshot.
+    outcasts: Mutex<Scores>,
     pub started: Instant,
     has_caught_up: AtomicBool,
     /// How many pulls of all scores have brought any.
@@ -104,6 +106,7 @@ impl ScoreGossip {
             net,
             dht,
             validation,
+            outcasts: Mutex::default(),
             has_caught_up: false.into(),
             histories: 0.into(),
             behind_s: 0.into(),
@@ -196,6 +199,11 @@ impl ScoreGossip {
             .fold(ancestry, |ancestry, spike| ancestry.without(spike))
     }
 
+    pub fn outcasts_best_until_s(&self) -> Option<u64> {
+        let [_, by_any] = self.outcasts.lock().readings_for_best(self.validation.every_s);
+        divergence::best_until_s(&by_any)
+    }
+
     pub fn last_sure_point(&self) -> Option<Point> {
         let members = self.dht.peers().len();
         self.scores.lock().last_sure_point(self.validation.every_s, members, self.net.id())
@@ -214,7 +222,17 @@ impl ScoreGossip {
 
     pub async fn gossip(self: Arc<Self>) {
         let world = self.net.world();
-        self.merge(FILE.read(world).await.unwrap_or_default()).await;
+        let stored = FILE.read(world).await.unwrap_or_default();
+        let is_outcast = |id, shown: Option<&_>| !self.net.is_member(id, shown) || self.net.is_banned(id);
+        for some in stored.chunks(SCORES_PER_TURN) {
+            self.outcasts.lock().merge(
+                some.iter().cloned(),
+                UNIX_S_MAX / self.validation.every_s,
+                is_outcast,
+            );
+            world.give_way().await;
+        }
+        self.merge(stored).await;
         let curve = self.clone();
         self.net.serve::<PullScores, _, _>(move |_, PullScores { since, digest }| {
             let scores = curve.scores.lock();
@@ -241,7 +259,8 @@ impl ScoreGossip {
             if stored.0 != self.interval() {
                 let digest = self.scores.lock().digest(0);
                 if std::mem::replace(&mut stored, (self.interval(), digest)).1 != digest {
-                    let scores = self.scores.lock().since(0).cloned().collect();
+                    let mut scores = Vec::from_iter(self.scores.lock().since(0).cloned());
+                    scores.extend(self.outcasts.lock().since(0).cloned());
                     FILE.write_or_warn(world, &scores).await;
                 }
             }

@@ -219,8 +219,7 @@ fn a_lone_trainers_best_snapshot_stays_when_a_second_trainer_comes() {
 
 /// See `journal/bug-best-snapshot-forgotten.md`.
 #[test]
-#[should_panic(expected = "the best snapshot has gone")]
-fn known_bug_the_best_snapshot_outlasts_the_ban_of_its_only_scorer() {
+fn the_best_snapshot_outlasts_the_ban_of_its_only_scorer() {
     run(1, |bed| async move {
         let mut swarm =
             Swarm::of_run(&bed, 6, easily_ruined, TrainConfig { step_tokens_max: Some(64) }).await;

@@ -14,7 +14,7 @@ pub async fn extend(guest: &Guest, folder: &OrganiserFolder, tokens: u64) -> Res
     let length = guest.schedule().tokens.context("this run has no planned end, so it needs no extending")?;
     let extended = length.saturating_add(tokens);
     let [was, is] = [length, extended].map(|tokens| words::count(tokens as f64));
-    send_order(guest, folder, Order::Extend(extended)).await.with_context(|| {
+    send_order(guest, folder, Order::ExtendBy(tokens)).await.with_context(|| {
         format!("extensions add up, so repeat this one only if `hivemesh status` still ends the run at {was} tokens")
     })?;
     println!("The run now ends at {is} tokens, where it was {was}.");

@@ -144,8 +144,7 @@ fn a_second_addition_is_refused_until_the_first_has_been_ordered() {
 
 /// See `journal/bug-orders-through-stale-members.md`.
 #[test]
-#[should_panic(expected = "the confirmed extension was undone")]
-fn known_bug_an_order_from_a_backup_through_members_that_were_off_undoes_no_other() {
+fn an_order_from_a_backup_through_members_that_were_off_undoes_no_other() {
     let workspace = Workspace::new();
     let invite = workspace.init("--data text --tokens 100M");
     let join = |name| workspace.join(name, &format!("{invite} --port 0 --host-only"));
