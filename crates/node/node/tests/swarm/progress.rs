@@ -258,8 +258,7 @@ fn a_run_for_python_takes_no_gradient_past_its_length() {
 }
 
 #[test]
-#[should_panic(expected = "an earlier snapshot is called the best")]
-fn known_bug_the_best_snapshot_follows_a_run_that_is_down_to_one_trainer() {
+fn the_best_snapshot_follows_a_run_that_is_down_to_one_trainer() {
     run(4, |bed| async move {
         let swarm = Swarm::of_run(&bed, 7, with_length, TrainConfig { step_tokens_max: Some(128) }).await;
         swarm.members[1..3].iter().for_each(|member| member.node.set_training(true));
