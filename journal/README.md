@@ -561,3 +561,51 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A node with only the keys is taken for the holder of the originals](bug-keys-taken-for-originals.md)
 - [`load_export` refused a `nemotron_h` that `save_pretrained` wrote](bug-load-export-after-saving.md)
 - [A domain in `no_proxy` didn't cover its hosts](bug-no-proxy-and-domains.md)
+- [A leader could remove all voters but one](bug-a-leader-and-one-voter.md)
+- [A card that began to miscalculate was believed until the next check](bug-card-between-checks.md)
+- [Whoever copies the recovery key or a personal invite has it for good](bug-copied-secrets.md)
+- [The count of tokens fell, or stood still, while most experts were away](bug-count-with-experts-away.md)
+- [Undoing a rollback credited work twice](bug-credit-across-rollbacks.md)
+- [One member kept a dead host in the caches by which calls are routed](bug-dead-host-in-caches.md)
+- [An owner lost its steps though no heir had begun](bug-deposed-owner-lost-steps.md)
+- [DoRA gave NaN](bug-dora.md)
+- [A plain copy of the key outlasted `passphrase`](bug-draft-of-the-key.md)
+- [The graphics driver was under no limit](bug-driver-under-no-limit.md)
+- [A long text got an extra token every 32 KiB](bug-extra-tokens.md)
+- [An export from folders credited a banned member](bug-folders-credit-the-banned.md)
+- [`plan` forecast three times the whole `loom`'s real rate](bug-forecast-too-high.md)
+- [Held-out text was trained on at the edges of chunks](bug-held-out-text-at-edges.md)
+- [Parquet with a stretch of zeros lost rows](bug-hole-in-parquet.md)
+- [HTML's `</s>` ended a document](bug-html-ends-a-document.md)
+- [What no export can change in the stock `nemotron_h`](bug-in-the-stock-class.md)
+- [An input's gradient was of later weights](bug-input-gradient-of-later-weights.md)
+- [Joins were late through an overloaded relay](bug-joins-through-a-full-relay.md)
+- [Large inputs were blamed on an honest owner](bug-large-inputs-blamed-the-owner.md)
+- [The judges excused too much, and blamed the wrong things](bug-lenient-judges.md)
+- [`SharedParameters` learned nothing, and said nothing](bug-lost-shared-gradients.md)
+- [llama.cpp cuts Hindi, Thai and Tamil otherwise](bug-marks-in-llama-cpp.md)
+- [A `RemoteMoE` from the meta device had garbage in a buffer](bug-moe-on-the-meta-device.md)
+- [Steps went without the same hosts again and again](bug-neglected-hosts.md)
+- [Holders take noise of 30 times its size in a bias that is still small](bug-noise-in-a-small-bias.md)
+- [Python trainers began from different weights](bug-other-initial-weights.md)
+- [A run that overfits was stopped as diverged](bug-overfitting-called-divergence.md)
+- [Two `SharedParameters` were the same numbers](bug-overlapping-shared-parameters.md)
+- [A partial export wrote initial weights over the last copies](bug-partial-export-over-a-whole-one.md)
+- [Python trained on during a rollback](bug-python-during-a-rollback.md)
+- [An order after a restore revived what a rollback had undone](bug-recalled-what-a-rollback-undid.md)
+- [Replayed handshakes kept members from connecting](bug-replayed-handshakes.md)
+- [A standing rollback was applied to a part again](bug-rollback-applied-again.md)
+- [Python moved the routing biases unawares, and couldn't keep them](bug-routing-biases-in-python.md)
+- [A ruined snapshot was marked as the best](bug-ruined-ancestor-was-best.md)
+- [`safe_to_leave` was true while only the founder had an imported model](bug-safe-before-the-import.md)
+- [A sentence was taken for the header of a TSV](bug-sentence-as-header.md)
+- [One export's settings were used with another's weights](bug-settings-of-another-export.md)
+- [A newcomer dialled 280 hosts a second on any link](bug-slow-dials.md)
+- [A snapshot's copies stayed where they were first made](bug-snapshot-copies-never-moved.md)
+- [A table's wide title was refused, and its footer trained on](bug-titles-and-footers.md)
+- [Over 4,500 trainers pushed each other out of a host](bug-trainers-push-each-other-out.md)
+- [Two members trained on, and a snapshot of nothing was on five peers](bug-two-members-trained-on.md)
+- [`unban` seemed to let in a member whose delegate was banned](bug-unban-under-a-banned-delegate.md)
+- [Shared parameters without a gradient moved](bug-unused-shared-parameters.md)
+- [A user's settings were ignored or erased](bug-users-settings-in-an-export.md)
+- [UTF-8 that was appended to UTF-16 was trained on as nonsense](bug-utf8-after-utf16.md)

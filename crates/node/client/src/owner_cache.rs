@@ -36,10 +36,11 @@ const CENTRING_BIAS: f32 = 2.0;
 /// The most that this changes fair rows, as a logarithm. Hosts hear of it at different times, so it must act slowly.
 const CENTRING_MAX: f32 = 1.5;
 
-/// A small set of hosts, in which each expires at its own time./// In a large swarm some experts are always between owners, and guessing so few does no harm. A survey is a line
+/// In a large swarm some experts are always between owners, and guessing so few does no harm. A survey is a line
 /// for every part, and a node needs only one.
 const UNCOUNTED_SHARE_MAX: f32 = 0.005;
 
+/// A small set of hosts, in which each expires at its own time.
 #[derive(Clone, Default)]
 struct ExpiringHosts(Vec<(PeerId, Instant)>);
 
