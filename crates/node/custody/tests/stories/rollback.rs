@@ -181,13 +181,12 @@ fn a_council_that_is_founded_anew_obeys_an_order_that_the_old_one_never_heard() 
     });
 }
 
-/// One part's holders in the snapshot are away when the order comes, and return later. They take no more
-/// saves beforehand, so that the part itself trains on.
+/// One part's holders in the snapshot are away when the order comes, and return later. The copies have moved
+/// away from its save's holders by then, so the part itself trains on.
 async fn roll_back_without_a_part(bed: Testbed, partial: bool) -> (Swarm, PartId) {
     let (mut swarm, snapshot) = ruined(bed, 24).await;
-    let (part, holders) = swarm.least_seated_snapshot_holders(snapshot.0);
-    holders.iter().for_each(|&holder| swarm.life(holder).custody.set_disk_limit(Some(0)));
     swarm.wait(40).await;
+    let (part, holders) = swarm.least_seated_snapshot_holders(snapshot.0);
     swarm.kill(&holders);
     swarm.wait(15).await;
     swarm.sign_rollback(&snapshot, partial);
@@ -265,9 +264,8 @@ fn a_snapshot_that_waits_for_a_part_takes_nothing_that_a_rollback_restores() {
 fn a_snapshot_takes_no_part_that_has_yet_to_go_back() {
     run(164, async |bed| {
         let (mut swarm, snapshot) = ruined(bed, 24).await;
-        let (part, holders) = swarm.least_seated_snapshot_holders(snapshot.0);
-        holders.iter().for_each(|&holder| swarm.life(holder).custody.set_disk_limit(Some(0)));
         swarm.wait(40).await;
+        let (part, holders) = swarm.least_seated_snapshot_holders(snapshot.0);
         swarm.kill(&holders);
         swarm.wait(15).await;
         swarm.sign_rollback(&snapshot, false);
