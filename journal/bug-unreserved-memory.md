@@ -12,6 +12,8 @@
 `tokens_that_are_read_one_at_a_time_give_the_sequences_of_the_whole_text`.
 
 **The allocator.** The second trainer then still reached 595 MB, and the third 310. The rest was freed memory, which the allocator keeps for a second. Without that delay they reached 481 and 225, in one run each.
-So once a node has used half of its limit, freed memory goes back at once. `a_trainer_scores_a_large_held_out_text_without_coming_near_its_limit` measures the peak.
+With a delay of 25 ms they reached 525 and 284. So the delay is 25 ms once a node has used half of its limit, and nothing from four fifths.
+`freed_memory_goes_back_sooner_as_the_limit_comes_near` shows the memory with the delay and without. `a_trainer_scores_a_large_held_out_text_without_coming_near_its_limit` measures a node's peak, but passes with the delay too.
 
-**The cost.** Smaller steps under a limit, where the vocabulary is large. A node that has passed half of its limit faults its large buffers in afresh.
+**The cost.** Smaller steps under a limit, where the vocabulary is large. With no delay, large buffers are faulted in afresh, and `tiny` trained at 3,400 tokens/s in place of 7,000.
+At first that began at half of the limit, until the tester of this fix measured it. With 25 ms it trained at 5,500, on a busier machine.

@@ -96,19 +96,25 @@ fn undoing_a_rollback_credits_no_work_twice() {
         swarm.members[..4].iter().for_each(|member| member.node.set_training(true));
         let (machine, guest) = swarm.guest().await;
         let mut snapshots = Vec::new();
-        for after_s in [10, 150] {
+        for (after_s, trains_on) in [(5, true), (100, false)] {
             bed.sleep(seconds(after_s)).await;
+            swarm.members[..4].iter().for_each(|member| member.node.set_training(trains_on));
+            bed.sleep(seconds(if trains_on { 0 } else { 60 })).await;
             snapshots.push(machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap().id);
         }
+        let credited =
+            async || swarm.credit().await.0.values().map(|account| account.tokens_trained).sum::<u64>();
+        let earned: u64 = credited().await;
+        let worked_before: u64 = swarm.members.iter().map(Member::tokens).sum();
         for snapshot in snapshots {
             machine.run(guest.roll_back(&swarm.organiser, snapshot, false)).await.unwrap().unwrap();
-            bed.sleep(seconds(40)).await;
+            // The leap would go to whoever works meanwhile.
+            swarm.members[..4].iter().for_each(|member| member.node.set_training(true));
+            bed.sleep(seconds(25)).await;
         }
-        swarm.members.iter().for_each(|member| member.node.set_training(false));
-        bed.sleep(seconds(60)).await;
-        let credited = swarm.credit().await.0.values().map(|account| account.tokens_trained).sum();
-        let share = percent(credited, swarm.members.iter().map(Member::tokens).sum());
-        assert!((75..=105).contains(&share), "{share}% of the work was credited");
+        let worked = swarm.members.iter().map(Member::tokens).sum::<u64>() - worked_before;
+        let gained: u64 = credited().await - earned;
+        assert!(gained <= worked + earned / 10, "{gained} were credited for {worked}, after {earned}");
     });
 }
 

@@ -15,8 +15,9 @@ const HIGH_SHARE: f64 = 0.95;
 /// ...by this factor each time, and rests once it has been told so often in vain.
 const CUT_FACTOR: f64 = 0.8;
 const CUTS_MAX: i32 = 5;
-/// What the allocator has yet to give back can be as much as what is in use (journal/bug-unreserved-memory.md).
-const TIGHT_SHARE: f64 = 0.5;
+/// The allocator usually keeps freed memory for a second, which is in no plan and can be as much as what is in use.
+/// Above each of these shares it does so only for that many milliseconds (journal/bug-unreserved-memory.md).
+const KEEPING_MS: [(f64, u16); 2] = [(0.8, 0), (0.5, 25)];
 
 pub fn used_bytes() -> u64 {
     memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64)
@@ -39,17 +40,17 @@ pub fn give_back() {
     mimalloc::collect(true);
 }
 
-/// The allocator usually keeps freed memory for a second, which saves time but is in no plan.
-pub fn give_back_at_once(at_once: bool) {
+/// `None` is for as long as usual.
+pub fn keep_freed_for(milliseconds: Option<u16>) {
     use mimalloc::sys::mi_option_purge_delay as DELAY;
     static USUAL: LazyLock<std::ffi::c_long> = LazyLock::new(|| mimalloc::option_get(DELAY));
     let usual = *USUAL;
-    mimalloc::option_set(DELAY, if at_once { 0 } else { usual });
+    mimalloc::option_set(DELAY, milliseconds.map_or(usual, Into::into));
 }
 
 pub struct MemoryGuard {
     /// These two hold until the limit is changed.
-    pub is_tight: bool,
+    peak_share: f64,
     pub lacks_room_for_drivers: bool,
     limit_bytes: u64,
     cuts: i32,
@@ -58,12 +59,16 @@ pub struct MemoryGuard {
 
 impl MemoryGuard {
     pub fn new(now: Instant, limit_bytes: u64) -> Self {
-        Self { is_tight: false, lacks_room_for_drivers: false, limit_bytes, cuts: 0, last_cut: now }
+        Self { peak_share: 0.0, lacks_room_for_drivers: false, limit_bytes, cuts: 0, last_cut: now }
     }
 
     /// What the node should plan for.
     pub fn allowed_bytes(&self) -> u64 {
         (self.limit_bytes as f64 * CUT_FACTOR.powi(self.cuts)) as u64
+    }
+
+    pub fn keeping_ms(&self) -> Option<u16> {
+        KEEPING_MS.iter().find(|(share, _)| self.peak_share > *share).map(|&(_, ms)| ms)
     }
 
     pub fn must_rest(&self) -> bool {
@@ -81,7 +86,7 @@ impl MemoryGuard {
         } else if share < HIGH_SHARE * CUT_FACTOR && self.cuts > 0 && waited >= MEMORY_RETRY_AFTER {
             (self.cuts, self.last_cut) = (self.cuts - 1, now);
         }
-        self.is_tight |= share > TIGHT_SHARE;
+        self.peak_share = self.peak_share.max(share);
         share > HIGH_SHARE
     }
 
@@ -95,6 +100,25 @@ impl MemoryGuard {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn freed_memory_goes_back_sooner_as_the_limit_comes_near() {
+        let mut guard = MemoryGuard::new(Instant::now(), 1000);
+        let keeping_ms = [400, 600, 850, 400].map(|used| {
+            guard.check_usage(Instant::now(), used, 1000);
+            guard.keeping_ms()
+        });
+        assert_eq!(keeping_ms, [None, Some(25), Some(0), Some(0)]);
+
+        let is_kept = [None, guard.keeping_ms()].map(|milliseconds| {
+            keep_freed_for(milliseconds);
+            give_back();
+            let before = used_bytes();
+            drop(std::hint::black_box(vec![vec![1u8; 2_000_000]; 50]));
+            used_bytes() > before + 50_000_000
+        });
+        assert_eq!(is_kept, [true, false]);
+    }
 
     #[test]
     fn the_allowance_falls_while_memory_is_high_and_comes_back_slowly() {

@@ -358,7 +358,7 @@ impl Volunteer {
             memory::give_back();
         }
         state.memory.check_drivers(used_bytes, state.drivers.memory_bytes());
-        memory::give_back_at_once(state.memory.is_tight);
+        memory::keep_freed_for(state.memory.keeping_ms());
 
         let backing_off = state.node.as_ref().map(Node::net).filter(|net| net.is_backing_off());
         mirror::set_pace(backing_off.map(|net| net.downlink_bytes_per_s()));

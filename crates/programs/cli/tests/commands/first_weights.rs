@@ -37,7 +37,7 @@ fn it_is_not_safe_to_leave_while_only_the_founder_has_the_imported_parts() {
         .json(&format!("init again --from model --data text --address 127.0.0.1:{}", crate::free_port()));
     let founder = workspace.join("founder", &format!("--key again --found {small}"));
     let flags = format!("{} --port 0 {small}", made["invite"].as_str().unwrap());
-    let _others = ["a", "b", "c"].map(|name| workspace.join(name, &flags));
+    let _others = ["a", "b", "c", "d"].map(|name| workspace.join(name, &flags));
     let replication = |status: &serde_json::Value| status["node"]["corpus"]["replication"].clone();
     founder.until("the text is out", |status| replication(status)["copies_missing"] == 0);
     let status = founder.json("status");
