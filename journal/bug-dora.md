@@ -4,9 +4,8 @@ Found by the tester of Python and of exports in other programs. The loss of a `n
 
 **Cause.** DoRA divides by each row's length, and the shared expert and a padded state had rows of zeros.
 
-**Fix.** They have 2⁻⁵⁰ instead. That is too small for Adam to wake the shared expert, which a run can't take back.
+**Partly fixed.** A padded state has 2⁻⁵⁰ instead, so DoRA works if it leaves the shared expert out:
+`test_a_model_that_dora_has_tuned_comes_back`. In float16 that is still zero.
 
-**Test.** `test_dora_leaves_the_loss_as_it_is`, `test_a_model_that_dora_has_tuned_comes_back`.
-
-**Cost.** In float16 it is still zero. An optimizer that steps by signs alone would wake that expert, and such a model
-is refused by name.
+**The attempt that failed.** With the same in the shared expert, DoRA worked as it is. But Lion steps by signs alone, and woke
+that expert, which a run can't take back. `test_known_bug_dora_leaves_the_loss_as_it_is` stays.

@@ -11,3 +11,5 @@ the last ticket, or once it is stale. Without memory to spare, the gradient is c
 
 **Cost.** Up to 32 copies of an expert that programs call, at a byte a weight, and a second pass for each late gradient.
 The expert's own gradient, and those of nodes' trainers, are still of the newest weights.
+
+At first calls under `no_grad` held copies too. On full hosts those took all the spare memory, so now they hold none.

@@ -15,7 +15,8 @@ mark.
 The tester of this fix found that a row of data with two of the names passed for a header, so it must have all of them.
 
 **Other columns.** The second tester of clients found that a later header was known only if it had all the first one's
-names. Now it also is if it has the column and most of its names are known, or two are and its width differs, or it has
-a word where the table had only numbers. A row of known names without the column is an error. The test is
-`a_second_header_may_have_other_columns`. In a table with no numbers, a header that shares only the column's name still
-looks like a row.
+names. Now two are enough if its width differs: `a_second_header_may_have_other_columns`.
+
+**What is left.** One of the same width still looks like a row. We tried going by most of its names, or by a word where the
+table had only numbers. That took `text,NA,ok` for a header, and was undone. The tests are
+`a_row_that_has_some_of_the_headers_names_is_data` and `known_bug_a_second_header_of_the_same_width_may_have_other_names`.

@@ -254,7 +254,7 @@ impl Client {
         } else {
             self.shared.owners.lock().note_call(host, self.world().now());
             request.outcomes = self.shared.owners.lock().outcomes(host);
-            match self.is_program {
+            match self.is_program && !self.is_probe {
                 true => {
                     self.net().call_expecting(host, &ProgramForward(request), reply_bytes, deadline).await
                 }

@@ -20,6 +20,10 @@ impl KeptWeights {
     }
 }
 
+/// What a program's ticket holds. A call that only looks at the model holds no weights.
+#[derive(Default)]
+pub struct ProgramsHold(pub Option<Arc<KeptWeights>>);
+
 /// Oldest first.
 #[derive(Default)]
 pub struct EarlierWeights(VecDeque<(Version, Weak<KeptWeights>)>);

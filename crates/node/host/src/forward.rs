@@ -7,14 +7,13 @@ use hivemesh_world::history::Op;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::Host;
+use crate::earlier_weights::ProgramsHold;
 use crate::part::{ForwardResult, Part, QueuedForward, TrainingState};
 use crate::serve::{CallCost, answer_all};
 use crate::tickets::TicketRecord;
 
 impl Host {
     pub(crate) async fn forward(&self, caller: PeerId, message: Forward, is_program: bool) -> ForwardReply {
-        // A run without the built-in trunk has no other trainers.
-        let is_program = is_program || self.spec.dense_params.is_some();
         self.count_outcomes(caller, &message);
         self.count_demand(&message);
         if let Some(tokens) = message.swarm_tokens {
@@ -58,6 +57,8 @@ impl Host {
         let (body, weights) = self.fault_hook.output(caller, &input, (body, weights));
 
         let member = self.net.member_behind(caller);
+        // A run without the built-in trunk has no callers but programs.
+        let for_program = for_program.or(self.spec.dense_params.map(|_| ProgramsHold::default()));
         let record = TicketRecord {
             caller,
             member,

@@ -20,7 +20,7 @@ use tokio::sync::{Notify, OwnedMutexGuard};
 use crate::admission::USAGE_HALF_LIFE;
 use crate::batcher::Batcher;
 use crate::delta_log::DeltaLog;
-use crate::earlier_weights::{EarlierWeights, KeptWeights};
+use crate::earlier_weights::{EarlierWeights, ProgramsHold};
 use crate::programs::ProposedStart;
 use crate::staleness::RecentStaleness;
 use crate::tickets::TicketRecord;
@@ -65,7 +65,7 @@ pub struct ForwardResult {
     pub version: Version,
     pub weights: Fingerprint,
     pub body: OutputBody,
-    pub for_program: Option<Arc<KeptWeights>>,
+    pub for_program: Option<ProgramsHold>,
     pub input: ForwardInput,
 }
 
@@ -330,7 +330,7 @@ impl TrainingState {
                     OutputBody::Whole(Quantized::new(&output, width, bits))
                 }
             };
-            let for_program = is_program.then(|| self.earlier_weights.hold(version));
+            let for_program = is_program.then(|| ProgramsHold(Some(self.earlier_weights.hold(version))));
             Ok(ForwardResult { version, weights, body, for_program, input })
         };
         calls.into_iter().zip(inputs).map(answer).collect()
@@ -418,7 +418,7 @@ impl TrainingState {
         gradient: &CheckedGradient,
         rows: &RowGradients,
     ) -> Option<Result<Vec<f32>, Refusal>> {
-        let kept = gradient.ticket.for_program.as_ref().filter(|_| gradient.staleness > 0)?;
+        let kept = gradient.ticket.for_program.as_ref()?.0.as_ref().filter(|_| gradient.staleness > 0)?;
         Some(kept.read(|weights| self.trainable.input_gradient_at(weights, rows)).ok_or(Refusal::Expired))
     }
 

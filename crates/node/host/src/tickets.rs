@@ -3,7 +3,6 @@
 //! They live only in memory and name their version, so none outlives its epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::{CallId, PartId, PeerId, Version};
@@ -11,7 +10,7 @@ use hivemesh_model::Quantized;
 use hivemesh_protocol::calls::{ForwardInput, Refusal};
 use hivemesh_protocol::{RecentNumbers, STALENESS_MAX};
 
-use crate::earlier_weights::KeptWeights;
+use crate::earlier_weights::ProgramsHold;
 
 /// Longer than a step of `loom` with a round for each layer (about 50 s).
 const EXPERT_TICKET_LIFE: Duration = Duration::from_secs(90);
@@ -42,7 +41,7 @@ pub struct TicketRecord {
     /// An expert's backward call needs its input again.
     pub input: ForwardInput,
     /// Only if the caller is a researcher's own program.
-    pub for_program: Option<Arc<KeptWeights>>,
+    pub for_program: Option<ProgramsHold>,
     pub issued: Instant,
 }
 
@@ -286,8 +285,10 @@ mod tests {
     fn a_programs_pull_lasts_until_it_is_stale() {
         for (steps, outcome) in [(STALENESS_MAX, None), (STALENESS_MAX + 1, Some(Refusal::Expired))] {
             let (mut tickets, now) = (tickets(), Instant::now());
-            let slow =
-                tickets.issue(TicketRecord { for_program: Some(Arc::default()), ..record(ANN, now) }, false);
+            let slow = tickets.issue(
+                TicketRecord { for_program: Some(ProgramsHold::default()), ..record(ANN, now) },
+                false,
+            );
             let version = Version { step: VERSION.step + steps, ..VERSION };
             tickets.issue(TicketRecord { version, ..record(BOB, now) }, false);
             tickets.expire(now + 100 * LIFE);

@@ -20,12 +20,23 @@ pub(crate) fn tags(text: &[u8]) -> Vec<usize> {
             is_line_edge(text[done..].iter()) || text[done..].trim_ascii_start().starts_with(b"<s>");
         let follows_tag =
             places.last() == Some(&from.saturating_sub(2)) && !text[from..opening].contains(&b'\n');
-        let is_chat = text[opening + 3..].trim_ascii_start().starts_with(b"[INST]");
+        let inside = text[opening + 3..].trim_ascii_start();
+        let is_chat = inside.starts_with(b"[INST]")
+            || inside.starts_with(b"<|")
+            || begins_line && has_another_turn(&text[done..]);
         if !is_chat && (follows_tag || !begins_line || !ends_line) {
             places.extend([opening + 1, closing + 2]);
         }
     }
     places
+}
+
+/// Whether the document's next end has no start.
+fn has_another_turn(rest: &[u8]) -> bool {
+    memmem::find(rest, CLOSING_TAG.as_bytes()).map(|end| &rest[..end]).is_some_and(|turn| {
+        !turn.contains(&crate::END_OF_TEXT)
+            && ["<s>", "<s "].iter().all(|tag| memmem::find(turn, tag.as_bytes()).is_none())
+    })
 }
 
 fn is_line_edge<'a>(mut outwards: impl Iterator<Item = &'a u8>) -> bool {

@@ -161,6 +161,8 @@ fn tags_keep_their_letters_and_markers_stay_tokens() {
     let encode = |text: &str| sentencepiece().encode(text.as_bytes()).unwrap();
     assert_eq!(encode("a <s>a</s>"), [1, 2, 1, 3, 5, 6, 2, 3, 4, 5, 6]);
     let cases = [
+        ("<s>USER: a ASSISTANT: a</s>USER: a ASSISTANT: a</s>", 2),
+        ("<s><|prompt|>a</s><|answer|>", 1),
         ("a <s>a</s> <s>a</s>\n<s class=a>a</s>", 0),
         ("<s>a</s><s>a</s>\n<s> a </s> \x03", 4),
         ("<s>[INST] a [/INST] a</s>[INST] a <s>a</s> [/INST] a</s>", 2),

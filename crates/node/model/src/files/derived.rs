@@ -2,7 +2,6 @@
 
 use hivemesh_ids::PartId;
 
-use super::nemotron_h::NEARLY_ZERO;
 use super::tensors::{Saved, Tensor};
 use crate::architecture::layout::Weight;
 use crate::kernels::matrix::add_scaled;
@@ -28,7 +27,7 @@ pub enum Derived {
     DenseGate(usize),
     /// What is added to the sigmoid of each expert's score.
     ChoiceBias(usize),
-    /// `nemotron_h` must have an expert that every token visits. Ours answers zero.
+    /// `nemotron_h` must have an expert that every token visits. Ours is zero.
     SharedExpert(usize, Weight),
     /// With its bias folded in.
     FoldedHead,
@@ -74,8 +73,7 @@ impl Derived {
                 let experts = spec.experts_in(layer).map(|expert| expert as usize);
                 experts.map(|expert| (biases[expert] + skew[expert]) * SIGMOID_BIAS_SCALE).collect()
             }
-            Self::SharedExpert(..) => vec![NEARLY_ZERO; len],
-            Self::ConvolutionBias(_) => Vec::new(),
+            Self::SharedExpert(..) | Self::ConvolutionBias(_) => Vec::new(),
             Self::FoldedHead => {
                 let mut head = read(Saved::Trunk(Weight::Head))?;
                 for (row, bias) in head.chunks_mut(spec.width).zip(read(Saved::Trunk(Weight::HeadBias))?) {

@@ -27,6 +27,8 @@ struct Header {
     /// How many rows are above it.
     place: usize,
     names: Row,
+    /// A row of data has had the column's name in a cell.
+    is_named_in_data: bool,
 }
 
 pub(super) fn read(
@@ -50,7 +52,7 @@ pub(super) fn read(
             chunker.row(None)?;
         } else if filled(&row) == 0 {
             short_rows.blank(chunker)?;
-        } else if header.is_like(&row, column, &habits) {
+        } else if header.is_like(&row, column) {
             short_rows.end_table(width, chunker)?;
             if row != header.names {
                 habits = Habits::new(header.separator, row.len());
@@ -61,6 +63,8 @@ pub(super) fn read(
         } else {
             habits.note(&row, rows.has_escaped_quote);
             habits.check_swallowed_none(&rows.written)?;
+            header.is_named_in_data |= row.iter().any(|cell| is_named(cell, column));
+            short_rows.are_data |= row.len() < width && habits.has_a_rows_number(&row);
             for row in short_rows.release_with(row, width) {
                 if filled(&row) == 0 {
                     chunker.row(None)?;
@@ -120,7 +124,7 @@ impl ShortRows {
 
 /// Spreadsheets also save tables as `.txt`. Prose doesn't have this name in a list, and then mostly lists as long.
 pub(super) fn begins_as_table(start: &[u8], column: &str) -> bool {
-    Header::find(start, column).is_some_and(|Header { separator, place, names }| {
+    Header::find(start, column).is_some_and(|Header { separator, place, names, .. }| {
         let mut top = top_rows(start, separator);
         let below = top.split_off(place + 1);
         // A spreadsheet pads a title to its table's width, and draws no rule under the header as Markdown does.
@@ -146,7 +150,12 @@ impl Header {
             let is_widest = rows[..place].iter().all(|above| filled(above) < filled(&rows[place]));
             let is_header = (is_widest || follows_gap(start, separator, place))
                 && (rows[place].len() > 1 || separator == NO_SEPARATOR);
-            is_header.then(|| Self { separator, place, names: rows.swap_remove(place) })
+            is_header.then(|| Self {
+                separator,
+                place,
+                names: rows.swap_remove(place),
+                is_named_in_data: false,
+            })
         };
         SEPARATORS
             .into_iter()
@@ -162,7 +171,7 @@ impl Header {
         let mut habits = Habits::new(self.separator, self.names.len());
         while let Ok(Some(row)) = rows.next() {
             if place > self.place && row != self.names {
-                if self.is_like(&row, column, &habits) {
+                if self.is_like(&row, column) {
                     break;
                 }
                 habits.note(&row, rows.has_escaped_quote);
@@ -173,16 +182,14 @@ impl Header {
     }
 
     /// Tables that were joined end to end each have their header. A row of data may hold some of its names by chance.
-    fn is_like(&self, row: &Row, column: &str, habits: &Habits) -> bool {
+    fn is_like(&self, row: &Row, column: &str) -> bool {
         let has = |name: &&str| row.iter().any(|cell| is_named(cell, name));
         let names = || self.names.iter().filter_map(|name| name_in(name)).filter(|name| !name.is_empty());
         let known = names().filter(has).count();
-        if !has(&column) {
-            return known > 1 && known == filled(row);
-        }
-        let has_other_columns = known > 1 && (row.len() != self.names.len() || 2 * known > row.len());
         let are_names = row.iter().all(|cell| cell.len() <= NAME_CHARS_MAX && !is_number(cell));
-        known == names().count() || are_names && (has_other_columns || habits.has_word_for_number(row))
+        let has_other_width =
+            row.len() != self.names.len() && known > 1 && (has(&column) || known == filled(row));
+        known == names().count() || has_other_width && are_names && !self.is_named_in_data
     }
 
     /// Of `Text` and `text`, the one that is spelled as it was asked for.

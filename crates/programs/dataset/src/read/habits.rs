@@ -40,10 +40,9 @@ impl Habits {
             && (filled(&row[width..]) > 0 || self.leaves_last_cell_empty || goes_on_as_prose())
     }
 
-    pub fn has_word_for_number(&self, row: &Row) -> bool {
-        let is_odd = |(cell, &numeric): (&Vec<u8>, &bool)| numeric && !cell.is_empty() && !is_number(cell);
-        // Before the first row, even the text has had only numbers.
-        self.numeric.contains(&false) && row.iter().zip(&self.numeric).any(is_odd)
+    /// Such as an id, which a footer lacks.
+    pub fn has_a_rows_number(&self, row: &Row) -> bool {
+        row.iter().zip(&self.numeric).any(|(cell, &numeric)| numeric && is_number(cell))
     }
 
     /// In a table without quoting, two stray quotes make one cell of all the rows between them. A few may be ragged.

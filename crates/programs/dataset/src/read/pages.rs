@@ -17,6 +17,15 @@ pub(super) fn check(pages: Box<dyn PageReader>) -> Result<(), Problem> {
         };
         let is_sound = match page.is_dictionary_page() || page.encoding() == Encoding::PLAIN {
             true => page.buffer().get(levels_bytes..).is_some_and(|bytes| is_cells(bytes, page.num_values())),
+            // Cells of one length have only zeros for their deltas.
+            false
+                if matches!(
+                    page.encoding(),
+                    Encoding::DELTA_BYTE_ARRAY | Encoding::DELTA_LENGTH_BYTE_ARRAY
+                ) =>
+            {
+                true
+            }
             false => !has_hole(page.buffer()),
         };
         if !is_sound {
@@ -31,14 +40,14 @@ fn is_cells(mut bytes: &[u8], count: u32) -> bool {
     for _ in 0..=count {
         let Some((length, rest)) = bytes.split_first_chunk() else { break };
         match rest.split_at_checked(u32::from_le_bytes(*length) as usize) {
-            Some((cell, rest)) if !has_hole(cell) => bytes = rest,
-            _ => return false,
+            Some((_, rest)) => bytes = rest,
+            None => return false,
         }
     }
     // `fastparquet` pads each page with eight zeros.
     bytes.len() <= 8
 }
 
-fn has_hole(bytes: &[u8]) -> bool {
+pub(super) fn has_hole(bytes: &[u8]) -> bool {
     memchr::memmem::find(bytes, &[0; HOLE_IN_CELLS_BYTES_MIN]).is_some()
 }

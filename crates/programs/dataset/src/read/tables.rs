@@ -39,7 +39,8 @@ pub(super) fn parquet(file: File, column: &str, chunker: &mut Chunker) -> Result
             ColumnReader::ByteArrayColumnReader(cells) if columns[index].max_rep_level() == 0 => cells,
             _ => return Err(Problem::ColumnNotText(column.into())),
         };
-        if group.metadata().column(index).compression() == Compression::UNCOMPRESSED {
+        let is_unpacked = group.metadata().column(index).compression() == Compression::UNCOMPRESSED;
+        if is_unpacked {
             pages::check(group.get_column_page_reader(index).map_err(Problem::damaged)?)?;
         }
         let end = chunker.rows.saturating_add_signed(group.metadata().num_rows());
@@ -56,6 +57,9 @@ pub(super) fn parquet(file: File, column: &str, chunker: &mut Chunker) -> Result
             for row in 0..rows {
                 let value =
                     if levels.get(row).is_none_or(|&level| level == not_null) { values.next() } else { None };
+                if is_unpacked && value.is_some_and(|value| pages::has_hole(value.data())) {
+                    return Err(Problem::damaged(HOLE));
+                }
                 let text = value.map(|value| str::from_utf8(value.data())).transpose();
                 chunker.row(text.map_err(|_| Problem::NotText)?)?;
             }

@@ -14,8 +14,8 @@ use crate::{Architecture, CONVOLUTION_TAPS, ModelSpec, Sublayer};
 /// The hidden width of the shared expert, which is zero: one block of GGUF's 8-bit format.
 pub const SHARED_HIDDEN: usize = 32;
 
-/// Stands for zero in the matrices that a run doesn't have, since DoRA divides by the length of each row. It is 2⁻⁵⁰, whose
-/// square still fits a float, and which changes no output. Its gradients are too small for Adam to move it.
+/// Stands for zero in the rows of a padded state, since DoRA divides by the length of each row. It is 2⁻⁵⁰, whose
+/// square still fits a float, and which changes no output.
 pub const NEARLY_ZERO: f32 = 1.0 / (1_u64 << 50) as f32;
 
 /// Whose names and shapes the tensors have.

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use hivemesh_ids::PartId;
 
-use super::{Dialect, NEARLY_ZERO};
+use super::Dialect;
 use crate::architecture::balance::BIAS_MAX;
 use crate::architecture::layout::Weight;
 use crate::files::derived::{Derived, dense_gate};
@@ -43,10 +43,7 @@ impl Unfolder<'_> {
                 Sublayer::Experts(layer) => {
                     let [input, output] =
                         EXPERT_WEIGHTS.map(|weight| self.stored(Derived::SharedExpert(layer, weight)));
-                    // Long fine-tuning may stir it, and at this size it still changes no output.
-                    let is_zero =
-                        |values: &[f32]| values.iter().all(|value| value.abs() <= 1e6 * NEARLY_ZERO);
-                    if !is_zero(&input?) && !is_zero(&output?) {
+                    if !all_are(&input?, 0.0) && !all_are(&output?, 0.0) {
                         return Err(unsupported(dir, "its shared experts are not zero"));
                     }
                 }
