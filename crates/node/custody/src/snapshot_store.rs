@@ -252,6 +252,15 @@ impl SnapshotStore {
         self.remove_idle_manifests().await;
     }
 
+    /// The same, but it leaves any file that it fails to read just now.
+    pub async fn remove_readable(&self, may_go: impl Fn(&Item) -> bool) {
+        let mut read = BTreeSet::new();
+        for name in self.names(|content| content.item().is_some_and(|item| may_go(&item))) {
+            read.extend(self.verify(&name).await.and_then(|file| file.content().item()));
+        }
+        self.remove(|item| read.contains(item)).await;
+    }
+
     /// A manifest goes with the last copy that it lists. A file that fails to read may be one.
     pub async fn remove_idle_manifests(&self) {
         if self.store.read_failures.names(PREFIX).is_empty() {

@@ -37,7 +37,7 @@ impl CopyHolder {
         let needed = needed.max(self.other_copies_needed(council));
         let is_spare =
             |item: &Item| answers.iter().flatten().filter(|held| held.contains(item)).count() >= needed;
-        self.snapshots.remove(is_spare).await;
+        self.snapshots.remove_readable(is_spare).await;
     }
 
     /// It depends on this node's own disk, so no leader can thin a snapshot where there is room for it.

@@ -36,7 +36,7 @@ impl PartOwner {
     /// The `tasks` list every part that this node should own, so any other is evicted.
     pub fn take_tasks(self: &Arc<Self>, council: u16, generation: u32, tasks: Vec<PartTask>) {
         let mut old = std::mem::take(&mut self.council(council).parts);
-        let mut parts = BTreeMap::new();
+        let (mut parts, mut has_carried_over) = (BTreeMap::new(), false);
         for PartTask { part, epoch, rollback, kind: task, unsaved_s } in tasks {
             let (epoch, is_start) =
                 (Version { generation, epoch, step: 0 }, matches!(task, TaskKind::Start(_)));
@@ -63,6 +63,7 @@ impl PartOwner {
                 if let Some((_, owned)) = { old.extract_if(part..=part, is_kept).next() } {
                     (next.is_carried_over, next.saved_taken, next.unsaved_since) =
                         (true, owned.saved_taken, owned.unsaved_since);
+                    has_carried_over = true;
                 }
                 parts.insert(part, next);
             }
@@ -71,7 +72,10 @@ impl PartOwner {
         let loses_steps = |&(&part, owned): &(&PartId, &OwnedPart)| {
             self.would_lose_steps(part, owned) && !self.has_submitted_all_steps(part, owned)
         };
-        if old.iter().filter(loses_steps).any(|(_, owned)| matches!(owned.phase, PartPhase::Running)) {
+        // A leader that keeps ending epochs lets nothing be saved, even if the steps are carried over.
+        if has_carried_over
+            || old.iter().filter(loses_steps).any(|(_, owned)| matches!(owned.phase, PartPhase::Running))
+        {
             let reign = self.reign(council);
             self.council(council).wasted_work.note_loss(self.world().now(), reign);
         }
