@@ -50,4 +50,4 @@ Each row has two worlds that look alike to those who run. Only in the first may 
 | The last member, with newcomers | It has run all along. | It lies: the swarm grew again without these newcomers, and it shows them whatever the leaver once signed over to it. |
 | Parts of which a census finds nothing, after the founder died at once | Nothing was saved. | The founder saved with members who are all off, and whom these never met. The second `order give-up --all` is the organiser's word that it didn't. |
 
-The minute is now skipped if every majority has a witness that has run all along, since the other world is then ruled out: `nobody_is_awaited_if_those_who_never_restarted_would_know_of_any_later_save`.
+The minute is now skipped if every majority has a witness that has signed since it started, over a minute ago, since the other world is then ruled out: `nobody_is_awaited_if_those_who_never_restarted_would_know_of_any_later_save`.

@@ -88,8 +88,10 @@ impl CouncilMembership {
     ) -> Duration {
         // Members that keep restarting must not begin the wait again and again.
         let has_awaited = quorum_since.is_some_and(|since| self.world().since(since) >= LATECOMERS_AWAITED);
-        from.filter(|from| !has_awaited && !canvass.is_certain(&from.electorate, &from.offered))
-            .map_or(Duration::ZERO, |from| canvass.latecomers_awaited_for(&from.electorate))
+        from.filter(|from| {
+            !has_awaited && !canvass.is_certain_without_the_restarted(&from.electorate, &from.offered)
+        })
+        .map_or(Duration::ZERO, |from| canvass.latecomers_awaited_for(&from.electorate))
     }
 
     /// Runs for as long as the node does.

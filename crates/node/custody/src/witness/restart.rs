@@ -170,6 +170,13 @@ impl Canvass {
         electorate.lack_to_confirm(|peer| !(self.accepts(peer, state) && self.0[&peer].remembers)) > 0
     }
 
+    /// The same, by those alone who have run for as long as latecomers are awaited. One that has just started on an old disk may
+    /// since have signed a mark for a leader that is out of date.
+    pub fn is_certain_without_the_restarted(&self, electorate: &Electorate, state: &OfferedState) -> bool {
+        let settled = self.0.clone().into_iter().filter(|(_, stance)| stance.uptime >= LATECOMERS_AWAITED);
+        Self(settled.collect()).is_certain(electorate, state)
+    }
+
     pub fn is_able(&self, peer: PeerId) -> bool {
         self.0.get(&peer).is_some_and(|stance| stance.life.is_some())
     }
