@@ -158,6 +158,8 @@ impl PartOwner {
     /// has one, or `None` if the host refuses the part.
     async fn load_part(&self, part: PartId, epoch: Version) -> Option<Option<SavedCheckpoint>> {
         let context = &self.context;
+        let (is_carried_over, mut set_aside) =
+            (self.with_part(part, epoch, |owned| owned.is_carried_over)?, None);
         let (saved, _permit) = loop {
             let permit = self.loads.acquire().await;
             // The order to roll back also restores the rate, so the weights wait until this node has that order.
@@ -175,11 +177,16 @@ impl PartOwner {
                 _ => {}
             }
             drop(permit);
+            // The wait may be long, so the old epoch ends now.
+            if is_carried_over && set_aside.is_none() {
+                set_aside = context.host.checkpoint(part).await;
+                context.host.evict(part);
+            }
             self.world().sleep(RESTORE_RETRY).await;
         };
         let mut state = saved.as_ref().map(|saved| saved.checkpoint.clone().into_state());
-        if self.with_part(part, epoch, |owned| owned.is_carried_over)? {
-            state = context.host.freeze(part).await.or(state);
+        if is_carried_over {
+            state = context.host.freeze(part).await.or(set_aside).or(state);
             context.host.evict(part);
         }
         let version = version_in(epoch, state.as_ref().map(|state| state.version));
