@@ -270,10 +270,6 @@ pub struct BackwardReply {
     pub results: Vec<Result<Accepted, Refusal>>,
 }
 
-/// A [`Forward`] to shards, which is counted apart from calls to experts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Pull(pub Forward);
-
 /// A [`Backward`] to shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Push(pub Backward);
@@ -340,14 +336,12 @@ macro_rules! rpc {
 
 rpc!(Forward => ForwardReply, 64, Calls);
 rpc!(Backward => BackwardReply, 65, Calls);
-rpc!(Pull => ForwardReply, 66, Trunk);
 rpc!(Push => BackwardReply, 67, Trunk);
 
 #[test]
 fn golden() {
     hivemesh_testbed::golden::call::<Forward>();
     hivemesh_testbed::golden::call::<Backward>();
-    hivemesh_testbed::golden::call::<Pull>();
     hivemesh_testbed::golden::call::<Push>();
     hivemesh_testbed::golden::call::<Succeeded>();
     hivemesh_testbed::golden::call::<WereTaken>();

@@ -1,5 +1,6 @@
 //! Step 2 of a [save](super::save): which parts to save now.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::stand_in::scaled;
@@ -11,7 +12,9 @@ use super::interval::{FIXED_COST, save_interval};
 use super::part::{OwnedPart, PartPhase};
 use super::setback::Hindrance;
 use super::{CouncilParts, PartOwner};
-use crate::limits::{BUNDLE_BYTES_MAX, CALL_TIME, COPIES_MIN, SAVE_BATCH_BYTES_MAX, SAVE_BATCH_PARTS_MAX};
+use crate::limits::{
+    BUNDLE_BYTES_MAX, CALL_TIME, COPIES, COPIES_MIN, SAVE_BATCH_BYTES_MAX, SAVE_BATCH_PARTS_MAX,
+};
 use crate::wire::TaskKind;
 
 /// A batch of handovers is one full-size shard, or 15 of `tiny`'s experts. Four such shards together stood still for 20 s on a slow link.
@@ -43,6 +46,8 @@ pub struct SaveQueue {
     /// When parts were last marked as due, and how long they then took to save.
     last_due: Option<Instant>,
     took: Duration,
+    /// Those who were then to hold the copies.
+    partners: BTreeSet<PeerId>,
     /// Its batch has pressing repairs, which are still being sent.
     is_repairing: bool,
 }
@@ -81,6 +86,7 @@ impl SaveQueue {
         parts: &mut [(PartId, &mut OwnedPart)],
         now: Instant,
         (cost, load): (Duration, f32),
+        partners: BTreeSet<PeerId>,
         is_leaving: bool,
     ) {
         // A part that has failed stays due, perhaps for long, and the others' turns must come all the same.
@@ -93,8 +99,11 @@ impl SaveQueue {
         // A part that has made one step is hardly worth saving, so its first save waits like any other.
         let learning_since = *self.learning_since.get_or_insert(now);
         let interval = save_interval(cost, now - learning_since, self.took, load);
+        // New partners are chosen so that the copies don't fail together, and only a save takes the copies there.
+        let interval =
+            if self.last_due.is_some() && partners != self.partners { interval / 2 } else { interval };
         if is_leaving || now >= self.last_due.unwrap_or(learning_since) + interval {
-            self.last_due = Some(now);
+            (self.last_due, self.partners) = (Some(now), partners);
             parts.iter_mut().for_each(|(_, owned)| owned.is_due = owned.needs_save());
         }
     }
@@ -178,7 +187,10 @@ impl PartOwner {
         let (context, now) = (&self.context, self.world().now());
         let workload = (self.cost_of_saving(size), self.load());
         let is_link_slow = context.link.lock().is_slow();
-        let disks = self.membership(council).partners().len() + usize::from(context.store.is_writable());
+        let partners = self.membership(council).partners();
+        // Small parts are saved every few seconds in any case.
+        let sought = partners.iter().copied().take(COPIES - 1).filter(|_| size == SizeClass::Large).collect();
+        let disks = partners.len() + usize::from(context.store.is_writable());
         let (can_save, is_repairing) = (disks >= COPIES_MIN, self.is_repairing());
 
         let CouncilParts { parts, queues, .. } = &mut *self.council(council);
@@ -188,7 +200,7 @@ impl PartOwner {
         }
         let parts = parts.iter_mut().map(|(&part, owned)| (part, owned));
         let mut parts: Vec<_> = parts.filter(|&(part, _)| self.size_of(part) == size).collect();
-        queue.mark_due(&mut parts, now, workload, is_leaving);
+        queue.mark_due(&mut parts, now, workload, sought, is_leaving);
 
         let job = |(part, owned): &(PartId, &mut OwnedPart)| {
             Some((owned.job(*part, now, can_save, is_leaving)?, owned.is_pressing(), owned.setback))
