@@ -34,10 +34,11 @@ fn failover_on_far_links_ms(seed: u64) -> u128 {
 }
 
 /// A death is noticed after 6.5 s on average. Five round trips and the leader's ticks take 4.5 s more.
+/// Single runs differ by two seconds, so it takes many to tell one round trip more.
 #[test]
 fn an_heir_on_far_links_waits_for_no_second_mark() {
-    let times_ms = Vec::from_iter((670..678).map(failover_on_far_links_ms));
-    assert!(times_ms.iter().sum::<u128>() <= 8 * 11_000, "the mean is over 11 s: {times_ms:?}");
+    let times_ms = Vec::from_iter((670..734).map(failover_on_far_links_ms));
+    assert!(times_ms.iter().sum::<u128>() <= 64 * 11_000, "the mean is over 11 s: {times_ms:?}");
 }
 
 /// As on a machine that is busy with other things. Its socket is still emptied, so it has no excuse to wait. It also

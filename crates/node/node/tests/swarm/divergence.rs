@@ -106,7 +106,8 @@ fn the_curve_and_the_best_snapshot_follow_a_rollback_and_its_undoing() {
             bed.sleep(seconds(wait_s)).await;
             machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap().id
         };
-        let sound = snapshot_after(60).await;
+        // It is still learning fast, so that the model which goes on from it is sure to reach a new low.
+        let sound = snapshot_after(25).await;
         swarm.order(&swarm.organiser, Order::ScaleRate(10.0)).await;
         let ruined = snapshot_after(60).await;
         let between = || {
