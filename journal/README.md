@@ -611,3 +611,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [UTF-8 that was appended to UTF-16 was trained on as nonsense](bug-utf8-after-utf16.md)
 - [Large saves reached new partners only by luck of timing](bug-copies-stay-with-old-partners.md)
 - [Two seeded tests passed by luck](bug-tests-that-passed-by-luck.md)
+- [`order recover --keep-newer` kept the older half](bug-keep-newer-kept-the-older.md)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use hivemesh_custody::{Outage, RecoverError};
 use hivemesh_node::Guest;
 use hivemesh_trust::FoundingKey;
@@ -24,6 +24,15 @@ pub fn recover(folder: &OrganiserFolder, target: &Target, council: u16) -> Resul
 /// Gives the council up again, in sight of the half that has refused the first order.
 pub fn keep_newer(folder: &OrganiserFolder, target: &Target, council: u16) -> Result<()> {
     let control = local_node(folder, target)?;
+    // On any other node, the recovery that comes first would keep the older half.
+    let is_in_newer_half = |trouble: &String| {
+        trouble.starts_with(&format!("council {council} has split"))
+            && trouble.contains("is in the newer half")
+    };
+    ensure!(
+        control.get::<crate::status::Status>("status")?.troubles.iter().any(is_in_newer_half),
+        "give this order beside a node whose `hivemesh status` says that it is in the newer half"
+    );
     match try_to_recover(&control, folder, council) {
         Err(error) if format!("{error:#}").contains(&RecoverError::Split.to_string()) => {
             give_up(&control, folder, council)

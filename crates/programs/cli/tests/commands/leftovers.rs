@@ -22,3 +22,11 @@ fn an_unban_says_that_another_ban_may_keep_the_member_out() {
     ids.iter().for_each(|id| drop(order(format!("ban {id} --force"))));
     assert_eq!(ids.map(|id| order(format!("unban {id}")).contains("delegate")), [true, false]);
 }
+
+#[test]
+fn the_newer_half_is_kept_only_through_a_node_that_is_in_it() {
+    let workspace = Workspace::new();
+    let _nodes = workspace.swarm(0);
+    workspace
+        .refuses("order recover 0 --keep-newer --key run --dir founder", "says that it is in the newer half");
+}
