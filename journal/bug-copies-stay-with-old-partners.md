@@ -6,6 +6,6 @@
 
 **Cause.** Only a save takes copies to new partners. That owner's saves were due every 47 s and took 9, and nothing hastened them.
 
-**Fix.** An owner of large parts waits half as long for its next save if its partners have changed since the last. The test is unchanged.
+**Fix.** An owner of large parts waits half as long for its next save if its partners have changed since the last. Saves still take at most half of its time, which a second reader found missing at first. The test is unchanged.
 
 **Cost.** One earlier save for each such change. It was not measured at full size.

@@ -8,7 +8,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use parking_lot::Mutex;
 
 use super::draft::{Draft, SaveCost};
-use super::interval::{FIXED_COST, save_interval};
+use super::interval::{FIXED_COST, hastened, save_interval};
 use super::part::{OwnedPart, PartPhase};
 use super::setback::Hindrance;
 use super::{CouncilParts, PartOwner};
@@ -100,8 +100,11 @@ impl SaveQueue {
         let learning_since = *self.learning_since.get_or_insert(now);
         let interval = save_interval(cost, now - learning_since, self.took, load);
         // New partners are chosen so that the copies don't fail together, and only a save takes the copies there.
-        let interval =
-            if self.last_due.is_some() && partners != self.partners { interval / 2 } else { interval };
+        let interval = if self.last_due.is_some() && partners != self.partners {
+            hastened(interval, cost)
+        } else {
+            interval
+        };
         if is_leaving || now >= self.last_due.unwrap_or(learning_since) + interval {
             (self.last_due, self.partners) = (Some(now), partners);
             parts.iter_mut().for_each(|(_, owned)| owned.is_due = owned.needs_save());

@@ -30,9 +30,22 @@ pub(super) fn save_interval(cost: Duration, age: Duration, took: Duration, load:
     young.min(negligible).min(aim).max(INTERVAL_MIN)
 }
 
+/// Half of the interval, unless saves would then take over their largest share of the time.
+pub(super) fn hastened(interval: Duration, cost: Duration) -> Duration {
+    (interval / 2).max(cost.div_f32(SHARE_WHEN_LONG)).min(interval)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hastened_save_leaves_half_of_the_time_for_serving() {
+        let hastened_s = |(interval_s, cost_s)| {
+            hastened(Duration::from_secs(interval_s), Duration::from_secs(cost_s)).as_secs()
+        };
+        assert_eq!([(48, 5), (220, 75), (300, 150)].map(hastened_s), [24, 150, 300]);
+    }
 
     fn intervals_s(cost_s: f64, took_s: u64, load: f32) -> [u64; 4] {
         let (cost, took) = (Duration::from_secs_f64(cost_s), Duration::from_secs(took_s));

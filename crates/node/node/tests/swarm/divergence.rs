@@ -93,6 +93,17 @@ fn a_snapshot_from_a_spike_is_not_the_best_once_the_loss_has_recovered() {
 
 #[test]
 fn the_curve_and_the_best_snapshot_follow_a_rollback_and_its_undoing() {
+    roll_back_and_forth(25);
+}
+
+/// See `journal/bug-tests-that-passed-by-luck.md`.
+#[test]
+#[should_panic(expected = "best_until_s")]
+fn known_bug_one_lucky_reading_does_not_pin_the_best_once_the_loss_has_levelled_out() {
+    roll_back_and_forth(60);
+}
+
+fn roll_back_and_forth(sound_after_s: u64) {
     run(2, |bed| async move {
         let untiered = |run| RunFile {
             snapshots: Retention { tiers: Vec::new(), keep_ordered_s: 400 },
@@ -106,8 +117,7 @@ fn the_curve_and_the_best_snapshot_follow_a_rollback_and_its_undoing() {
             bed.sleep(seconds(wait_s)).await;
             machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap().id
         };
-        // It is still learning fast, so that the model which goes on from it is sure to reach a new low.
-        let sound = snapshot_after(25).await;
+        let sound = snapshot_after(sound_after_s).await;
         swarm.order(&swarm.organiser, Order::ScaleRate(10.0)).await;
         let ruined = snapshot_after(60).await;
         let between = || {
