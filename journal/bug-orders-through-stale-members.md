@@ -15,11 +15,31 @@ members lack a rollback or a replacement that is on record. A thief can make mem
 **Test.** `commands_build_on_orders_that_every_member_in_touch_has_missed` and
 `a_few_members_that_are_cut_off_are_given_no_new_key`.
 
-**Cost.** `extend`, `finish`, `mix`, `add-data` and `replace-key` refuse while few members are on and no council answers. If both
-the folder and most members that are known are from before an order, nothing in reach knows of it.
+**Cost.** `extend`, `finish`, `mix`, `add-data` and `replace-key` refuse while few members are on and no council answers.
 
 **The option that lost.** Sending the whole record with every order would repeat a rollback in a swarm that had been restored from
 backups to undo it.
 
-**From a backup.** An extension now says what it adds, and all add up, so none can undo another
-(`an_order_from_a_backup_through_members_that_were_off_undoes_no_other`). `mix`, `add-data` and `replace-key` still build on what is in reach.
+## From a backup
+
+If the folder is a backup too, nothing in reach may know of an order. Each command now either needs no such knowledge, or makes sure of it.
+
+| command | what it undid | now |
+| --- | --- | --- |
+| `extend` | an extension | It says what it adds, and all add up. |
+| `mix`, and the mix that `add-data` gives | a mix, and the weight of added text | It says which sources it names, and all changes apply in turn. The last 32 are kept apart. |
+| `add-data` | an addition | A council or every known member must answer, before and after, and it reads the orders of all in touch. Most members weren't enough, since a council can go on among the rest. |
+| `replace-key` | any order | The same, and most known members must answer too, since other orders succeed with either. |
+
+**Tests.** `an_order_from_a_backup_through_members_that_were_off_undoes_no_other`, `a_mix_from_a_backup_revives_no_source_that_a_missed_one_left_out`,
+`a_mix_from_a_backup_keeps_text_that_a_missed_order_added`, `an_addition_from_a_backup_keeps_a_missed_mix` and
+`most_members_take_no_text_and_no_key_while_those_who_went_on_without_them_are_off`.
+
+**Cost.** `add-data` waits while no council answers and a member is off. `replace-key` needs `--force` in a small swarm that has lost half of its members for good.
+
+**What is left** takes old disks on every member in touch, as well as the backup.
+
+- An addition then takes the place of a missed one (`known_bug_an_addition_through_members_with_old_disks_drops_no_text`). Both put their text in the same place of
+  the manifest, and mixes name sources by their places. Nodes would have to merge manifests and renumber mixes, which we didn't build.
+- A new key voids a missed order, and no rule can prevent that. When its holder returns, it shows an order of the old key with an early stamp that the new key never saw.
+  A thief can sign just the same after the replacement, and that one must be void.

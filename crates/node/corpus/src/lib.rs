@@ -20,7 +20,7 @@ mod working_set;
 pub use availability::Machine;
 pub use batches::{Batches, FileBatches};
 pub use manifest::{Attachment, Manifest, SOURCES_MAX, Source, TooLarge, VolumeStorage};
-pub use mix::{Mix, SourceShare};
+pub use mix::{Mix, MixChange, SourceShare};
 pub use piece::{Digest, Piece, is_other_than_named, is_piece};
 pub use store::{CorpusStatus, CorpusStore, CorpusStoreConfig, Replication};
 pub use text::Text;

@@ -9,6 +9,30 @@ use crate::manifest::SOURCES_MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Mix([f32; SOURCES_MAX]);
 
+/// A change to any mix: some sources get new weights, and the others weigh 1 together.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MixChange {
+    named: [Option<f32>; SOURCES_MAX],
+    /// The weights in its author's manifest, and zero for the places that this lacks.
+    manifest_weights: [f32; SOURCES_MAX],
+}
+
+impl MixChange {
+    /// Text that `earlier` changes made a place for, and that this manifest lacks, never went out. It gets no weight.
+    pub fn new(manifest: &Manifest, named: &[Option<f64>], earlier: &[Self]) -> Self {
+        let is_announced = |place: usize| earlier.iter().any(|change| change.manifest_weights[place] > 0.0);
+        Self {
+            named: std::array::from_fn(|place| match named.get(place) {
+                Some(weight) => weight.map(|weight| weight as f32),
+                None => is_announced(place).then_some(0.0),
+            }),
+            manifest_weights: std::array::from_fn(|place| {
+                manifest.sources.get(place).map_or(0.0, |source| source.weight as f32)
+            }),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SourceShare {
     pub name: String,
@@ -31,6 +55,26 @@ impl Mix {
             *factor = (weight / source.weight) as f32;
         }
         Self(factors)
+    }
+
+    /// Applies them in turn. One whose author hadn't heard of a source leaves that among the others.
+    pub fn changed(mut self, changes: &[MixChange]) -> Self {
+        let mut weights = [0.0; SOURCES_MAX];
+        for MixChange { named, manifest_weights } in changes {
+            for (weight, &known) in
+                weights.iter_mut().zip(manifest_weights).filter(|(_, known)| **known > 0.0)
+            {
+                *weight = f64::from(known);
+            }
+            let others = (0..SOURCES_MAX).filter(|&place| named[place].is_none() && weights[place] > 0.0);
+            let rest: f64 = others.map(|place| weights[place] * f64::from(self.0[place])).sum();
+            self.0 = std::array::from_fn(|place| match named[place] {
+                Some(weight) if weights[place] > 0.0 => (f64::from(weight) / weights[place]) as f32,
+                None if rest > 0.0 => (f64::from(self.0[place]) / rest) as f32,
+                _ => 0.0,
+            });
+        }
+        self
     }
 
     /// The same, but with nothing from the sources after the first `count`.

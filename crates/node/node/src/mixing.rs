@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hivemesh_corpus::Mix;
+use hivemesh_corpus::{Mix, MixChange};
 use hivemesh_custody::SnapshotId;
 use hivemesh_run::{KnownSnapshots, Order, OrderSet, Organiser};
 
@@ -16,9 +16,22 @@ impl Guest {
         self.orders.read(OrderSet::mix)
     }
 
-    /// Signs the notes of the present mix, which go out with the next order, and returns the order that changes it.
-    /// `first_added` is the place of the first source that comes with the change.
-    pub async fn mix_order(&self, organiser: &Organiser, mix: Mix, first_added: Option<usize>) -> Order {
+    /// Signs what must go out with a change, and returns its order. `first_added` is the place of the first source that
+    /// comes with it.
+    pub async fn mix_order(
+        &self,
+        organiser: &Organiser,
+        change: MixChange,
+        first_added: Option<usize>,
+    ) -> Order {
+        self.note_present_mix(organiser, first_added).await;
+        let oldest = self.orders.read(OrderSet::oldest_mix_changes_as_one);
+        self.orders.merge(oldest.into_iter().map(|(order, stamp)| organiser.order(order, stamp)).collect());
+        Order::ChangeMix(change)
+    }
+
+    /// The notes go out with the next order.
+    async fn note_present_mix(&self, organiser: &Organiser, first_added: Option<usize>) {
         let known = match self.net.world().within(LIST_TIMEOUT, self.archive.snapshots()).await {
             Some(Ok(list)) => KnownSnapshots {
                 listed: list.snapshots.iter().map(|snapshot| snapshot.id).collect(),
@@ -34,7 +47,6 @@ impl Guest {
             },
         };
         self.note_mix(organiser, &known, first_added);
-        Order::Mix(mix)
     }
 
     /// Earlier releases added text with no note. This makes one for the sources from `first_added` on.
@@ -59,6 +71,7 @@ impl Guest {
         let history = self.orders.read(OrderSet::mixes);
         let mix = stamp.and_then(|stamp| history.under(stamp)).unwrap_or_else(|| history.of(snapshot));
         (mix != self.mix()).then_some(())?;
-        Some(self.mix_order(organiser, mix, None).await)
+        self.note_present_mix(organiser, None).await;
+        Some(Order::Mix(mix))
     }
 }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::StreamExt;
-use futures::future::{join_all, select};
+use futures::future::{join, join_all, select};
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 use hivemesh_run::{ORDERS_MAX, Order, OrderSet, Organiser, Replacement, SignedOrder};
@@ -57,6 +57,11 @@ pub enum OrderError {
     NoRoom,
 }
 
+/// A member that has just come knows few, so the first answer can't decide.
+fn is_most(answered: usize, known: usize) -> bool {
+    2 * answered > known && answered >= known.min(WITNESSES)
+}
+
 impl Guest {
     /// Learns the orders that several members have, and hands them those known here. Returns how many answered.
     pub async fn catch_up(&self) -> Result<usize, OrderError> {
@@ -78,31 +83,52 @@ impl Guest {
     /// those that they have known, and of those on a council's list, of which one must have heard.
     /// A swarm may also have shrunk, and then a council that can commit shows it.
     pub async fn reaches_the_run(&self) -> bool {
-        let most_answer = async {
-            let (mut answered, mut known, mut is_on_record) = (BTreeSet::new(), 0, false);
-            loop {
-                let unasked =
-                    self.orders.likeliest_peers().into_iter().filter(|peer| !answered.contains(peer));
-                let ask = async |peer| Some((peer, self.orders.check(peer, None).await?));
-                let mut answers = FuturesUnordered::from_iter(unasked.take(MET_MAX).map(ask));
-                while let Some(answer) = answers.next().await {
-                    let Some((peer, checked)) = answer else { continue };
-                    answered.insert(peer);
-                    known = known.max(
-                        usize::from(checked.others.max(checked.listed_others.unwrap_or(0))).min(MET_MAX) + 1,
-                    );
-                    is_on_record |= checked.listed_others.is_some();
-                    // One that has just come knows few, so the first answer can't decide.
-                    if is_on_record && 2 * answered.len() > known && answered.len() >= known.min(WITNESSES) {
-                        return;
-                    }
+        self.members_or_a_council_answer(is_most).await
+    }
+
+    /// Learns the orders of every member in touch, and returns whether one of them was there at any earlier call that
+    /// returned true. Most of the members aren't enough for that, since a council can go on among the rest.
+    pub async fn meets_every_council_quorum(&self) -> bool {
+        let are_enough = self.members_or_a_council_answer(|answered, known| answered >= known).await;
+        self.orders.exchange(MET_MAX).await;
+        are_enough
+    }
+
+    /// The same for any earlier order that succeeded, whether most members or a council had answered.
+    pub async fn meets_every_order(&self) -> bool {
+        let most_answer = self.net.world().within(PATIENCE, self.until_members_answer(is_most));
+        let (most_answer, meets_councils) = join(most_answer, self.meets_every_council_quorum()).await;
+        most_answer.is_some() && meets_councils
+    }
+
+    async fn members_or_a_council_answer(&self, are_enough: fn(usize, usize) -> bool) -> bool {
+        let (members, council) =
+            (pin!(self.until_members_answer(are_enough)), pin!(self.archive.until_a_council_answers()));
+        self.net.world().within(PATIENCE, select(members, council)).await.is_some()
+    }
+
+    /// Reconciles orders with them. `are_enough` is given how many have answered, and how many they have known.
+    async fn until_members_answer(&self, are_enough: fn(usize, usize) -> bool) {
+        let (mut answered, mut known, mut is_on_record) = (BTreeSet::new(), 0, false);
+        loop {
+            let unasked = self.orders.likeliest_peers().into_iter().filter(|peer| !answered.contains(peer));
+            let ask = async |peer| {
+                self.orders.exchange_with(peer).await?;
+                Some((peer, self.orders.check(peer, None).await?))
+            };
+            let mut answers = FuturesUnordered::from_iter(unasked.take(MET_MAX).map(ask));
+            while let Some(answer) = answers.next().await {
+                let Some((peer, checked)) = answer else { continue };
+                answered.insert(peer);
+                let others = checked.others.max(checked.listed_others.unwrap_or(0));
+                known = known.max(usize::from(others).min(MET_MAX) + 1);
+                is_on_record |= checked.listed_others.is_some();
+                if is_on_record && are_enough(answered.len(), known) {
+                    return;
                 }
-                futures::future::join(self.search(), self.net.world().sleep(ASKED_EVERY)).await;
             }
-        };
-        let (most_answer, council_answers) =
-            (pin!(most_answer), pin!(self.archive.until_a_council_answers()));
-        self.net.world().within(PATIENCE, select(most_answer, council_answers)).await.is_some()
+            join(self.search(), self.net.world().sleep(ASKED_EVERY)).await;
+        }
     }
 
     /// Returns how many members the order stands with, wherever they are.
@@ -118,7 +144,10 @@ impl Guest {
                 // An earlier order has a later stamp, since a clock was wrong. These kinds build on the last of
                 // their kind, so they would undo it.
                 Err(OrderError::Overridden)
-                    if !matches!(order, Order::AddData(_) | Order::Extend(_) | Order::Mix(_)) => {}
+                    if !matches!(
+                        order,
+                        Order::AddData(_) | Order::Extend(_) | Order::Mix(_) | Order::ChangeMix(_)
+                    ) => {}
                 outcome => return outcome,
             }
         }
@@ -257,7 +286,7 @@ impl Guest {
             // The members nearest to this guest may be the ones whose disks are full.
             let near = if unwritten.is_empty() { self.net.id() } else { PeerId(world.rng().random()) };
             let search = self.dht.find_peer(near, world.now() + SEARCH_TIME);
-            futures::future::join(search, world.sleep(ASKED_EVERY)).await;
+            join(search, world.sleep(ASKED_EVERY)).await;
         }
     }
 

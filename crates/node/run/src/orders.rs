@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hivemesh_corpus::{Digest, Mix, SOURCES_MAX};
+use hivemesh_corpus::{Digest, Mix, MixChange, SOURCES_MAX};
 use hivemesh_custody::{Manifests, Rollback, SnapshotId, SnapshotOrders};
 use hivemesh_ids::PeerId;
 use hivemesh_net::{AccessPolicy, Identity, Signature, verify};
@@ -34,6 +34,10 @@ const EARLIER_MANIFESTS_MAX: usize = 2 * SOURCES_MAX;
 
 /// One a day for nearly three years.
 const EXTENSIONS_MAX: usize = 1024;
+
+/// So many of the last changes to the mix are kept apart, so that one which was missed can still take its place among them.
+const MIX_CHANGES_KEPT: usize = 32;
+const MIX_CHANGES_MAX: usize = 3 * MIX_CHANGES_KEPT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
@@ -62,7 +66,7 @@ pub enum Order {
     KeepData(Digest),
     /// A `Snapshot` as 1.0.0-rc.2 gave it. The numbers mean nothing now, but its signature covers them.
     SnapshotAfter(SnapshotId, [u32; 32]),
-    /// Sets how often each source is trained on.
+    /// Sets how often each source is trained on, whatever was ordered before.
     Mix(Mix),
     /// Takes every part back to a snapshot, and the rate with them, so that no node can hear of one without the other.
     RollbackTo {
@@ -84,6 +88,8 @@ pub enum Order {
     NoteOrigin { after: u64, snapshot: SnapshotId, side: Option<u64> },
     /// Adds to the run's length. All that follow the last `Extend` or `Finish` add up, so none need know of the others.
     ExtendBy(u64),
+    /// All that follow the last `Mix` apply in turn, so none need know of the others.
+    ChangeMix(MixChange),
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -116,6 +122,7 @@ enum Subject {
     Message,
     Origin(u64),
     Extension(u64),
+    MixChange(u64),
 }
 
 impl Order {
@@ -135,6 +142,7 @@ impl Order {
             Self::Message(_) => Subject::Message,
             Self::Start => Subject::Start,
             Self::Mix(_) => Subject::Mix,
+            Self::ChangeMix(_) => Subject::MixChange(stamp),
             Self::NoteMix(note) => Subject::MixNote(note.slot),
             Self::NoteOrigin { after, .. } => Subject::Origin(after),
         }
@@ -253,6 +261,9 @@ impl OrderSet {
                     Subject::Peer(_) | Subject::Invites(_) => self.newest.len() < ORDERS_MAX,
                     Subject::EarlierData(_) => self.newest.len() < ORDERS_MAX + EARLIER_MANIFESTS_MAX,
                     Subject::Extension(_) => self.extensions().count() < EXTENSIONS_MAX,
+                    Subject::MixChange(stamp) => {
+                        stamp > self.whole_mix().1 && self.mix_changes().len() < MIX_CHANGES_MAX
+                    }
                     _ => true,
                 },
             };
@@ -267,6 +278,10 @@ impl OrderSet {
                 break;
             }
             news.push(signed.order);
+            if subject == Subject::Mix {
+                self.newest
+                    .retain(|&at, _| !matches!(at, Subject::MixChange(stamp) if stamp <= signed.stamp));
+            }
             self.newest.insert(subject, signed);
         }
         news
@@ -303,7 +318,7 @@ impl OrderSet {
             issuers.into_iter().filter(|_| self.invite_only).map(|id| (Order::Admit(id), WITH_THE_KEY));
         let (earlier, mixes) = (self.earlier_manifests(), self.mixes());
         let standing = self.newest.values().filter(|signed| match signed.order {
-            Order::ReplaceKey(_) => false,
+            Order::ReplaceKey(_) | Order::ChangeMix(_) => false,
             Order::KeepData(manifest) => {
                 earlier.contains(&manifest) && !carry.void_manifests.contains(&manifest)
             }
@@ -314,8 +329,8 @@ impl OrderSet {
         let adapted = |order| carry.manifest.map_or(order, |(_, sources)| mixes.within(sources, order));
         let text = carry.manifest.map(|(manifest, _)| (Order::AddData(manifest), WITH_THE_KEY));
         // Of two on one subject, the later here stands.
-        let orders =
-            admissions.chain(standing.map(|signed| (adapted(signed.order), signed.stamp))).chain(text);
+        let standing = standing.map(|signed| (signed.order, signed.stamp)).chain(self.mix_but_for_last(0));
+        let orders = admissions.chain(standing.map(|(order, stamp)| (adapted(order), stamp))).chain(text);
         let orders: BTreeMap<_, _> =
             orders.map(|(order, stamp)| (order.subject(stamp), (order, stamp))).collect();
         (orders.len() + self.keys().count() < ORDERS_MAX).then(|| orders.into_values().collect())
@@ -395,8 +410,9 @@ impl OrderSet {
     /// The stamp of the last order after which the held-out loss may rightly be higher, or by which the organiser has
     /// accepted it as it was. Only losses since then can stop the run.
     pub fn baseline(&self) -> u64 {
-        let subjects = [Subject::Pause, Subject::Rollback, Subject::Data, Subject::Mix];
-        subjects.iter().filter_map(|subject| Some(self.newest.get(subject)?.stamp)).max().unwrap_or(0)
+        let subjects = [Subject::Pause, Subject::Rollback, Subject::Data];
+        let stamps = subjects.iter().filter_map(|subject| Some(self.newest.get(subject)?.stamp));
+        stamps.fold(self.mix_stamp(), u64::max)
     }
 
     pub fn starts(&self) -> bool {
@@ -476,14 +492,43 @@ impl OrderSet {
     }
 
     pub fn mix(&self) -> Mix {
-        match self.newest.get(&Subject::Mix).map(SignedOrder::order) {
-            Some(Order::Mix(mix)) => mix,
-            _ => Mix::default(),
+        self.whole_mix().0.changed(&self.mix_changes())
+    }
+
+    /// The last `Mix`, and its stamp.
+    fn whole_mix(&self) -> (Mix, u64) {
+        match self.newest.get(&Subject::Mix) {
+            Some(&SignedOrder { order: Order::Mix(mix), stamp, .. }) => (mix, stamp),
+            _ => (Mix::default(), 0),
         }
     }
 
+    fn signed_mix_changes(&self) -> impl DoubleEndedIterator<Item = &SignedOrder> {
+        self.newest.range(Subject::MixChange(0)..=Subject::MixChange(u64::MAX)).map(|(_, signed)| signed)
+    }
+
+    /// Oldest first.
+    pub fn mix_changes(&self) -> Vec<MixChange> {
+        let change = |signed: &SignedOrder| match signed.order {
+            Order::ChangeMix(change) => Some(change),
+            _ => None,
+        };
+        self.signed_mix_changes().filter_map(change).collect()
+    }
+
+    /// One order, with its stamp, that stands for all the changes but the last `kept`.
+    fn mix_but_for_last(&self, kept: usize) -> Option<(Order, u64)> {
+        let (changes, stamp) = (self.mix_changes(), self.signed_mix_changes().nth_back(kept)?.stamp);
+        Some((Order::Mix(self.whole_mix().0.changed(&changes[..changes.len() - kept])), stamp))
+    }
+
+    /// The order, with its stamp, that makes room for more changes to the mix.
+    pub fn oldest_mix_changes_as_one(&self) -> Option<(Order, u64)> {
+        self.mix_but_for_last(MIX_CHANGES_KEPT)
+    }
+
     fn mix_stamp(&self) -> u64 {
-        self.newest.get(&Subject::Mix).map_or(0, SignedOrder::stamp)
+        self.signed_mix_changes().next_back().map_or(self.whole_mix().1, SignedOrder::stamp)
     }
 
     pub fn mixes(&self) -> MixHistory {
@@ -654,6 +699,29 @@ mod tests {
         let dropped =
             carried(&set, &Carry { manifest: Some((b, 2)), void_manifests: vec![c], ..Carry::default() });
         assert_eq!((dropped.manifest(), dropped.earlier_manifests()), (Some(b), vec![b, a]));
+    }
+
+    #[test]
+    fn changes_to_the_mix_apply_in_turn_however_many_there_are_and_under_a_new_key() {
+        let mut manifest = hivemesh_corpus::Manifest::new(1);
+        manifest.sources =
+            [1.0, 3.0, 4.0].map(|weight| hivemesh_corpus::Source::new(String::new(), weight)).into();
+        let (mut set, mut given) = (OrderSet::new(organiser().id()), Vec::new());
+        for weight in 1..=300 {
+            let change = MixChange::new(&manifest, &[None, None, Some(weight.into())], &[]);
+            let change = (Order::ChangeMix(change), set.next_stamp(0));
+            for (order, stamp) in set.oldest_mix_changes_as_one().into_iter().chain([change]) {
+                given.push(organiser().order(order, stamp));
+                assert_eq!(set.merge(given.last().cloned()), [order]);
+            }
+        }
+        let mut backwards = OrderSet::new(organiser().id());
+        backwards.merge(given.into_iter().rev());
+        assert_eq!(backwards.digest(), set.digest());
+        for set in [carried(&set, &Carry::default()), set] {
+            let shares = set.mix().shares(&manifest).into_iter().map(|share| (share * 1204.0).round());
+            assert_eq!((Vec::from_iter(shares), set.baseline()), (vec![1.0, 3.0, 1200.0], 300));
+        }
     }
 
     fn carried(set: &OrderSet, carry: &Carry) -> OrderSet {

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use hivemesh_corpus::{Attachment, Digest, Manifest, SOURCES_MAX, Source, TooLarge, is_lacked_by_all};
 use hivemesh_dataset::{BuildJob, Input, Tokenizer};
-use hivemesh_node::Guest;
+use hivemesh_node::{Guest, OrderError};
 use hivemesh_run::{Order, RunFile};
 
 use super::order::{send_order, visit};
@@ -89,7 +89,7 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
     }
     // That may have taken hours. If the swarm can't be reached now, the work waits for the next attempt.
     visit(folder, target, async |guest| {
-        standing::learn(guest, folder).await?;
+        standing::learn_additions(guest, folder).await?;
         ensure!(guest.manifest() == Some(current.ordered), "other text was added meanwhile; run this again");
         hivemesh_dataset::publish(&staging, &corpus)?;
         // A backup may lack the manifest that it adds to, and a new key keeps only those that are on record.
@@ -97,12 +97,14 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
         if !base.exists() {
             files::replace(&base, &piece(guest, folder, current.digest).await.context(LACKING)?)?;
         }
-        let mix = mix::with_added(&built.manifest, guest.mix(), &args.data);
-        data::explain(&built, mix, &corpus, urls);
+        let change = mix::with_added(guest, &built.manifest, &args.data);
+        data::explain(&built, guest.mix().changed(&[change]), &corpus, urls);
         // The mix goes first, since a node ignores its weights for sources that it doesn't have yet.
-        mix::prepare_addition(guest, folder, mix, old.len()).await?;
+        mix::prepare_addition(guest, folder, change, old.len()).await?;
         guest.give(folder.organiser()?, Order::KeepData(current.digest)).await;
-        send_order(guest, folder, Order::AddData(built.digest)).await
+        send_order(guest, folder, Order::AddData(built.digest)).await?;
+        ensure!(guest.meets_every_council_quorum().await, OrderError::Unconfirmed);
+        Ok(())
     })?;
     println!("{KEEP_RUNNING}");
     Ok(())
@@ -110,7 +112,7 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
 
 impl Current {
     async fn fetch(guest: &Guest, folder: &OrganiserFolder) -> Result<Self> {
-        standing::learn(guest, folder).await?;
+        standing::learn_additions(guest, folder).await?;
         let ((digest, manifest), ordered) =
             (current_manifest(guest, folder).await?, guest.manifest().context(NO_CORPUS)?);
         let attachment = |attachment| manifest.attachment(attachment, |digest| piece(guest, folder, digest));

@@ -89,10 +89,11 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
         // A council that doesn't answer must not stop this: a thief may have seen to that.
         let parts = guest.archive.survey().await.unwrap_or_default();
         guest.catch_up().await?;
+        let has_heard_all = guest.meets_every_order().await;
         ensure!(
-            standing::recall(guest, &folder) && guest.reaches_the_run().await || args.force,
+            standing::recall(guest, &folder) && has_heard_all || args.force,
             "nothing was changed, because the members in touch may have missed orders, which a new key would void; try \
-             again when more are on, or add --force if a thief keeps the others away"
+             again when more are on, or add --force if the others have gone for good, or a thief keeps them away"
         );
         let saves = || parts.iter().flat_map(|part| &part.saved);
         let known = [if is_lost { Vec::new() } else { folder.issuers()? }, args.keep_issuer.clone()].concat();
@@ -246,7 +247,7 @@ fn needs_a_choice(later: Order, signed: &[SignedOrder], guest: &Guest) -> bool {
         |one: &SignedOrder| matches!(one.order(), Order::AddData(to) if Some(to) != guest.manifest());
     match later {
         Order::Ban(_) | Order::AddData(_) | Order::KeepData(_) => true,
-        Order::Mix(_) | Order::NoteMix(_) => signed.iter().any(drops_text),
+        Order::Mix(_) | Order::ChangeMix(_) | Order::NoteMix(_) => signed.iter().any(drops_text),
         _ => false,
     }
 }

@@ -4,9 +4,10 @@ use std::str::FromStr;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
-use hivemesh_corpus::{Manifest, Mix, Source};
+use hivemesh_corpus::{Manifest, Mix, MixChange, Source};
 use hivemesh_dataset::Input;
 use hivemesh_node::Guest;
+use hivemesh_run::OrderSet;
 
 use super::add_data::{current_manifest, manifest_of};
 use super::manifests::{StoredManifest, manifests_in};
@@ -41,10 +42,10 @@ impl FromStr for Weight {
 pub async fn main(guest: &Guest, folder: &OrganiserFolder, args: &Args) -> Result<()> {
     standing::learn(guest, folder).await?;
     let (_, manifest) = current_manifest(guest, folder).await?;
-    let mix = reweighted(&manifest, guest.mix(), &args.weights)?;
+    let change = reweighted(guest, &manifest, &args.weights)?;
     date_earlier_additions(guest, folder).await?;
-    send_order(guest, folder, guest.mix_order(folder.organiser()?, mix, None).await).await?;
-    explain(&manifest, mix);
+    send_order(guest, folder, guest.mix_order(folder.organiser()?, change, None).await).await?;
+    explain(&manifest, guest.mix());
     Ok(())
 }
 
@@ -52,11 +53,11 @@ pub async fn main(guest: &Guest, folder: &OrganiserFolder, args: &Args) -> Resul
 pub async fn prepare_addition(
     guest: &Guest,
     folder: &OrganiserFolder,
-    mix: Mix,
+    change: MixChange,
     first_added: usize,
 ) -> Result<()> {
     date_earlier_additions(guest, folder).await?;
-    let order = guest.mix_order(folder.organiser()?, mix, Some(first_added)).await;
+    let order = guest.mix_order(folder.organiser()?, change, Some(first_added)).await;
     let is_taken = guest.give(folder.organiser()?, order).await > 0;
     ensure!(is_taken, "too few members confirmed the new mix, so the text is not added yet; run this again");
     Ok(())
@@ -116,35 +117,30 @@ fn explain(manifest: &Manifest, mix: Mix) {
     println!("The mix is now: {}.", words::mix(&mix.describe(manifest)));
 }
 
-/// The mix once `inputs` have become the manifest's last sources. What is trained on already weighs 1 together.
-pub fn with_added(manifest: &Manifest, mix: Mix, inputs: &[Input]) -> Mix {
+/// The change by which `inputs` become the manifest's last sources. What is trained on already weighs 1 together.
+pub fn with_added(guest: &Guest, manifest: &Manifest, inputs: &[Input]) -> MixChange {
     let (old, new) = manifest.sources.split_at(manifest.sources.len() - inputs.len());
-    let mut weights = mix.of_first(old.len()).shares(manifest);
-    weights.truncate(old.len());
-    let in_use = old.iter().zip(&weights).filter(|&(_, &share)| share > 0.0);
+    let in_use = old.iter().zip(guest.mix().shares(manifest)).filter(|&(_, share)| share > 0.0);
     let tokens_in_use = in_use.map(|(source, _)| source.tokens()).sum::<u64>().max(1);
     let weight = |(source, input): (&Source, &Input)| {
-        input.weight.unwrap_or(source.tokens() as f64 / tokens_in_use as f64)
+        Some(input.weight.unwrap_or(source.tokens() as f64 / tokens_in_use as f64))
     };
-    weights.extend(new.iter().zip(inputs).map(weight));
-    Mix::with_weights(manifest, &weights)
+    let named = Vec::from_iter(old.iter().map(|_| None).chain(new.iter().zip(inputs).map(weight)));
+    MixChange::new(manifest, &named, &guest.orders(OrderSet::mix_changes))
 }
 
-fn reweighted(manifest: &Manifest, mix: Mix, wanted: &[Weight]) -> Result<Mix> {
+fn reweighted(guest: &Guest, manifest: &Manifest, wanted: &[Weight]) -> Result<MixChange> {
     let mut named = vec![None; manifest.sources.len()];
     for Weight { source, weight } in wanted {
-        let place = place_of(source, manifest, mix)?;
+        let place = place_of(source, manifest, guest.mix())?;
         ensure!(named[place].replace(*weight).is_none(), "{source} is given twice; give it one weight");
     }
-    let shares = named.into_iter().zip(mix.shares(manifest));
-    let rest: f64 = shares.clone().filter(|(named, _)| named.is_none()).map(|(_, share)| share).sum();
-    let weights =
-        Vec::from_iter(shares.map(|(named, share)| named.unwrap_or(share / rest.max(f64::MIN_POSITIVE))));
+    let change = MixChange::new(manifest, &named, &guest.orders(OrderSet::mix_changes));
     ensure!(
-        weights.iter().any(|&weight| weight > 0.0),
+        guest.mix().changed(&[change]).shares(manifest).iter().any(|&share| share > 0.0),
         "that leaves nothing to train on; give some source a weight, or use `order pause`"
     );
-    Ok(Mix::with_weights(manifest, &weights))
+    Ok(change)
 }
 
 /// A source is named after its file, so the path that it was added by will do too.

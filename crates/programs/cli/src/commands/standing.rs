@@ -47,7 +47,9 @@ pub fn recall(guest: &Guest, folder: &OrganiserFolder) -> bool {
     let adds_text = lacking.iter().any(|order| matches!(order, Order::AddData(_)));
     let is_wanted = |signed: &&SignedOrder| match signed.order() {
         // A rollback's mix is given just before it. Text never comes back without it, since it may leave that text out.
-        Order::Mix(_) | Order::NoteMix(_) => adds_text || Some(signed.stamp()) > last_undone,
+        Order::Mix(_) | Order::ChangeMix(_) | Order::NoteMix(_) => {
+            adds_text || Some(signed.stamp()) > last_undone
+        }
         Order::ScaleRate(_) => Some(signed.stamp()) > last_undone,
         order => !is_weighty(&order),
     };
@@ -59,6 +61,14 @@ pub fn recall(guest: &Guest, folder: &OrganiserFolder) -> bool {
 pub async fn learn(guest: &Guest, folder: &OrganiserFolder) -> Result<()> {
     guest.catch_up().await?;
     ensure!(guest.reaches_the_run().await, OrderError::OutOfTouch);
+    recall(guest, folder);
+    Ok(())
+}
+
+/// The same for an addition of text, which would take the place of any that it hadn't heard of.
+pub async fn learn_additions(guest: &Guest, folder: &OrganiserFolder) -> Result<()> {
+    guest.catch_up().await?;
+    ensure!(guest.meets_every_council_quorum().await, OrderError::OutOfTouch);
     recall(guest, folder);
     Ok(())
 }

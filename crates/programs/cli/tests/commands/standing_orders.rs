@@ -164,3 +164,72 @@ fn an_order_from_a_backup_through_members_that_were_off_undoes_no_other() {
     let said = workspace.run("order --key run extend --tokens 1M");
     assert!(said.contains("ends at 911.0M"), "the confirmed extension was undone: {said}");
 }
+
+/// Gives `missed` from the organiser's folder, and then `stale` from a backup through members that have lost their orders.
+/// Once a member that had kept them is back, it gives `b` half of the mix, and returns the whole.
+fn mix_after(missed: &str, stale: &str) -> String {
+    let workspace = Workspace::new();
+    for name in ["b", "c", "d", "e"] {
+        fs::write(workspace.path(name), format!("the owl saw {name}\n").repeat(3000)).unwrap();
+    }
+    let invite = workspace.init("--data text:1 --data b:1 --data c:1");
+    let join = |name| workspace.join(name, &format!("{invite} --port 0 --host-only"));
+    let nodes = vec![workspace.join("founder", "--key run --found --host-only"), join("v0"), join("v1")];
+    copy_keys(&workspace, "backup");
+    workspace.run(&format!("order --key run {missed}"));
+    workspace.run("order --key run rate 0.5");
+    all_obey(&[join("v2")], 0.5);
+
+    let mut nodes = restart_without_orders(&workspace, nodes);
+    let order = format!("order --key backup {stale}");
+    until("the backup's order is taken", || workspace.output(&order).status.success());
+    nodes.push(workspace.join("v2", ""));
+    all_obey(&nodes, 0.5);
+    let said = workspace.run("order --key backup mix b:1");
+    let mix = said.lines().find_map(|line| line.strip_prefix("The mix is now: ")).unwrap();
+    mix.trim_end_matches('.').into()
+}
+
+#[test]
+fn a_mix_from_a_backup_revives_no_source_that_a_missed_one_left_out() {
+    assert_eq!(mix_after("mix text:0", "mix b:3"), "#1 text 0.0%, #2 b 50.0%, #3 c 50.0%");
+}
+
+#[test]
+fn a_mix_from_a_backup_keeps_text_that_a_missed_order_added() {
+    assert_eq!(mix_after("add-data d:1", "mix text:0"), "#1 text 0.0%, #2 b 50.0%, #3 c 12.5%, #4 d 37.5%");
+}
+
+#[test]
+fn an_addition_from_a_backup_keeps_a_missed_mix() {
+    assert_eq!(mix_after("mix text:0", "add-data d:1"), "#1 text 0.0%, #2 b 50.0%, #3 c 16.7%, #4 d 33.3%");
+}
+
+/// See `journal/bug-orders-through-stale-members.md`.
+#[test]
+#[should_panic(expected = "the confirmed text was dropped")]
+fn known_bug_an_addition_through_members_with_old_disks_drops_no_text() {
+    let mix = mix_after("add-data d:1", "add-data e:1");
+    assert!(mix.contains(" d ") && mix.contains(" e "), "the confirmed text was dropped: {mix}");
+}
+
+#[test]
+fn most_members_take_no_text_and_no_key_while_those_who_went_on_without_them_are_off() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("--data text");
+    let mut nodes = vec![workspace.join("founder", "--key run --found --host-only")];
+    let names = ["v0", "v1", "v2", "v3", "v4", "v5"];
+    nodes.extend(names.map(|name| workspace.join(name, &format!("{invite} --port 0 --host-only"))));
+    nodes.iter().for_each(|node| has_peers(node, 6));
+    copy_keys(&workspace, "backup");
+    names[2..].iter().for_each(|name| _ = workspace.output(&format!("leave --dir {name}")));
+    add(&workspace, "second");
+    drop(nodes);
+
+    let nodes = Vec::from_iter(names[2..].iter().map(|name| workspace.join(name, "")));
+    nodes.iter().for_each(|node| has_peers(node, 3));
+    until("they take orders", || workspace.output("order --key backup --dir v5 resume").status.success());
+    fs::write(workspace.path("third"), "a few more words. ".repeat(2000)).unwrap();
+    workspace.refuses("order --key backup --dir v5 add-data third", "too few members answer");
+    workspace.refuses("order --key backup --dir v5 replace-key", "nothing was changed");
+}
