@@ -90,6 +90,8 @@ pub enum Order {
     ExtendBy(u64),
     /// All that follow the last `Mix` apply in turn, so none need know of the others.
     ChangeMix(MixChange),
+    /// Says which of the chains that could be signed for a council is its own. No new key takes it over.
+    Anchor { council: u16, generation: u32, anchor: [u8; 16] },
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -123,6 +125,7 @@ enum Subject {
     Origin(u64),
     Extension(u64),
     MixChange(u64),
+    Council(u16),
 }
 
 impl Order {
@@ -139,6 +142,7 @@ impl Order {
             Self::KeepData(manifest) => Subject::EarlierData(manifest),
             Self::Extend(_) | Self::Finish(_) => Subject::Length,
             Self::ExtendBy(_) => Subject::Extension(stamp),
+            Self::Anchor { council, .. } => Subject::Council(council),
             Self::Message(_) => Subject::Message,
             Self::Start => Subject::Start,
             Self::Mix(_) => Subject::Mix,
@@ -318,7 +322,7 @@ impl OrderSet {
             issuers.into_iter().filter(|_| self.invite_only).map(|id| (Order::Admit(id), WITH_THE_KEY));
         let (earlier, mixes) = (self.earlier_manifests(), self.mixes());
         let standing = self.newest.values().filter(|signed| match signed.order {
-            Order::ReplaceKey(_) | Order::ChangeMix(_) => false,
+            Order::ReplaceKey(_) | Order::ChangeMix(_) | Order::Anchor { .. } => false,
             Order::KeepData(manifest) => {
                 earlier.contains(&manifest) && !carry.void_manifests.contains(&manifest)
             }
@@ -361,6 +365,10 @@ impl OrderSet {
             Order::Ban(id) => Some((id, postcard::to_stdvec(signed).ok()?.into())),
             _ => None,
         };
+        let anchor = |signed: &SignedOrder| match signed.order {
+            Order::Anchor { council, generation, anchor } => Some((council, (generation, anchor))),
+            _ => None,
+        };
         let admitted: BTreeSet<_> = self
             .newest
             .keys()
@@ -375,6 +383,7 @@ impl OrderSet {
             replacements: self.replacements().map(|one| (one.generation, one.key)).collect(),
             admitted,
             founder: self.founder,
+            anchors: self.newest.values().filter_map(anchor).collect(),
             banned: self.newest.values().filter_map(ban).collect(),
         }
     }

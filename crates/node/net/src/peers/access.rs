@@ -20,6 +20,8 @@ pub struct AccessPolicy {
     pub replacements: Vec<(u32, PeerId)>,
     /// The node that founded the first councils, if the run file names it.
     pub founder: Option<PeerId>,
+    /// By council, the generation and the anchor of the chain that the organiser's present key vouches for.
+    pub anchors: BTreeMap<u16, (u32, [u8; 16])>,
     /// Issuers that count whichever key signed for them.
     pub admitted: BTreeSet<PeerId>,
     /// Members and issuers, each with the proof that is sent to a peer as it is refused. A proof must fit in a packet.
