@@ -28,14 +28,14 @@ If the folder is a backup too, nothing in reach may know of an order. Each comma
 | --- | --- | --- |
 | `extend` | an extension | It says what it adds, and all add up. |
 | `mix`, and the mix that `add-data` gives | a mix, and the weight of added text | It says which sources it names, and all changes apply in turn. The last 32 are kept apart. |
-| `add-data` | an addition | A council or every known member must answer, before and after, and it reads the orders of all in touch. Most members weren't enough, since a council can go on among the rest. |
+| `add-data` | an addition | A council, or all known members but one, must answer, before and after, and it reads the orders of all in touch. Most members weren't enough, since a council can go on among the rest. |
 | `replace-key` | any order | The same, and most known members must answer too, since other orders succeed with either. |
 
 **Tests.** `an_order_from_a_backup_through_members_that_were_off_undoes_no_other`, `a_mix_from_a_backup_revives_no_source_that_a_missed_one_left_out`,
 `a_mix_from_a_backup_keeps_text_that_a_missed_order_added`, `an_addition_from_a_backup_keeps_a_missed_mix` and
 `most_members_take_no_text_and_no_key_while_those_who_went_on_without_them_are_off`.
 
-**Cost.** `add-data` waits while no council answers and a member is off. `replace-key` needs `--force` in a small swarm that has lost half of its members for good.
+**Cost.** `add-data` waits while no council answers and two members are off. `replace-key` needs `--force` in a small swarm that has lost half of its members for good.
 
 **What is left** takes old disks on every member in touch, as well as the backup.
 

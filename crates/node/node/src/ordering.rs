@@ -89,7 +89,8 @@ impl Guest {
     /// Learns the orders of every member in touch, and returns whether one of them was there at any earlier call that
     /// returned true. Most of the members aren't enough for that, since a council can go on among the rest.
     pub async fn meets_every_council_quorum(&self) -> bool {
-        let are_enough = self.members_or_a_council_answer(|answered, known| answered >= known).await;
+        // Every order stands with two members.
+        let are_enough = self.members_or_a_council_answer(|answered, known| answered + 1 >= known).await;
         self.orders.exchange(MET_MAX).await;
         are_enough
     }
