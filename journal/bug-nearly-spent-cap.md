@@ -15,3 +15,7 @@ still says goodbye to its peers.
 
 **Cost.** What is under way at 99% still arrives. A cap that leaves less than a handover takes still costs the unsaved steps,
 since saving them would pass it.
+
+**A race in that test.** It once failed, with the cap spent. It chose the cap by a count that lacked its own last burst of
+6.1 MB, and the cap leaves 5.2 MB. The node's last count, 110.6 MB, was those eighteen bursts. It now waits a second of the
+node's time before it reads the count, which is within the 30 s over which the rate is taken.

@@ -108,6 +108,10 @@ fn a_node_that_is_given_a_nearly_spent_cap_hands_over_with_what_is_left() {
         }
         month_bytes(status) > 100_000_000
     });
+    // One burst is more than the cap will leave, so none may be waiting to be counted.
+    let online_s = |status: &Value| status["totals"]["online_s"].as_f64().unwrap();
+    let quiet_since_s = online_s(&nodes[3].json("status"));
+    nodes[3].until("all is counted", |status| online_s(status) > quiet_since_s + 1.0);
     let cap = month_bytes(&nodes[3].json("status")) * 106 / 100;
     nodes[3].json(&format!("limits --monthly-gb {}", cap as f64 / 1e9));
     nodes[3].until("it rests", |status| status["state"] == "resting");
