@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+import gguf
 import pytest
 import torch
 from commands import Workspace
@@ -68,3 +69,42 @@ def test_export_keeps_a_users_settings(stock: Workspace, tmp_path: Path) -> None
         (tmp_path / name).write_text(json.dumps(settings))
     stock.run(*export)
     assert {name: json.loads((tmp_path / name).read_text()) for name in edited} == edited
+
+
+@pytest.mark.parametrize("change", [dict(eos_token_id=[0, 7]), dict(pad_token_id=7), dict(use_cache=False)])
+def test_export_keeps_its_own_settings_once_a_user_has_changed_them(
+    stock: Workspace, tmp_path: Path, change: dict[str, Any]
+) -> None:
+    export = ["export", tmp_path, "--from-folders", "founder", "host0", "host1"]
+    stock.run(*export)
+    path = tmp_path / "generation_config.json"
+    edited = json.loads(path.read_text()) | change
+    path.write_text(json.dumps(edited))
+    stock.run(*export)
+    assert json.loads(path.read_text()) == edited
+
+
+def test_export_replaces_only_a_gguf_that_an_export_wrote(stock: Workspace, tmp_path: Path) -> None:
+    export = ["export", tmp_path, "--format=gguf", "--from-folders", "founder", "host0", "host1"]
+    path = tmp_path / "model.gguf"
+
+    def write_with_llama_cpp(second_key: str) -> bytes:
+        writer = gguf.GGUFWriter(path, "nemotron_h_moe")
+        writer.add_string(second_key, "model")
+        writer.write_header_to_file()
+        writer.write_kv_data_to_file()
+        writer.close()
+        return path.read_bytes()
+
+    stock.run(*export)
+    # As 1.0.0-rc.3 began its files.
+    write_with_llama_cpp("general.name")
+    stock.run(*export)
+    stock.run(*export, "--dtype=f32")
+    exported = path.read_bytes()
+    assert exported == (stock.folder / "wide_gguf/model.gguf").read_bytes()
+
+    for users in [write_with_llama_cpp("general.type"), exported[:-40] + b"a user's own" + exported[-28:]]:
+        path.write_bytes(users)
+        assert "name another folder" in stock.refusal(*export)
+        assert path.read_bytes() == users

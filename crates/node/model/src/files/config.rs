@@ -67,13 +67,21 @@ pub fn generation_config_json(spec: &ModelSpec, end_of_text: Option<u32>) -> Val
     json!({ "use_cache": has_cache(spec), "eos_token_id": end_of_text, "pad_token_id": end_of_text })
 }
 
-/// Whether this is a file of settings for sampling or for the tokenizer, to which someone has added their own.
+/// Whether this is a file of settings for sampling or for the tokenizer, that someone has made their own.
 pub fn has_users_settings(dir: &Path, name: &str, ours: &[u8]) -> bool {
     let settings = |bytes: &[u8]| serde_json::from_slice::<Map<_, _>>(bytes);
+    let was_edited = |old: &Map<String, Value>| {
+        name == GENERATION_CONFIG
+            && read_config(dir).is_ok_and(|(spec, vocabulary)| {
+                let exported = generation_config_json(&spec, vocabulary.end_of_text);
+                // Disk format 3 asks every model for a cache.
+                old.iter().any(|(key, value)| *value != exported[key] && *value != true)
+            })
+    };
     name.ends_with("_config.json")
         && settings(ours).is_ok_and(|ours| {
             read(dir, name, |bytes| Ok(settings(bytes)?))
-                .is_ok_and(|old| old.keys().any(|key| !ours.contains_key(key)))
+                .is_ok_and(|old| old.keys().any(|key| !ours.contains_key(key)) || was_edited(&old))
         })
 }
 

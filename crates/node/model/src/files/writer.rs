@@ -15,6 +15,7 @@ use serde_json::json;
 
 use super::config::{self, CONFIG, TRANSFORMERS_FILES, VERSIONS};
 use super::floats::q8_blocks;
+use super::gguf::seal;
 use super::hashes::{self, Hashes};
 use super::nemotron_h::{self, Dialect};
 use super::safetensors::{FACTORS, INDEX, Storage, is_weights_file, read_span};
@@ -249,6 +250,9 @@ impl ExportWriter {
         check_replaceable(&self.dir, &self.spec, &self.layout)?;
         let hashes = hashes::seal(&self.dir.join(DRAFTS), &mut self.layout);
         let (hashes, is_gguf) = (hashes.map_err(|source| self.unwritable(source))?, is_gguf(&self.layout));
+        if is_gguf {
+            seal::seal(&self.dir.join(DRAFTS).join(GGUF_FILE)).map_err(|source| self.unwritable(source))?;
+        }
         let mut described = if is_gguf { Vec::new() } else { self.files_for_transformers(&hashes) };
         described.push((VERSIONS, config::versions_json(&self.spec, &self.versions).to_string()));
         let mut small_files = attachments.to_vec();
@@ -300,7 +304,7 @@ fn is_gguf(layout: &FileLayout) -> bool {
 
 fn check_replaceable(dir: &Path, spec: &ModelSpec, layout: &FileLayout) -> Result<(), FileError> {
     if is_gguf(layout) {
-        return Ok(());
+        return seal::check_unchanged(dir);
     }
     hashes::check_unchanged(dir)?;
     nemotron_h::replacing::check_settings_fit(dir, spec)

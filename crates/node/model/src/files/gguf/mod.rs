@@ -1,5 +1,6 @@
 //! GGUF, the one file that llama.cpp loads: settings, the tokenizer and a table of tensors, and then their numbers.
 
+pub(super) mod seal;
 mod value;
 mod vocabulary;
 
@@ -50,7 +51,9 @@ impl Gguf<'_> {
         let tensors = nemotron_h::tensors(spec, Dialect::Gguf);
         let mut header = [*b"GGUF", VERSION.to_le_bytes()].concat();
         value::put_len(&mut header, tensors.len());
-        value::put_len(&mut header, sections.iter().map(|(_, metadata)| metadata.len()).sum());
+        let (first, others) = (seal::first_entries(), sections.iter().map(|(_, metadata)| metadata.len()));
+        value::put_len(&mut header, first.len() + others.sum::<usize>());
+        first.iter().for_each(|(key, value)| value.put(&mut header, key));
         for (section, metadata) in sections {
             metadata.iter().for_each(|(key, value)| value.put(&mut header, &format!("{section}.{key}")));
         }
@@ -73,7 +76,6 @@ impl Gguf<'_> {
 
     fn general(&self) -> Metadata {
         let mut metadata = vec![
-            ("architecture", ARCHITECTURE.into()),
             // llama.cpp takes a `name` with "phi3" or the like in it for that model's.
             ("basename", self.name.into()),
             ("file_type", type_numbers(self.float_type).1.into()),
