@@ -76,6 +76,8 @@ pub enum Problem {
         "the header has {expected} columns and this row has {found}; put quotes around a cell that holds the separator or a line break"
     )]
     Ragged { expected: usize, found: usize },
+    #[error("this seems to be the rest of the row above; put quotes round a cell that has a line break")]
+    BrokenRow,
     #[error(
         "the header has {expected} columns and this row has {found}, as a footer does; if it is data, fill it up with separators"
     )]

@@ -109,6 +109,16 @@ impl DataFile {
         (self.path.parent().map(Into::into), words)
     }
 
+    /// The words of each name in its path, with a blank for a split's.
+    fn pattern(&self, root: &Path) -> Vec<Vec<Option<String>>> {
+        let unless_split = |word| Split::among(std::slice::from_ref(&word)).is_none().then_some(word);
+        self.names_upward(root).map(|name| words_of(&name).into_iter().map(unless_split).collect()).collect()
+    }
+
+    fn has_word_for_scoring(&self, root: &Path) -> bool {
+        self.names_upward(root).any(|name| Split::among(&words_of(&name)) == Some(Split::Scoring))
+    }
+
     fn names_upward(&self, root: &Path) -> impl Iterator<Item = Cow<'_, str>> {
         self.path.strip_prefix(root).unwrap_or(&self.path).iter().rev().map(OsStr::to_string_lossy)
     }
@@ -134,7 +144,11 @@ fn list(written: &Path, column: &str) -> Result<FileList, DatasetError> {
     let is_named_for_scoring = |file: &DataFile| Split::among(&words_of(file.name())) == Some(Split::Scoring);
     let families =
         BTreeSet::from_iter(files.iter().filter(|file| !is_named_for_scoring(file)).map(DataFile::family));
+    // `wiki.test.txt` beside `wiki.train.txt` is a test split, even in `training_data`.
+    let for_training = files.iter().filter(|file| !file.has_word_for_scoring(root));
+    let patterns = BTreeSet::from_iter(for_training.map(|file| file.pattern(root)));
     let is_for_scoring = |file: &DataFile| match has_splits {
+        true if file.has_word_for_scoring(root) && patterns.contains(&file.pattern(root)) => true,
         _ if is_of_tables && is_named_for_scoring(file) && families.contains(&file.family()) => true,
         true => file.split(root) == Some(Split::Scoring),
         false => is_of_tables && file.named_split(root) == Some(Split::Scoring),

@@ -298,3 +298,67 @@ fn known_bug_a_second_header_of_the_same_width_may_have_other_names() {
     let text = read("a.csv", b"id,text,by\n1,owl,a\ntext,by,url\nhen,b,c\n");
     assert!(!text.is_ok_and(|text| text != "owl¶hen¶"), "the wrong column is read");
 }
+
+#[test]
+fn a_row_that_a_line_break_has_cut_in_two_gives_no_other_column() {
+    for (name, table) in [
+        ("a.csv", "by,text,mail\na,owl,x\nb,first\rsecond,y\n"),
+        ("a.csv", "by,text,mail\r\na,owl,x\r\nb,first\rsecond,y\r\n"),
+        ("a.tsv", "id\ttext\tmail\n1\towl\tx\n2\tfirst\nsecond\ty\n3\then\tz\n"),
+    ] {
+        let error = read(name, table.as_bytes()).unwrap_err();
+        assert!(error.contains("the rest of the row above"), "{error}");
+    }
+    for end in ["\r", "\r\n", "\r\r\n", "\n"] {
+        let trimmed = ["by,text,mail", "a,owl", "b,hen,x", "c,fox", ""].join(end);
+        assert_eq!(read("a.csv", trimmed.as_bytes()).as_deref(), Ok("owl¶hen¶fox¶"), "{end:?}");
+    }
+}
+
+#[test]
+fn a_table_that_ends_in_the_middle_of_a_row_is_refused() {
+    let error = read("a.csv", b"id,text,label\n1,owl,a\n2,he").unwrap_err();
+    assert!(error.contains("row 3") && error.contains("middle of a row"), "{error}");
+    for whole in ["id,text,label\n1,owl,a\n2,hen,b", "id,text,label\n1,owl\n3,,a\n2,hen"] {
+        assert_eq!(read("a.csv", whole.as_bytes()).as_deref(), Ok("owl¶hen¶"));
+    }
+}
+
+#[test]
+fn a_test_split_is_left_out_whatever_the_folders_above_it_are_named() {
+    let (owl, hen): (&[u8], &[u8]) = (b"{\"text\": \"owl\"}\n", b"{\"text\": \"hen\"}\n");
+    for (train, test) in [
+        ("training_data/wiki.train.txt", "training_data/wiki.valid.txt"),
+        ("training/wiki_train/0.jsonl", "training/wiki_test/1.jsonl"),
+    ] {
+        let text =
+            load_text(folder_of(&[(train, &owl.repeat(10_000)), (test, hen)]).path(), None, "text").unwrap();
+        assert!([text.train, text.held_out].concat() == b"owl\x03".repeat(10_000), "{test}");
+    }
+}
+
+#[test]
+fn a_table_named_txt_may_have_long_rows_a_title_or_trimmed_rows() {
+    let book = "the owl saw the hen\n".repeat(5000);
+    for (table, text) in [
+        (format!("id\ttext\n1\t\"{book}\"\n2\then\n"), format!("{book}¶hen¶")),
+        ("Exported on Monday\r\n\r\nid\ttext\r\n1\towl\r\n2\then\r\n".into(), "owl¶hen¶".into()),
+        (format!("id\ttext\tnote\n{}", "1\towl\n2\then\ta\n".repeat(9)), "owl¶hen¶".repeat(9)),
+    ] {
+        assert!(read("a.txt", table.as_bytes()) == Ok(text), "{}", &table[..20]);
+    }
+}
+
+#[test]
+fn a_bad_line_counts_for_all_the_rows_that_it_hides() {
+    let (row, rows) = ("{\"text\": \"owl\"}", 1000);
+    let sound = format!("{row}\n").repeat(rows);
+    for line in [format!("[{}]", vec![row; rows].join(", ")), vec![row; rows].join("\r")] {
+        let error = read("a.jsonl", format!("{sound}{line}\n").as_bytes()).unwrap_err();
+        assert!(error.contains("row 1001") && error.contains("1000"), "{error}");
+    }
+    assert_eq!(
+        read("a.jsonl", format!("{sound}{{\"text\": \"he{row}\n").as_bytes()),
+        Ok("owl¶".repeat(rows))
+    );
+}

@@ -49,10 +49,13 @@ pub(super) struct BadRows {
 }
 
 impl BadRows {
-    pub fn note(&mut self, path: &Path, row: u64, problem: Problem) -> Skipped {
-        self.count += 1;
+    pub fn note(&mut self, path: &Path, row: u64, problem: Problem, count: u64) -> Skipped {
+        self.count += count;
         self.first.get_or_insert_with(|| (row, problem.clone()));
-        Skipped { rows: 1, examples: vec![DatasetError::Row { path: path.into(), row, problem }.to_string()] }
+        Skipped {
+            rows: count,
+            examples: vec![DatasetError::Row { path: path.into(), row, problem }.to_string()],
+        }
     }
 
     pub fn are_far_too_many(&self, rows: u64) -> bool {
@@ -62,9 +65,13 @@ impl BadRows {
     /// Fails if they are too many for a file of so many rows.
     pub fn check(self, path: &Path, rows: u64) -> Result<(), DatasetError> {
         match self.first {
-            Some((row, problem)) if self.count > allowed(rows) => {
-                Err(DatasetError::BadRows { path: path.into(), row, problem, bad: self.count, rows })
-            }
+            Some((row, problem)) if self.count > allowed(rows) => Err(DatasetError::BadRows {
+                path: path.into(),
+                row,
+                problem,
+                bad: self.count,
+                rows: rows.max(self.count),
+            }),
             _ => Ok(()),
         }
     }

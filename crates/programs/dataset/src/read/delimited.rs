@@ -6,6 +6,7 @@ use std::io::BufRead;
 use csv_core::{ReadFieldResult, ReaderBuilder};
 
 use super::habits::{Habits, is_number};
+use super::unpack::START_BYTES;
 use super::{Chunker, ROW_BYTES_MAX, check_no_hole};
 use crate::error::Problem;
 
@@ -44,7 +45,8 @@ pub(super) fn read(
     let mut header = Header::find(start, column).ok_or_else(|| no_column(start, column))?;
     let mut index = header.index_of(column)?;
     let (mut rows, mut habits) = (Rows::new(reader, header.separator), header.habits_below(start, column));
-    let mut short_rows = ShortRows::default();
+    let (mut short_rows, ends_rows_with_lf) =
+        (ShortRows::default(), ends_rows_with_lf(start, header.separator));
     while let Some(row) = rows.next()? {
         chunker.note_position(file)?;
         let width = header.names.len();
@@ -64,12 +66,24 @@ pub(super) fn read(
             habits.note(&row, rows.has_escaped_quote);
             habits.check_swallowed_none(&rows.written)?;
             header.is_named_in_data |= row.iter().any(|cell| is_named(cell, column));
-            short_rows.are_data |= row.len() < width && habits.has_a_rows_number(&row);
+            if row.len() < width {
+                if rows.follows_bare_cr && ends_rows_with_lf {
+                    chunker.skip(Problem::BrokenRow)?;
+                    continue;
+                }
+                let is_data = habits.has_a_rows_number(&row);
+                if is_data && !rows.has_line_break() && short_rows.is_first() {
+                    return Err(Problem::damaged("it ends in the middle of a row"));
+                }
+                short_rows.are_data |= is_data;
+            }
             for row in short_rows.release_with(row, width) {
                 if filled(&row) == 0 {
                     chunker.row(None)?;
                 } else if row.len() <= index || habits.may_have_spilt(&row, index) {
                     chunker.skip(Problem::Ragged { expected: width, found: row.len() })?;
+                } else if row.len() < width && habits.has_words_for_a_number(&row) {
+                    chunker.skip(Problem::BrokenRow)?;
                 } else {
                     chunker.row_unless_bad(
                         str::from_utf8(&row[index]).map(Some).map_err(|_| Problem::NotUtf8),
@@ -79,6 +93,13 @@ pub(super) fn read(
         }
     }
     short_rows.end_table(header.names.len(), chunker)
+}
+
+/// Or with CR and LF. Then a CR alone is more likely to be in a text, where Python's writer leaves it unquoted.
+fn ends_rows_with_lf(start: &[u8], separator: u8) -> bool {
+    let mut rows = Rows::new(start, separator);
+    let _first_two = (rows.next(), rows.next());
+    !rows.follows_bare_cr
 }
 
 /// Rows with too few cells are a footer if they end a table that has only whole rows above them.
@@ -92,6 +113,11 @@ struct ShortRows {
 }
 
 impl ShortRows {
+    /// Whether a short row would be the first, below whole ones.
+    fn is_first(&self) -> bool {
+        self.has_whole_rows && !self.are_data && self.held.is_empty()
+    }
+
     /// The rows that are known to be no footer, now that this one has come.
     fn release_with(&mut self, row: Row, width: usize) -> Vec<Row> {
         let is_short = row.len() < width;
@@ -130,13 +156,19 @@ pub(super) fn begins_as_table(start: &[u8], column: &str) -> bool {
         // A spreadsheet pads a title to its table's width, and draws no rule under the header as Markdown does.
         let is_rule =
             |row: &Row| row.concat().contains(&b'-') && row.concat().iter().all(|byte| b"-: ".contains(byte));
-        if top.iter().any(|row| row.len() != names.len()) || below.first().is_some_and(is_rule) {
+        let has_heading =
+            top.iter().any(|row| row.len() != names.len()) && !follows_gap(start, separator, place);
+        if has_heading || below.first().is_some_and(is_rule) {
             return false;
         }
-        let whole = below.iter().filter(|row| row.len() == names.len()).count();
+        // Some writers leave out a row's empty last cells.
+        let fitting = below.iter().filter(|row| (2..=names.len()).contains(&row.len())).count();
         let is_a_sentence = names.iter().any(|name| name.starts_with(b" "));
+        let has_long_row = below.len() <= 1 && start.len() as u64 >= START_BYTES;
         // The last row may be cut off.
-        names.len() > 1 && !is_a_sentence && whole > 0 && 4 * whole >= 3 * (below.len() - 1)
+        names.len() > 1
+            && !is_a_sentence
+            && (has_long_row || fitting > 0 && 4 * fitting >= 3 * (below.len() - 1))
     })
 }
 
@@ -263,6 +295,8 @@ struct Rows<R> {
     written: Vec<u8>,
     /// Whether any quoted cell so far had a quote in it.
     has_escaped_quote: bool,
+    /// The row before the last one ended with a CR, and no LF.
+    follows_bare_cr: bool,
 }
 
 impl<R: BufRead> Rows<R> {
@@ -273,11 +307,17 @@ impl<R: BufRead> Rows<R> {
             separator,
             written: Vec::new(),
             has_escaped_quote: false,
+            follows_bare_cr: false,
         }
+    }
+
+    fn has_line_break(&self) -> bool {
+        matches!(self.written.last(), Some(b'\r' | b'\n'))
     }
 
     fn next(&mut self) -> Result<Option<Row>, Problem> {
         let (mut row, mut cell, mut cell_start) = (Row::new(), Vec::new(), 0);
+        let follows_cr = self.written.ends_with(b"\r");
         self.written.clear();
         let mut output = [0; 1024];
         loop {
@@ -302,6 +342,8 @@ impl<R: BufRead> Rows<R> {
                     row.push(cell);
                     cell_start = self.written.len();
                     if record_end {
+                        let breaks = &self.written[..line_breaks_before(&self.written)];
+                        self.follows_bare_cr = follows_cr && !breaks.contains(&b'\n');
                         return Ok(Some(row));
                     }
                 }

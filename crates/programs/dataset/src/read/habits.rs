@@ -13,16 +13,24 @@ pub(super) struct Habits {
     /// A quoted cell had a quote that was written twice, so the writer leaves none stray.
     escapes_quotes: bool,
     leaves_last_cell_empty: bool,
+    has_rows: bool,
 }
 
 impl Habits {
     pub fn new(separator: u8, width: usize) -> Self {
-        Self { separator, numeric: vec![true; width], escapes_quotes: false, leaves_last_cell_empty: false }
+        Self {
+            separator,
+            numeric: vec![true; width],
+            escapes_quotes: false,
+            leaves_last_cell_empty: false,
+            has_rows: false,
+        }
     }
 
     pub fn note(&mut self, row: &Row, has_escaped_quote: bool) {
         self.escapes_quotes |= has_escaped_quote;
         if row.len() == self.numeric.len() && filled(row) > 0 {
+            self.has_rows = true;
             self.numeric
                 .iter_mut()
                 .zip(row)
@@ -43,6 +51,12 @@ impl Habits {
     /// Such as an id, which a footer lacks.
     pub fn has_a_rows_number(&self, row: &Row) -> bool {
         row.iter().zip(&self.numeric).any(|(cell, &numeric)| numeric && is_number(cell))
+    }
+
+    /// As the second half has, of a row that a line break has cut in two.
+    pub fn has_words_for_a_number(&self, row: &Row) -> bool {
+        let is_words = |cell: &[u8]| !cell.trim_ascii().is_empty() && !is_number(cell);
+        self.has_rows && row.iter().zip(&self.numeric).any(|(cell, &numeric)| numeric && is_words(cell))
     }
 
     /// In a table without quoting, two stray quotes make one cell of all the rows between them. A few may be ragged.

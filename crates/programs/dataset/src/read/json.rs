@@ -57,9 +57,19 @@ fn lines(file: &File, mut reader: impl BufRead, column: &str, chunker: &mut Chun
         };
         match text {
             Err(problem) if is_cut_off(&line) => return Err(problem),
+            Err(problem @ (Problem::NotJson(_) | Problem::NotUtf8)) => {
+                chunker.skip_several(problem, rows_in(&line, column))?;
+            }
             text => chunker.row_unless_bad(text)?,
         }
     }
+}
+
+/// A line that can't be parsed may be many rows, such as an array, or ones with other line breaks.
+fn rows_in(line: &[u8], column: &str) -> u64 {
+    let elements = serde_json::from_slice::<Vec<&RawValue>>(line).map(|rows| rows.len());
+    let keys = || memchr::memmem::find_iter(line, &format!("\"{column}\":")).count();
+    elements.unwrap_or_else(|_| keys()).max(1) as u64
 }
 
 /// A file that ends in the middle of a row has lost an unknown number of others.

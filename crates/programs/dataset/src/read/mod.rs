@@ -144,8 +144,13 @@ impl Chunker<'_> {
 
     /// Only for a row whose end is known, so that no other is lost with it.
     fn skip(&mut self, problem: Problem) -> Result<(), Problem> {
+        self.skip_several(problem, 1)
+    }
+
+    /// For a line that has `count` rows.
+    fn skip_several(&mut self, problem: Problem, count: u64) -> Result<(), Problem> {
         self.rows += 1;
-        self.chunk.skipped.add(self.bad_rows.note(&self.data.path, self.rows, problem));
+        self.chunk.skipped.add(self.bad_rows.note(&self.data.path, self.rows, problem, count));
         if self.bad_rows.are_far_too_many(self.rows) { Err(Problem::Stopped) } else { Ok(()) }
     }
 

@@ -11,7 +11,7 @@ use super::mixed_encodings::OneEncoding;
 use crate::error::Problem;
 
 /// Enough to tell a file's kind, and to find a table's header.
-const START_BYTES: u64 = 64 << 10;
+pub(super) const START_BYTES: u64 = 64 << 10;
 /// The longest window that zstd writes, 2 GiB, as in Reddit's archives. Only a file that has one takes that memory.
 const WINDOW_LOG_MAX: u32 = if usize::BITS < 64 { 30 } else { 31 };
 
