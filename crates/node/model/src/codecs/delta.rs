@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use half::bf16;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::codecs::golomb::{GolombCoded, SparseEntry};
@@ -143,6 +144,27 @@ pub(crate) fn apply_top_k(weights: &mut Quantized, values: &[f32], master: &[f32
         }
         quantize_group(group, &wanted);
     }
+}
+
+/// Master weights that round to these 8-bit `weights`, each drawn evenly from those that do.
+///
+/// A checkpoint lacks what the last owner's master weights had gained on its codes. If the next began from the codes, a
+/// weight that moves by under half a code for each owner would never move. From here it reaches the next code with a
+/// chance in proportion to its movement, as in stochastic rounding.
+pub(crate) fn dithered(weights: &Quantized, rng: &mut impl Rng) -> Vec<f32> {
+    let mut master = weights.values();
+    for (group, master) in weights.bytes().chunks(GROUP_BYTES).zip(master.chunks_mut(GROUP_SIZE)) {
+        let (largest, scale) = (max_abs(master), scale(group).to_f32().abs());
+        // A coarse group gets a finer scale at its next step, which would serve the dither as noise.
+        let is_coarse = largest < LARGEST_CODE_RANGE.start * scale;
+        let width = if is_coarse { largest / LARGEST_CODE_TARGET } else { scale };
+        // Any further, and the group would get a new scale though nothing had moved.
+        let most = (LARGEST_CODE_RANGE.end - 0.01) * scale;
+        for weight in master {
+            *weight = (*weight + width * rng.random_range(-0.499..0.499)).min(most).max(-most);
+        }
+    }
+    master
 }
 
 /// The size that about `count` of `len` numbers exceed, judged from a sample; zero if that is all of them.

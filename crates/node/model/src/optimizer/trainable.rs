@@ -75,7 +75,8 @@ impl TrainablePart {
 
     fn new(spec: &Arc<ModelSpec>, served: Checkpoint) -> Self {
         let hyper = Hyperparameters::of(spec, served.part);
-        let weights = served.weights.values();
+        let draw = served.age.rows.to_bits() ^ u64::from(served.part.0);
+        let weights = delta::dithered(&served.weights, &mut spec.rng("dither", draw));
         Self {
             spec: spec.clone(),
             hyper,
