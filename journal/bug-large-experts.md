@@ -110,7 +110,11 @@ Otherwise a liar with tiny answers, once it had pushed the honest ones out, woul
 **Not chosen, by reasoning.** We could judge each host by the other hosts' answers. But the penalty goes by all answers, so a host with many experts could be left out and never shrunk.
 Or we could distrust all the answers of a host that has contradicted one save. That is proof only when the versions are equal, as they seldom are in training.
 
-**What is left.** The filter goes by size alone. Noise within four quartiles is used until a spot check has its host named, as is that of a host with over a quarter of a layer's answers.
+**What is left.** The filter goes by size alone. Noise within four quartiles is used until a spot check has its host named, as is that of a host with half of a layer's answers
+(`known_bug_loud_noise_from_a_host_with_half_of_a_layer_is_not_used`).
+
+**A host with over a quarter** set the quartile by itself, as a reading of the project's records found. The quartile now counts for three medians at most, in the filter and in the penalty
+(`loud_noise_from_a_host_with_over_a_quarter_of_a_layer_is_not_used`). Such a host's noise is still used up to twelve medians. If most of a layer's experts are far quieter than the rest, the loud ones are now shrunk.
 
 ## A save that never came
 
@@ -128,5 +132,9 @@ First fetches and later ones now have 3% of the downlink each, where they shared
 A reading of the project's records found that a step waited only 3 s for a first save, and then trained without the expert. It now waits 30 s, and is dropped if the save hasn't come
 (`no_step_goes_without_a_large_expert_whose_save_is_slow_to_come`). That costs the time of each first fetch, which a noisy host can cause too.
 
-If steps did so for ever, one host's noise would stop all training while a council is down. So after two minutes they go without the expert, as they do without those for whose saves there is no memory, or no share of the link.
+At first steps were dropped for two minutes only, even if the save was still on its way. They now are for as long as its first fetch lasts (`no_step_goes_without_a_large_expert_whose_save_takes_minutes`).
+So on a link of under about 0.3 Mbps a trainer of `loom` may lose minutes to one large expert.
+
+**Still open.** If the fetch fails, an honest large expert and a host's noise look the same. To drop steps for ever would let that noise stop all training while a council is down, and no spot check could then name its host.
+So after two minutes they go without the expert (`known_bug_no_step_goes_without_a_large_expert_whose_save_cannot_be_had`), as they do without those for whose saves there is no memory, or no share of the link.
 The penalty needs no save, and shrinks these meanwhile (`an_expert_that_is_far_outside_the_filter_comes_back`).

@@ -20,8 +20,8 @@ use crate::SavedParts;
 const REFETCH_AFTER: Duration = Duration::from_secs(20);
 /// A full-size fetch takes 5 to 25 s. A slower one goes on, for later scores and steps.
 const FETCH_AWAITED: Duration = Duration::from_secs(30);
-/// Steps that lack an expert's first save are dropped for this long. Then they go without it, or one host's noise could
-/// stop all training while a council is away.
+/// Steps that lack an expert's first save are dropped while it is being fetched, and for at least this long. If it can't
+/// be had they then go without it, or one host's noise could stop all training while a council is away.
 const SOUGHT_FOR: Duration = Duration::from_secs(120);
 /// However many experts a liar has, first fetches take at most this share of the downlink, as do later ones...
 const LINK_SHARE: f64 = 0.03;
@@ -92,8 +92,11 @@ impl SavedExperts {
 
     /// Whether the expert's first save may yet come.
     pub fn is_sought(&self, part: PartId) -> bool {
-        let is_new = |entry: &Entry| self.client.world().since(entry.first_fetch.began) < SOUGHT_FOR;
-        self.cache.lock().experts.get(&part).is_some_and(|entry| entry.save.is_none() && is_new(entry))
+        let may_come = |Fetch { began, ended }: &Fetch| {
+            !ended.initialized() || self.client.world().since(*began) < SOUGHT_FOR
+        };
+        let cache = self.cache.lock();
+        cache.experts.get(&part).is_some_and(|entry| entry.save.is_none() && may_come(&entry.first_fetch))
     }
 
     /// Frees the memory of the saves whose experts have long been within the filter.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use hivemesh_ids::PartId;
 
-use crate::defences::clipping::{clip, penalty_share, upper_quartile};
+use crate::defences::clipping::{clip, penalty_share, usual_output};
 use crate::kernels::matrix::{add_scaled, dot, root_mean_square};
 use crate::kernels::simd::{sigmoid, softplus};
 use crate::{ModelSpec, Routes};
@@ -170,7 +170,7 @@ impl MoeLayer {
         let size =
             |call: &ExpertCall| Some(root_mean_square(call.left_out.as_ref().or(call.reply.as_ref())?));
         let sizes: Vec<Option<f32>> = self.calls.iter().map(size).collect();
-        let quartile = upper_quartile(sizes.iter().flatten().copied()).filter(|_| penalizes);
+        let quartile = usual_output(sizes.iter().flatten().copied()).filter(|_| penalizes);
         let gradient = |(call, size): (&mut ExpertCall, Option<f32>)| {
             let (reply, size) = (call.left_out.as_ref().or(call.reply.as_ref())?, size?);
             let mut dy = Vec::with_capacity(reply.len());

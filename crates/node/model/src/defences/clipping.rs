@@ -22,14 +22,22 @@ const MEAN_RATIO_MAX: f32 = 4.0;
 const SINGLE_RATIO_MAX: f32 = 16.0;
 /// Outputs up to this size have no penalty. Nearly all are, even without one.
 const UNPENALIZED_RATIO_MAX: f32 = 2.0;
+/// The outputs' quartile counts for at most this many medians, or a host with over a quarter of them would set it.
+const QUARTILE_MEDIANS_MAX: f32 = 3.0;
 /// With fewer answers than this, a liar's may be the quartile.
 const ANSWERS_MIN: usize = 4;
 const SIZE_EMA_RATE: f32 = 0.1;
 
-pub(crate) fn upper_quartile(sizes: impl Iterator<Item = f32>) -> Option<f32> {
+/// The upper quartile and the upper median.
+fn quantiles(sizes: impl Iterator<Item = f32>) -> Option<(f32, f32)> {
     let mut sizes: Vec<f32> = sizes.filter(|size| size.is_normal()).collect();
-    let place = (sizes.len() >= ANSWERS_MIN).then(|| (sizes.len() - 1) * 3 / 4)?;
-    Some(*sizes.select_nth_unstable_by(place, f32::total_cmp).1)
+    sizes.sort_unstable_by(f32::total_cmp);
+    (sizes.len() >= ANSWERS_MIN).then(|| (sizes[(sizes.len() - 1) * 3 / 4], sizes[sizes.len() / 2]))
+}
+
+/// What a layer's outputs are measured by.
+pub(crate) fn usual_output(sizes: impl Iterator<Item = f32>) -> Option<f32> {
+    quantiles(sizes).map(|(quartile, median)| quartile.min(QUARTILE_MEDIANS_MAX * median))
 }
 
 /// The size of the gradient that shrinks an output of this size, as a share of a usual token's gradient. It is all of
@@ -42,7 +50,7 @@ pub(crate) fn penalty_share(ratio: f32) -> f32 {
 /// outlier is, the smaller it ends up.
 pub(crate) fn clip<'a>(answers: impl Iterator<Item = (f32, &'a mut Vec<f32>)>) {
     let answers: Vec<_> = answers.collect();
-    let Some(quartile) = upper_quartile(answers.iter().map(|&(size, _)| size)) else { return };
+    let Some((quartile, _)) = quantiles(answers.iter().map(|&(size, _)| size)) else { return };
     for (size, answer) in answers.into_iter().filter(|&(size, _)| size > MEAN_RATIO_MAX * quartile) {
         scale(answer, (MEAN_RATIO_MAX * quartile / size).powi(2));
     }
@@ -82,7 +90,7 @@ impl OutputFilter {
             let are_many = 4 * layer.iter().filter(|&&(part, ..)| is_large(part)).count() > layer.len();
             let all_count = are_many || layer.len() == ANSWERS_MIN;
             let counted = layer.iter().filter(|&&(part, ..)| all_count || !is_large(part));
-            let Some(quartile) = upper_quartile(counted.map(|&(_, size, _)| size)) else { continue };
+            let Some(quartile) = usual_output(counted.map(|&(_, size, _)| size)) else { continue };
             for (part, size, place) in layer {
                 let mean = self.means.entry(part).or_insert(1.0);
                 *mean += SIZE_EMA_RATE * ((size / quartile).min(SINGLE_RATIO_MAX) - *mean);
@@ -133,16 +141,22 @@ mod tests {
         assert_eq!(large_after(&mut OutputFilter::default(), &sizes), [0], "the noise is used");
     }
 
-    /// The quartile is of answers and not of hosts, so this host's own are the measure.
     #[test]
-    #[should_panic(expected = "the noise is used")]
-    fn known_bug_loud_noise_from_a_host_with_over_a_quarter_of_a_layer_is_not_used() {
+    fn loud_noise_from_a_host_with_over_a_quarter_of_a_layer_is_not_used() {
         let sizes = [&[1000.0; 6][..], &[1.0; 10]].concat();
         assert_eq!(
             large_after(&mut OutputFilter::default(), &sizes),
             [0, 1, 2, 3, 4, 5],
             "the noise is used"
         );
+    }
+
+    /// Its own answers are the median. Only a spot check finds it.
+    #[test]
+    #[should_panic(expected = "the noise is used")]
+    fn known_bug_loud_noise_from_a_host_with_half_of_a_layer_is_not_used() {
+        let sizes = [&[1000.0; 8][..], &[1.0; 8]].concat();
+        assert_eq!(large_after(&mut OutputFilter::default(), &sizes).len(), 8, "the noise is used");
     }
 
     /// The sizes are from a swarm, in which the first three were one host's noise.

@@ -78,15 +78,26 @@ fn exported_bits(states: &[PartState]) -> f64 {
     model.bits_per_token_over(&Vec::from_iter(tokens().chunks(small_spec().context + 1)), 1)
 }
 
-/// See `journal/bug-large-experts.md`.
+#[test]
+fn no_step_goes_without_a_large_expert_whose_save_takes_minutes() {
+    assert_no_step_goes_without_the_expert(|states, member| slow_saves(states, member, 200));
+}
+
+/// A host's noise looks the same then. See `journal/bug-large-experts.md`.
 #[test]
 #[should_panic(expected = "a step goes without the expert")]
-fn known_bug_no_step_goes_without_a_large_expert_whose_save_takes_minutes() {
+fn known_bug_no_step_goes_without_a_large_expert_whose_save_cannot_be_had() {
+    assert_no_step_goes_without_the_expert(|_, _| {
+        SavedParts(Arc::new(|_| Box::pin(std::future::ready(None))))
+    });
+}
+
+fn assert_no_step_goes_without_the_expert(saves: fn(&[PartState], &Member) -> SavedParts) {
     hivemesh_testbed::run(1, |bed| async move {
         let swarm = Swarm::start(&bed, small_spec(), HOSTS, 1).await;
         let (states, member) = (stop_with_large_experts(&bed, &swarm, 1).await, &swarm.members[HOSTS]);
-        let trainer = paused_trainer(&bed, member, slow_saves(&states, member, 200)).await;
-        for _ in 0..3 {
+        let trainer = paused_trainer(&bed, member, saves(&states, member)).await;
+        for _ in 0..4 {
             let seen = member.run(trainer.rehearse(&[Batch::new(tokens(), small_spec().context)])).await;
             let is_as_exported = |seen| (exported_bits(&states) - f64::from(seen)).abs() < 0.03;
             assert!(seen.is_none_or(is_as_exported), "a step goes without the expert");
