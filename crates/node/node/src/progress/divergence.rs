@@ -135,11 +135,24 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a healthy run is stopped")]
-    fn known_bug_two_liars_stop_no_run_whose_own_scores_are_healthy() {
+    fn two_liars_stop_no_run_whose_own_scores_are_healthy() {
         let curve = Curve::default().with(0, &HEALTHY).with(8, &RUINED);
         assert_eq!(curve.verdict(0), None);
         assert_eq!(curve.with(9, &RUINED).verdict(0), None, "a healthy run is stopped");
+    }
+
+    #[test]
+    fn two_liars_stop_no_run_that_two_others_score_and_one_hides_no_ruin_from_three() {
+        let false_best = [0.1, 0.1, 0.1, 99.0, 99.0, 99.0, 99.0, 99.0];
+        // The liars have the first intervals to themselves.
+        let late = |score: &mut Score| score.interval += 3;
+        for honest in [&[1, 2][..], &[0, 1], &[1, 2, 3, 4, 5]] {
+            let liars = Curve::default().with(8, &false_best).with(9, &false_best);
+            let curve = honest.iter().fold(liars, |curve, &member| curve.with_edited(member, &HEALTHY, late));
+            assert_eq!(curve.verdict(0), None, "{honest:?}");
+        }
+        let curve = Curve::of_two(&RUINED, |_| {}).with(3, &RUINED).with(9, &HEALTHY);
+        assert_eq!(curve.verdict(0), Some((3.0, 6.0)));
     }
 
     #[test]

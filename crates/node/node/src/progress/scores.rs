@@ -11,7 +11,7 @@ use hivemesh_net::{Certificate, Identity, Signature, verify};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::divergence::{Reading, best, best_until_s};
+use super::divergence::{DIVERGED_READINGS, Reading, best, best_until_s};
 use super::{Figures, Point};
 
 const DOMAIN: &str = "hivemesh score";
@@ -21,6 +21,8 @@ pub const SCORERS: usize = 7;
 pub const LOSS_BITS_MAX: f32 = 999.0;
 /// The fewest scores whose median withstands one lie.
 const QUORUM: usize = 3;
+/// A loss stops a run only on the word of so many, if more than that score. Then one of them can't keep it going either.
+const WITNESSES_AMONG_MANY: usize = 3;
 /// About one for every three pixels of the page's plot. Older ones are thinned evenly.
 pub const INTERVALS_MAX: usize = 256;
 /// These newest ones are never thinned.
@@ -280,7 +282,8 @@ impl Scores {
         self.0.iter().filter_map(point).collect()
     }
 
-    /// The losses that no one other member can have made up, oldest first. With `baseline`, only scores that have it count.
+    /// The losses that no one other member can have made up, nor two where enough score, oldest first. None is further
+    /// from the best than this member's own score. With `baseline`, only scores that have it count.
     /// `left_out` are the sources that are not trained on.
     pub fn readings(
         &self,
@@ -289,18 +292,25 @@ impl Scores {
         baseline: Option<u64>,
         left_out: &[usize],
     ) -> Vec<Reading> {
-        self.readings_believing(every_s, |scorer| scorer == own, baseline, left_out)
+        let has_many = |scores: &BTreeMap<u64, SignedScore>| {
+            scores.values().filter(|signed| signed.score.loss.is_some()).count() > WITNESSES_AMONG_MANY
+        };
+        let are_many = self.0.values().rev().take(DIVERGED_READINGS).any(has_many);
+        let witnesses = if are_many { WITNESSES_AMONG_MANY } else { 2 };
+        self.readings_by(every_s, witnesses, Some(own), baseline, left_out)
     }
 
     /// Those that two members have scored, and all. Neither depends on who asks, or on who else has trained.
     pub fn readings_for_best(&self, every_s: u64) -> [Vec<Reading>; 2] {
-        [false, true].map(|is_believed| self.readings_believing(every_s, |_| is_believed, None, &[]))
+        [2, 1].map(|witnesses| self.readings_by(every_s, witnesses, None, None, &[]))
     }
 
-    fn readings_believing(
+    /// Each bound rests on so many `witnesses`, unless `own` has scored alone.
+    fn readings_by(
         &self,
         every_s: u64,
-        is_believed_alone: impl Fn(PeerId) -> bool,
+        witnesses: usize,
+        own: Option<PeerId>,
         baseline: Option<u64>,
         left_out: &[usize],
     ) -> Vec<Reading> {
@@ -310,17 +320,20 @@ impl Scores {
         };
         let reading = |(&interval, all): (&u64, &BTreeMap<u64, SignedScore>)| {
             let signed = of_one_side(all.values().filter(counts));
-            if signed.len() == 1 && !is_believed_alone(signed[0].scorer) {
-                return None;
-            }
+            let own = signed.iter().position(|signed| Some(signed.scorer) == own);
+            let witnesses = if own.is_some() && signed.len() == 1 { 1 } else { witnesses };
             let scores = Vec::from_iter(signed.iter().map(|signed| signed.score.without_sources(left_out)));
             let point = point_of(interval * every_s, &Vec::from_iter(&scores), 1)?;
-            let negated = scores.iter().filter_map(|score| Some(-score.loss?.bits_per_token));
+            let mut bits = Vec::from_iter(scores.iter().filter_map(|score| Some(score.loss?.bits_per_token)));
+            let own = own.map(|at| bits[at]);
+            bits.sort_by(f32::total_cmp);
+            // The lower median, or lower still.
+            let low = bits.len().checked_sub(witnesses)?.min((bits.len() - 1) / 2);
             let is_whole = scores.iter().map(|score| score.details.as_ref().is_some_and(|one| one.is_whole));
             Some(Reading {
                 point,
-                at_least: point.bits_per_token?,
-                at_most: -median(negated)?,
+                at_least: own.into_iter().fold(bits[low], f32::min),
+                at_most: own.into_iter().fold(bits[bits.len() - 1 - low], f32::max),
                 is_whole: median(is_whole)?,
                 training_bits: median(
                     scores.iter().filter_map(|score| score.details.as_ref()?.figures.training_bits),
