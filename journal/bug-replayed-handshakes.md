@@ -13,4 +13,15 @@ takes the run's secret. A token counts for 15 s, and only at the node that made 
 
 **Cost.** A round trip for each dial while the node is flooded. Such dials used to be dropped.
 
-**What is left.** A member has the secret, so its pure clients can still keep a peer busy with handshakes. Whose they are shows only when a handshake ends.
+## A member's pure clients
+
+A member has the secret, so its clients repeated the token and took all 640 places. Once connected, they pushed others out of a full table of connections.
+
+**Fix.** Whose a handshake is shows only when it ends, so the places are shared out by network: one that has repeated its token displaces the oldest of the network that has most.
+A full table closes a connection of the member with the most pure clients, if it has over 16.
+
+**Tests.** `unfinished_handshakes_from_a_few_networks_keep_nobody_else_from_connecting` and `one_members_guests_push_out_nobody_elses_connection`.
+
+**Cost.** A full table is read once more for each new connection. While all places are taken, a crowd behind one router or relay gives way to others.
+
+**What is left.** Each handshake still costs processor and uplink, so this is no defence against a flood: at 500 a second a member's dial failed in our trial. Nor does it stop a member that can forge addresses.

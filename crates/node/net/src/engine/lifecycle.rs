@@ -66,6 +66,9 @@ impl Engine {
     }
 
     pub(super) fn accept(&mut self, incoming: Incoming, route: Route, preamble: Option<Preamble>) {
+        if let Some(displaced) = self.transport.connections.displaced_by(&incoming, route) {
+            self.forget_connection(displaced, CloseReason::TimedOut);
+        }
         if self.transport.connections.can_accept(&incoming) && self.make_room() {
             let missed_via = self.nat.on_dial(&mut self.transport, route);
             self.transport.accept(incoming, route, preamble, missed_via);
@@ -77,7 +80,10 @@ impl Engine {
     /// Returns whether there is room for one more connection, after evicting another if need be.
     fn make_room(&mut self) -> bool {
         if self.transport.connections.is_full() {
-            let Some(victim) = self.transport.connections.eviction_candidate() else { return false };
+            let member_behind = |peer| self.transport.peers.member_behind(peer);
+            let Some(victim) = self.transport.connections.eviction_candidate(member_behind) else {
+                return false;
+            };
             self.close_connection(victim, CloseCode::Idle.into());
         }
         true

@@ -1,9 +1,13 @@
 //! The QUIC endpoint and the table of its connections, with their timers.
 
+mod handshake_places;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 use bytes::BytesMut;
+use handshake_places::HandshakePlaces;
+use hivemesh_ids::PeerId;
 use quinn_proto::{
     ClientConfig, ConnectionHandle, DatagramEvent, Dir, Endpoint, EndpointEvent, Event, Incoming,
 };
@@ -14,10 +18,8 @@ use crate::quic::PLACEHOLDER_ADDRESS;
 use crate::wire::envelope::Route;
 use crate::wire::message::{ControlMessage, encode};
 
-/// Unfinished handshakes that others have begun. It allows 100 a second at round trips of 1 s, several times over.
-const INCOMING_HANDSHAKES_MAX: usize = 512;
-/// The further places for those that have repeated a token of ours, as no recorded packet can.
-const FRESH_HANDSHAKES_MAX: usize = 128;
+/// A member with more pure clients than this loses their connections first. One for each core of a large computer.
+const PURE_CLIENTS_USUAL: usize = 16;
 
 pub struct ConnectionTable {
     endpoint: Endpoint,
@@ -27,7 +29,7 @@ pub struct ConnectionTable {
     last_number: u64,
     /// Indexed by quinn's handles, which are small and are reused.
     by_handle: Vec<ConnectionNumber>,
-    incoming_handshakes: usize,
+    incoming_handshakes: HandshakePlaces,
     timers: BTreeSet<(Instant, ConnectionNumber)>,
     /// Connections that may have packets to send.
     dirty: VecDeque<ConnectionNumber>,
@@ -43,7 +45,7 @@ impl ConnectionTable {
             table: BTreeMap::new(),
             last_number: 0,
             by_handle: Vec::new(),
-            incoming_handshakes: 0,
+            incoming_handshakes: HandshakePlaces::default(),
             timers: BTreeSet::new(),
             dirty: VecDeque::new(),
         }
@@ -82,14 +84,19 @@ impl ConnectionTable {
     }
 
     pub fn can_accept(&self, incoming: &Incoming) -> bool {
-        let further = if incoming.remote_address_validated() { FRESH_HANDSHAKES_MAX } else { 0 };
-        self.incoming_handshakes < INCOMING_HANDSHAKES_MAX + further
+        self.incoming_handshakes.has_room(incoming.remote_address_validated())
+    }
+
+    /// The handshake that must make way for this one. A recorded packet displaces none.
+    pub fn displaced_by(&self, incoming: &Incoming, route: Route) -> Option<ConnectionNumber> {
+        let has_a_claim = incoming.remote_address_validated() && !self.can_accept(incoming);
+        has_a_claim.then(|| self.incoming_handshakes.yielding_to(route))?
     }
 
     /// QUIC's Retry packet, if its token would win the handshake a place.
-    pub(super) fn retry(&mut self, incoming: Incoming) -> Option<Vec<u8>> {
-        if !incoming.may_retry() || self.incoming_handshakes >= INCOMING_HANDSHAKES_MAX + FRESH_HANDSHAKES_MAX
-        {
+    pub(super) fn retry(&mut self, incoming: Incoming, route: Route) -> Option<Vec<u8>> {
+        let places = &self.incoming_handshakes;
+        if !(incoming.may_retry() && (places.has_room(true) || places.yielding_to(route).is_some())) {
             self.ignore(incoming);
             return None;
         }
@@ -99,14 +106,21 @@ impl ConnectionTable {
 
     #[cfg(test)]
     pub fn incoming_handshakes(&self) -> usize {
-        self.incoming_handshakes
+        self.incoming_handshakes.taken()
     }
 
     /// The least recently used of the idle connections. If none is idle it is a busy one, since otherwise calls that
-    /// never finish could lock everyone out.
-    pub fn eviction_candidate(&self) -> Option<ConnectionNumber> {
-        let established = self.iter().filter(|(_, other)| other.peer().is_some());
-        established
+    /// never finish could lock everyone out. The member with the most pure clients, if they are many, loses one of those.
+    pub fn eviction_candidate(&self, member_behind: impl Fn(PeerId) -> PeerId) -> Option<ConnectionNumber> {
+        let patron = |one: &Connection| Some(member_behind(one.peer()?)).filter(|&id| Some(id) != one.peer());
+        let mut clients = BTreeMap::new();
+        self.values().filter_map(patron).for_each(|member| *clients.entry(member).or_insert(0) += 1);
+        let most = clients.into_iter().max_by_key(|&(_, count)| count);
+        let greediest = most.filter(|&(_, count)| count > PURE_CLIENTS_USUAL).map(|(member, _)| member);
+        self.iter()
+            .filter(|(_, other)| {
+                other.peer().is_some() && (greediest.is_none() || patron(other) == greediest)
+            })
             .min_by_key(|(_, other)| (!other.calls.is_idle(), other.last_used))
             .map(|(number, _)| number)
     }
@@ -155,8 +169,9 @@ impl ConnectionTable {
         handshake: Handshake,
     ) -> Option<ConnectionNumber> {
         let (handle, quic) = self.endpoint.accept(incoming, now, &mut Vec::new(), None).ok()?;
-        self.incoming_handshakes += 1;
-        Some(self.insert(Connection::new(handle, quic, handshake, route, now)))
+        let number = self.insert(Connection::new(handle, quic, handshake, route, now));
+        self.incoming_handshakes.take(number, route);
+        Some(number)
     }
 
     pub fn ignore(&mut self, incoming: Incoming) {
@@ -164,8 +179,8 @@ impl ConnectionTable {
     }
 
     /// A handshake that a peer began has completed or failed.
-    pub(super) fn end_incoming_handshake(&mut self) {
-        self.incoming_handshakes -= 1;
+    pub(super) fn end_incoming_handshake(&mut self, number: ConnectionNumber) {
+        self.incoming_handshakes.free(number);
     }
 
     pub(super) fn handle_datagram(

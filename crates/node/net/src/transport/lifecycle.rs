@@ -81,7 +81,7 @@ impl Transport {
     pub fn turn_back(&mut self, incoming: Incoming, route: Route) {
         if !self.may_answer_strangers() {
             self.connections.ignore(incoming);
-        } else if let Some(quic) = &self.connections.retry(incoming) {
+        } else if let Some(quic) = &self.connections.retry(incoming, route) {
             let preamble = self.negotiation.preamble(false);
             self.link.send(self.now, route, Packet::Handshake { preamble, quic }, Purpose::Dht);
         }
@@ -109,7 +109,7 @@ impl Transport {
                 self.peers.set_dial(self.now, id, None);
                 expected = Some(id);
             }
-            None => self.connections.end_incoming_handshake(),
+            None => self.connections.end_incoming_handshake(number),
         }
         Ok(Established { peer, expected, why_not_callable })
     }
@@ -175,7 +175,7 @@ impl Transport {
                 let error = if let CloseReason::Refused(why) = reason { why } else { DialError::NoAnswer };
                 let _ = waiter.send(Err(error));
             }
-            (None, None) => self.connections.end_incoming_handshake(),
+            (None, None) => self.connections.end_incoming_handshake(number),
         }
         waiting
     }

@@ -134,3 +134,24 @@ fn a_node_that_restarts_elsewhere_is_not_taken_for_a_duplicate() {
         }
     });
 }
+
+#[test]
+fn one_members_guests_push_out_nobody_elses_connection() {
+    run(1, |bed| async move {
+        bed.set_links(Links::steady(20.0));
+        let hub = Node::boot(&bed, bed.machine(), |config| {
+            (config.identity, config.certificate) = (key(10), Some(certificate(ORGANISER, 10)));
+            config.connections_max = 24;
+        });
+        hub.net.set_access_policy(policy());
+        let guest_of = |member, seed| {
+            node(&bed, seed, Some(certificate(ORGANISER, member).for_guest(&key(member), key(seed).id())))
+        };
+        let honest = [node(&bed, 11, Some(certificate(ORGANISER, 11))), guest_of(11, 12)];
+        let crowd = Vec::from_iter((100..160).map(|seed| guest_of(13, seed)));
+        for caller in honest.iter().chain(&crowd) {
+            assert_eq!(calls(caller, &hub).await, Ok(()));
+        }
+        assert_eq!(honest.each_ref().map(|one| hub.net.is_connected(one.net.id())), [true; 2]);
+    });
+}
