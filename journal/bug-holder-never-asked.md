@@ -14,9 +14,14 @@ told that the council is full, which `status` then says.
 **Tests.** In `stories/growth.rs`: the two "holder returns" tests with growth and `a_full_list_of_members_keeps_no_holder_out`,
 which failed before, and `a_snapshots_copy_is_found_on_a_member_that_was_let_go_when_the_swarm_grew`.
 
-**Cost.** A leader polls its former members until their last copies expire. Anyone can claim to have copies, so 1,024
-false members can still fill the second half of the list, in a run with an open invite. One member's pure clients are not enrolled.
+**Cost.** A leader polls its former members until their last copies expire. One member's pure clients are not enrolled.
 
-Those keep out only a holder that the record doesn't name, such as one of a snapshot or an older save
-(`known_bug_a_holder_is_enrolled_however_many_false_keys_claim_copies`). We see no fix, and built none. A bounded list must choose among claims that it can't tell apart. Turns or
-a lottery go by keys, which cost nothing in an open run, and a proof of a copy is no bar, since any member can fetch one. Personal invites, the default, prevent it.
+## False claims of copies
+
+In an open run, 2,048 false keys filled the list for good. That kept out any holder that the record doesn't name, such as one of a snapshot or an older save.
+A proof of a copy is no bar, since any member can fetch one.
+
+**Fix.** Those in the second half of the list take turns: a newcomer displaces the one that has been there longest, unless the record names that one.
+`a_holder_is_enrolled_however_many_false_keys_claim_copies` was an expected failure.
+
+**Cost.** A true holder can be displaced too, and then asks again. Keys cost nothing, so one person can still make the turns short by enrolling hundreds a second, and keep newcomers without copies out.

@@ -1,7 +1,7 @@
 //! The leader's failure detector, and all else that it knows of its members. None of it is replicated: the next
 //! leader polls them again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId, Version};
@@ -26,6 +26,8 @@ pub const SILENCES_MAX: usize = 128;
 pub struct MemberTable {
     pub now: Duration,
     pub all: BTreeMap<PeerId, MemberInfo>,
+    /// Those who are listed beyond the usual limit only because they say that they have copies, oldest first.
+    claimants: VecDeque<PeerId>,
     pub last_arrival: Duration,
     pub shares_reviewed: Duration,
     /// Named suspects. They are treated as leaving, so they lose their replicas and stop counting as holders. Their
@@ -82,9 +84,15 @@ impl MemberTable {
         }
     }
 
-    /// Places beyond the usual limit are kept for those that have copies. Returns whether the peer is on the list.
+    /// Places beyond the usual limit are kept for those that have copies. Anyone can say so, and so they take turns.
+    /// Returns whether the peer is on the list.
     pub fn enrol_if_room(&mut self, peer: PeerId, has_copies: bool) -> bool {
-        if has_copies && self.all.len() < 2 * MEMBERS_MAX {
+        if has_copies && self.all.len() >= MEMBERS_MAX && !self.all.contains_key(&peer) {
+            if self.all.len() >= 2 * MEMBERS_MAX {
+                let Some(longest) = self.claimants.pop_front() else { return false };
+                self.all.remove(&longest);
+            }
+            self.claimants.push_back(peer);
             self.expect(peer);
         }
         self.enrol(peer);
@@ -148,6 +156,7 @@ impl MemberTable {
                 || member.polled.is_none()
                 || (now - member.heard < MEMBER_UNPOLLED && !released)
         });
+        self.claimants.retain(|peer| self.all.contains_key(peer) && !needed.contains(peer));
     }
 
     pub fn silence(&self, peer: PeerId) -> Duration {
@@ -254,8 +263,7 @@ impl MemberTable {
 
 /// In an open run. Nothing tells a false key's claim to a copy that the record doesn't name from a true one.
 #[test]
-#[should_panic(expected = "false keys keep a holder off the list")]
-fn known_bug_a_holder_is_enrolled_however_many_false_keys_claim_copies() {
+fn a_holder_is_enrolled_however_many_false_keys_claim_copies() {
     let (mut members, key) =
         (MemberTable::default(), |n: usize| PeerId(blake3::hash(&n.to_le_bytes()).into()));
     (0..2 * MEMBERS_MAX).for_each(|n| assert!(members.enrol_if_room(key(n), true)));
@@ -263,4 +271,7 @@ fn known_bug_a_holder_is_enrolled_however_many_false_keys_claim_copies() {
     members.keep(&[named].into());
     assert!(members.enrol_if_room(named, true));
     assert!(members.enrol_if_room(unnamed, true), "false keys keep a holder off the list");
+    (1..=3 * MEMBERS_MAX).for_each(|n| assert!(members.enrol_if_room(key(n << 20), true)));
+    assert_eq!(members.all.len(), 2 * MEMBERS_MAX + 1);
+    assert!(members.all.contains_key(&named) && members.all.contains_key(&key(0)));
 }
