@@ -195,8 +195,7 @@ fn nobody_gives_notice_to_a_leader_that_has_stopped_leading() {
 
 /// The reader asks only five holders, as it asks 256 of a large swarm's. The leader goes on listing one part that none has.
 #[test]
-#[should_panic(expected = "the leader is believed")]
-fn known_bug_a_leader_cannot_hide_one_lost_part_of_a_snapshot_in_a_large_swarm() {
+fn a_leader_cannot_hide_one_lost_part_of_a_snapshot_in_a_large_swarm() {
     run(459, async |bed| {
         let (swarm, id, _) = with_snapshot(bed).await;
         for node in swarm.up() {
@@ -215,5 +214,17 @@ fn known_bug_a_leader_cannot_hide_one_lost_part_of_a_snapshot_in_a_large_swarm()
         for _ in 0..10 {
             assert!(!is_complete(5).await, "the leader is believed");
         }
+    });
+}
+
+#[test]
+fn a_sound_snapshot_is_complete_however_small_the_sample_and_though_a_holder_is_gone() {
+    run(459, async |bed| {
+        let (swarm, id, _) = with_snapshot(bed).await;
+        let (node, listed) = (reader(&swarm), list(&swarm).await.get(id).unwrap());
+        let gone = swarm.up().into_iter().find(|&one| one != node && one != swarm.voters()[0]).unwrap();
+        swarm.kill(&[gone]);
+        let check = swarm.life(node).archive.check_sample(listed, 0);
+        assert_eq!(swarm.machine(node).run(check).await.unwrap().unwrap().missing, 0);
     });
 }
