@@ -20,7 +20,7 @@ Two more give the parts to a member that doesn't exist, and poll only the replic
 cause two needless elections an hour, if that part is not being saved. A lying voter can keep one honest voter from leading for an hour.
 
 **Its limit.** One neglected part among hundreds that are all at rest may take many minutes to be drawn. Nobody watches a leader none of whose voters has room:
-`known_bug_a_leader_that_gives_out_no_parts_is_replaced_though_no_voter_has_room`. Only the leader hears how much room the others have. Voters could ask members, but one that lied would then unseat honest leaders of a full swarm. We made no attempt in code.
+`known_bug_a_leader_that_gives_out_no_parts_is_replaced_though_no_voter_has_room`. Only the leader hears how much room the others have. Voters could ask members, but one that lied would then unseat honest leaders of a full swarm. We tried having voters watch whatever their own room. That liar was then replaced, but so was the honest leader in `an_honest_leader_stays_through_a_pause_and_while_parts_wait_for_room`.
 
 **Still open: a review that never ends.** An honest leader may wait for as long, on the word of a witness that only it has heard. If an election took that from it, and the witness had gone
 meanwhile, the part would go on from an older save. We prefer the stall: `known_bug_a_leader_that_never_ends_a_review_is_replaced`.
@@ -33,9 +33,12 @@ No honest leader was unseated in 15 minutes of a pause, at round trips of 1 s wi
 while up to nine voters were slow and flooded. The first two kinds are kept in `stories/honest_leaders.rs`. Imports were only read, not tried.
 Councils of four and five whose barred voter had the longest log, and was needed, had a leader again after 28 s: `a_small_council_soon_elects_its_unseated_leader_if_nobody_else_can_win`.
 
-**Still open: a liar can use up the notices.** It gives one itself, and has an honest voter give the other by denying its own part. If it then takes the lead and neglects the parts, it is not barred until the hour is over:
-`known_bug_a_leader_that_gives_out_no_parts_is_barred_though_it_has_used_up_the_notices`. We made no attempt in code. Such a denial looks the same as a leader's grant to a member that doesn't exist,
-so the liar could use up a larger number too, and without a limit it could have every honest voter barred.
+**A liar could use up the notices.** It gave one itself, and had an honest voter give the other by denying its own part. Then it took the lead and gave out nothing, and was not barred until the hour was over.
+A voter now heeds any notice if it has itself seen, four times running, a part left with nobody or with the leader. No other member can feign that.
+`a_leader_that_gives_out_no_parts_is_barred_though_it_has_used_up_the_notices` was an expected failure.
+
+Such a leader can still give the parts to a member that doesn't exist: `known_bug_a_leader_that_names_a_false_owner_is_barred_though_it_has_used_up_the_notices`. That looks the same as an owner's denial of an honest grant,
+by which a liar could have every honest voter barred if there were no limit.
 
 **Followers stood against a leader that had stopped leading,** in seed 6000294, which used up the hour's notices. One that has stepped down still asks for votes, and they took any message of its own for its lead.
 Only what a leader alone sends counts now: `nobody_gives_notice_to_a_leader_that_has_stopped_leading` fails without that.

@@ -44,14 +44,15 @@ impl BarredSuspects {
         self.unseated(now).any(|leader| leader == peer) && now < self.led + LIFTED_AFTER
     }
 
-    /// Returns whether that is allowed.
-    pub fn unseat(&mut self, leader: PeerId, by: PeerId, now: Instant) -> bool {
+    /// Returns whether that is allowed. A neglect that `is_seen` here, and that no other member could have feigned, always is.
+    pub fn unseat(&mut self, leader: PeerId, by: PeerId, is_seen: bool, now: Instant) -> bool {
         self.unseated.retain(|&(.., when)| now < when + UNSEATED_FOR);
         let is_repeat = |&(earlier, earlier_by, when): &(PeerId, PeerId, Instant)| {
             by == earlier_by || (leader == earlier && now < when + LIFTED_AFTER)
         };
-        let is_allowed =
-            by != leader && self.unseated.len() < UNSEATED_MAX && !self.unseated.iter().any(is_repeat);
+        let is_in_quota = self.unseated.len() < UNSEATED_MAX && !self.unseated.iter().any(is_repeat);
+        let is_new = self.unseated(now).all(|earlier| earlier != leader);
+        let is_allowed = by != leader && (is_in_quota || is_seen && is_new);
         self.unseated.extend(is_allowed.then_some((leader, by, now)));
         is_allowed
     }

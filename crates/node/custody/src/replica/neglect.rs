@@ -188,6 +188,15 @@ impl Replica {
         let state = &mut *self.state.lock();
         let is_voter = state.raft.state()?.0.voters().any(|(_, voter)| voter == by);
         let leads = state.leader.is_some_and(|(_, known)| known == leader);
-        (is_voter && leads && state.suspects.unseat(leader, by, self.world().now())).then_some(())
+        // Only the leader can leave a part with nobody, or with itself. Voters began to look at different times.
+        let records = &state.raft.state()?.1.records;
+        let is_leaders_doing =
+            |part| records.get(&part).is_some_and(|one| one.owner.is_none_or(|own| own.peer == leader));
+        let is_seen = state.neglect.leader == Some(leader)
+            && state
+                .neglect
+                .unrun
+                .is_some_and(|(part, looks)| looks >= LOOKS_MIN / 2 && is_leaders_doing(part));
+        (is_voter && leads && state.suspects.unseat(leader, by, is_seen, self.world().now())).then_some(())
     }
 }

@@ -324,10 +324,21 @@ async fn give_notice(swarm: &Swarm, by: usize) {
     }
 }
 
-/// It gives one of the hour's two notices itself, and has an honest voter give the other by denying its own part.
+#[test]
+fn a_leader_that_gives_out_no_parts_is_barred_though_it_has_used_up_the_notices() {
+    use_up_the_notices_and_neglect(|_, parts| Command::Unassign { parts });
+}
+
+/// To a voter that looks like an honest leader's grant to an owner that denies it.
 #[test]
 #[should_panic(expected = "the neglectful leader is not barred")]
-fn known_bug_a_leader_that_gives_out_no_parts_is_barred_though_it_has_used_up_the_notices() {
+fn known_bug_a_leader_that_names_a_false_owner_is_barred_though_it_has_used_up_the_notices() {
+    let to = crate::state_machine::Owner { peer: PeerId([3; 32]), life: 1 };
+    use_up_the_notices_and_neglect(|by, parts| Command::Assign { by, to, parts });
+}
+
+/// It gives one of the hour's two notices itself, and has an honest voter give the other by denying its own part.
+fn use_up_the_notices_and_neglect(command: impl FnOnce(PeerId, Vec<(hivemesh_ids::PartId, u32)>) -> Command) {
     run(81, async |bed| {
         let swarm = Swarm::training(bed, 9, 11).await;
         swarm.wait(30).await;
@@ -345,7 +356,7 @@ fn known_bug_a_leader_that_gives_out_no_parts_is_barred_though_it_has_used_up_th
         let _held = usurper.plan_nothing();
         let records = super::last_resort::council_state(&swarm).records;
         let parts = records.into_iter().map(|(part, record)| (part, record.epoch)).collect();
-        swarm.machine(liar).run(usurper.propose(vec![Command::Unassign { parts }])).await;
+        swarm.machine(liar).run(usurper.propose(vec![command(swarm.life(liar).net.id(), parts)])).await;
         swarm.wait(40).await;
         assert!(swarm.served().is_empty());
         swarm.wait(260).await;
