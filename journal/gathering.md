@@ -73,4 +73,6 @@ processes.
 - The estimate leaves out a GPU's driver, and whatever a member's requests could make the network hold (192 MB at most).
   The supervisor's correction covers those, some seconds late. The lab's nodes have no supervisor.
 - Room on disk is judged by the limit, and not by what is free. A full disk is handled as before.
-- A member that lies about its room can start a run early, as `order start` would: `known_bug_a_member_that_overstates_its_room_starts_no_run`. No fix was tried.
+- A member that lies about its room can start a run early, as `order start` would. Until it is given parts, it sends just what a member that has that room does, and that one must start the run.
+  We tried counting nobody for more than three times the median. `known_bug_a_member_that_overstates_its_room_starts_no_run` then held, but a real server among three laptops no longer got all experts running:
+  `one_large_member_among_small_ones_starts_the_run`. A proof of memory wouldn't help, since a member may lower its limit afterwards.

@@ -202,3 +202,16 @@ fn a_snapshot_of_a_run_that_still_gathers_claims_no_more_copies_than_there_are_m
         assert!(copies <= 4, "it is said to be on more peers than there are: {copies}");
     });
 }
+
+/// Its reports are those of a member that overstates its room. See `journal/gathering.md`.
+#[test]
+fn one_large_member_among_small_ones_starts_the_run() {
+    run(2, |bed| async move {
+        let mut swarm = Swarm::found(&bed, run_file(), allowance(8), small_steps()).await;
+        swarm.grow_to(3).await;
+        swarm.allowance = allowance(2 * EXPERTS as u64);
+        swarm.add().await;
+        bed.sleep(seconds(120)).await;
+        assert_eq!(swarm.running().0.len(), EXPERTS);
+    });
+}
