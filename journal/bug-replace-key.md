@@ -55,4 +55,11 @@ We tried believing only the present key, unless the chain's root is known alread
 It would have to name each council's founder in the replacement, which changes an order's format, and was not built. The test's chains are of the first generation. `order recover` with the new key begins a later one, which a node prefers once it has seen it.
 
 **The fix.** The founder writes its own id into the run file, which invites pin. A first council's chain must begin with that node alone. The test was an expected failure.
-That helps neither a run that an earlier release founded, nor a generation that the stolen key had recovered.
+[Anchors](bug-rival-councils.md) do the same for a run that an earlier release founded, and for a generation that the stolen key had recovered.
+
+## A thief took every place for ordered snapshots
+
+No order drops a snapshot, so sixteen of a thief's kept the organiser from taking any for 90 days. A reading of the project's records found it.
+
+**The fix.** Once the key has been replaced, ordered snapshots have four of the eight spare places too. The test is `a_new_key_takes_snapshots_though_a_thief_has_used_up_the_places`.
+The cost is the room for them. A thief of a later key can use those up as well.

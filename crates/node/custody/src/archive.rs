@@ -144,6 +144,11 @@ impl Archive {
         Err(error)
     }
 
+    /// The council's chain as most members show it, however this reader has been misled.
+    pub async fn agreed_chain(&self, council: u16) -> Option<hivemesh_trust::Chain> {
+        self.directory.agreed_chain(council).await
+    }
+
     /// Tells the councils that these shards' owners have long answered none of this trainer's pulls.
     pub async fn complain(&self, shards: Vec<PartId>) {
         let tell = async |council| {
@@ -284,6 +289,11 @@ impl Archive {
     async fn doubt_leader(&self, council: u16) {
         let leader = Vec::from_iter(self.directory.leader(council));
         self.directory.search(council, &self.directory.signers(council, &leader), true).await;
+    }
+
+    /// On its leader's word alone.
+    pub async fn owner(&self, part: PartId) -> Option<PeerId> {
+        self.ask(council_of(part, self.councils), Some(part)).await.ok()?.remove(&part)?.owner
     }
 
     /// Every part, in order. It is the leaders' word alone, so its versions don't count as seen.

@@ -1,5 +1,6 @@
 //! Finding a council's leader, and reaching peers by their ids.
 
+mod anchors;
 pub mod calendar;
 pub mod contents;
 pub mod holdout;
@@ -115,15 +116,17 @@ impl Directory {
         self.known.lock().trust.newest(council).map(look)
     }
 
-    /// Returns whether the chain is genuine, and is not [refused](Self::refused).
+    /// Returns whether the chain is genuine, and is neither [refused](Self::refused) nor void.
     pub fn learn_chain(&self, chain: &Chain) -> bool {
         let known = &mut *self.known.lock();
-        !known.refuses(chain, self) && known.trust.learn(chain).is_some()
+        !known.refuses(chain, self)
+            && known.trust.learn(chain).is_some_and(|whole| !known.trust.is_void(&whole))
     }
 
-    /// Whom the organiser chose to found its generation, if the chain is genuine. Nothing is learned from it.
+    /// Whom the organiser chose to found its generation, if the chain is genuine and not void. Nothing is learned from it.
     pub fn founder_of(&self, chain: &Chain) -> Option<PeerId> {
-        TrustStore::new(self.organiser.clone()).learn(chain)?.founder()
+        let mut trust = TrustStore::new(self.organiser.clone());
+        trust.learn(chain).filter(|whole| !trust.is_void(whole))?.founder()
     }
 
     pub fn is_signer(&self, council: u16, peer: PeerId) -> bool {
@@ -185,9 +188,9 @@ impl Directory {
             return false;
         }
         let Known { leader_certificates, trust, .. } = known;
-        let is_news = leader_certificates
-            .get(&leader_certificate.council())
-            .is_none_or(|known| known.precedence() < leader_certificate.precedence());
+        let is_news = leader_certificates.get(&leader_certificate.council()).is_none_or(|known| {
+            known.precedence() < leader_certificate.precedence() || trust.is_void(&known.chain)
+        });
         let Some(whole) = is_news.then(|| leader_certificate.check(trust)).flatten() else { return false };
         leader_certificates.insert(whole.council(), whole);
         true

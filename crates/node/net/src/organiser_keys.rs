@@ -40,6 +40,11 @@ impl OrganiserKeys {
         self.net.as_ref().filter(|_| generation == 0)?.read(|transport| transport.peers.policy().founder)
     }
 
+    /// The generation and the anchor of the council's chain, if the present key has vouched for one.
+    pub fn anchor_of(&self, council: u16) -> Option<(u32, [u8; 16])> {
+        self.net.as_ref()?.read(|transport| transport.peers.policy().anchors.get(&council).copied())
+    }
+
     /// Oldest first.
     pub fn all(&self) -> impl Iterator<Item = PeerId> + use<> {
         [self.first].into_iter().chain(self.replacements().map(|(_, key)| key))

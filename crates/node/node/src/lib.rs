@@ -3,6 +3,7 @@
 //! [`Node`] hosts, keeps saves and trains. [`connect`] gives a pure client, which only asks.
 
 mod address_book;
+mod anchoring;
 mod bootstrap;
 mod capacity;
 mod config;

@@ -263,6 +263,7 @@ impl Node {
         self.0.host.set_paused(paused || progress.has_stopped());
         snapshot_orders.outcasts_best_until_s =
             self.0.curve.as_ref().and_then(|curve| curve.outcasts_best_until_s());
+        snapshot_orders.is_key_replaced = self.0.orders.read(|set| set.key().0 > 0);
         snapshot_orders.last = self.last_snapshot(&progress);
         let signed = self.0.orders.read(|set| postcard::to_stdvec(&set.signed_rollback()));
         self.0.custody.set_signed_rollback(signed.unwrap_or_default().into());

@@ -30,7 +30,7 @@ pub enum SnapshotError {
     #[error(transparent)]
     Order(#[from] OrderError),
     #[error(
-        "the swarm already keeps {SNAPSHOTS_MAX} ordered snapshots, and none can be dropped before its time"
+        "the swarm already keeps {SNAPSHOTS_MAX} ordered snapshots, or four more under a new key, and none can be dropped before its time"
     )]
     TooMany,
     #[error(
@@ -114,7 +114,8 @@ impl Guest {
                 && id.0 <= list.now_s.saturating_add(DATE_SLACK_S)
         };
         let ordered: Vec<_> = list.snapshots.iter().filter(|one| counts(one.id)).collect();
-        if ordered.iter().filter(|one| Some(one.id) != last).count() >= SNAPSHOTS_MAX {
+        let places = hivemesh_custody::SnapshotOrders::places(self.orders(|set| set.key().0 > 0));
+        if ordered.iter().filter(|one| Some(one.id) != last).count() >= places {
             return Err(SnapshotError::TooMany);
         }
         let after_s = ordered.last().map_or(0, |last| last.id.0.saturating_add(1));

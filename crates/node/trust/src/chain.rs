@@ -67,7 +67,7 @@ impl Chain {
         self.earlier.iter().chain([&self.last])
     }
 
-    fn made_alone(&self) -> impl Iterator<Item = &SignersCertificate> {
+    pub(crate) fn made_alone(&self) -> impl Iterator<Item = &SignersCertificate> {
         self.certificates().filter(|one| one.endorsements.len() < SIGNERS)
     }
 
@@ -202,8 +202,9 @@ impl TrustStore {
         self.chains.keys().filter_map(|&council| self.bookmark(council)).collect()
     }
 
-    /// Verifies a chain, and keeps it if it is the newest. Returns it unabridged, if it is genuine.
+    /// Verifies a chain, and keeps it if it is the newest and not [void](Self::is_void). Returns it unabridged, if it is genuine.
     pub fn learn(&mut self, chain: &Chain) -> Option<Chain> {
+        self.forget_if_void(chain.scope.council);
         let Some(mut whole) = self.complete(chain) else {
             self.wanted_whole.extend(self.known(chain.scope).map(|known| known.scope.council));
             return None;
@@ -215,7 +216,9 @@ impl TrustStore {
             self.wanted_whole.remove(&whole.scope.council);
         }
         let age = |chain: &Chain| (chain.scope.generation, chain.signers().number);
-        if self.newest(whole.scope.council).is_none_or(|known| age(known) < age(&whole)) {
+        if self.newest(whole.scope.council).is_none_or(|known| age(known) < age(&whole))
+            && !self.is_void(&whole)
+        {
             self.chains.insert(whole.scope.council, whole.clone());
         }
         Some(whole)
@@ -230,6 +233,7 @@ impl TrustStore {
     ) -> Option<Chain> {
         self.learn(chain).filter(|whole| {
             whole.signers().are_met_by(endorsements)
+                && !self.is_void(whole)
                 && self.are_current(whole.scope, whole.signers(), endorsements)
                 && whole.scope.verify_all(statement, endorsements)
         })
@@ -246,6 +250,7 @@ impl TrustStore {
         if let Some(chain) = chain {
             return chain.scope == scope && self.check(chain, statement, endorsements).is_some();
         }
+        self.forget_if_void(scope.council);
         let is_by_newest = self.known(scope).is_some_and(|known| known.signers().are_met_by(endorsements));
         if is_by_newest {
             scope.verify_all(statement, endorsements)

@@ -4,6 +4,7 @@
 //! is honest. A [`Chain`] of certificates leads from the organiser's [`FoundingKey`] to the replicas that may sign
 //! now. They sign a [`LeaderCertificate`] for each leader, and an [`OwnershipCertificate`] for each epoch of a part.
 
+mod anchor;
 #[cfg(any(test, feature = "hostile"))]
 mod attack;
 mod chain;

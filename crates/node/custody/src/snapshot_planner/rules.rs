@@ -212,7 +212,7 @@ impl<'a> Rules<'a> {
                     !self.has_expired(one) && !self.is_future(one) && Some(one) != self.orders.last
                 })
                 .count()
-                < SNAPSHOTS_MAX
+                < SnapshotOrders::places(self.orders.is_key_replaced)
         };
         let is_missed =
             |id: SnapshotId| self.later(SnapshotId(id.0.saturating_add(TAKING_S))).next().is_some();

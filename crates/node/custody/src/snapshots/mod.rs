@@ -73,6 +73,8 @@ pub struct SnapshotOrders {
     pub rate_scale: f32,
     /// That of the last order of a mix, which a snapshot records too.
     pub mix_stamp: u64,
+    /// A thief may then have taken every place for ordered snapshots.
+    pub is_key_replaced: bool,
 }
 
 impl Default for SnapshotOrders {
@@ -80,6 +82,7 @@ impl Default for SnapshotOrders {
         Self {
             snapshot: None,
             last: None,
+            is_key_replaced: false,
             best_until_s: None,
             best_ancestry: Ancestry::default(),
             lone_best: None,
@@ -92,6 +95,11 @@ impl Default for SnapshotOrders {
 }
 
 impl SnapshotOrders {
+    /// How many snapshots of one kind may be within their time. A new key gets half of the spare places.
+    pub fn places(is_key_replaced: bool) -> usize {
+        SNAPSHOTS_MAX + if is_key_replaced { SNAPSHOTS_MAX / 4 } else { 0 }
+    }
+
     /// Zero if there has been none.
     pub fn rollback_number(&self) -> u64 {
         self.rollback.map_or(0, |rollback| rollback.number)

@@ -222,6 +222,9 @@ pub fn main(args: Args) -> Result<()> {
             );
         }
         send_order(guest, &folder, order).await?;
+        if let Order::Ban(peer) = order {
+            anchor_councils(guest, folder.organiser()?, Some(peer)).await;
+        }
         // Only the member's own certificate names its delegate.
         let is_ban = |signed: &hivemesh_run::SignedOrder| matches!(signed.order(), Order::Ban(_));
         if matches!(order, Order::Admit(_)) && guest.orders(|book| book.signed().iter().any(is_ban)) {
@@ -241,6 +244,22 @@ pub(super) async fn send_order(guest: &Guest, folder: &OrganiserFolder, order: O
     let confirmations = guest.try_give(folder.organiser()?, order).await?;
     println!("Handed to {}, who will pass it on.", words::plural(confirmations, "member"));
     Ok(())
+}
+
+/// After the ban of a member that may have founded councils, or else after a replacement of the key.
+pub(super) async fn anchor_councils(guest: &Guest, organiser: &Organiser, banned: Option<PeerId>) {
+    let left = guest.anchor_councils(organiser, banned).await;
+    let rival = match banned {
+        None => "the old key",
+        Some(peer) if guest.run.founder == Some(peer.to_string()) => "its founder",
+        Some(_) => return,
+    };
+    for council in left {
+        eprintln!(
+            "Warning: too few members confirm council {council}, so {rival} can still pose as it; give this order again \
+             once it saves."
+        );
+    }
 }
 
 pub(super) fn visit<T>(

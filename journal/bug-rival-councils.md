@@ -1,0 +1,27 @@
+# A founder or a replaced key could sign a rival council
+
+**Found by** a reading of the project's records.
+
+**How it showed.** A newcomer took a council's founder for its only signer, long after the council had grown. A replaced key
+could sign a rival for a generation that it had recovered. It could also found any *other* council in that generation, which then
+outranked the true one.
+
+**Cause.** A chain begins with one signature, which can be made again at any time. Only those who had seen the true chain refused the other.
+
+**Fix.** `order replace-key` signs an *anchor* for each council, and `order ban` for those that the banned member founded. It is an order
+with the council's generation and a hash of the certificates that one signer made. A chain of that generation which doesn't match is
+void, and so is a later generation that a replaced key founded. A node that had already taken a void chain forgets it. The command may be misled itself, so it asks
+the council's signers and other members, and anchors only what most of them show. A new key takes no anchor over, so a thief's go with its key.
+
+An earlier generation is not void, since a split council's older half may have saves that are wanted. Nor do anchors judge snapshots' seals, which may be older than the handover.
+
+**Tests.** In `swarm/anchors.rs`: `a_founder_misleads_no_newcomer_once_its_council_is_anchored` and
+`a_replaced_key_founds_no_rival_of_a_council_that_it_had_recovered_and_supersedes_no_other`.
+
+**Cost.** One more kind of order. Both commands ask a few dozen members of each council, which takes seconds longer if some are away.
+If the old key has recovered a council in a partition of which `replace-key` hears nothing, that recovery is void.
+
+**What is left.** Until the ban, a newcomer that hears the founder first follows it
+(`known_bug_a_founder_cannot_mislead_a_newcomer_once_its_council_has_grown`). With only the founder's word, it sees just what it would if the council had never grown.
+A council that too few members confirm gets no anchor, and the command says so. So does none when a later order finishes a replacement that was cut off, until it is repeated.
+A replaced key can pose as a generation that has ended, to a newcomer that has yet to meet the present one.
