@@ -41,7 +41,11 @@ Nobody watched whether a leader made more copies. [Voters now make them](bug-unr
 
 A leader can add a certificate to a long chain every 20 minutes, and [two more](bug-a-leaders-last-acts.md) for each signer that vanishes. A signer can't
 tell it from an honest leader whose former signers have all been replaced, and a stricter limit [has stalled honest councils](bug-a-leaders-last-acts.md). A cap
-on the length would stop the council just as the limit on a call does. So that stays: `known_bug_a_leader_cannot_make_the_chain_too_long_to_send_in_two_months`.
+on the length would stop the council just as the limit on a call does.
+
+A reading of the project's records listed that again. The pause now rises with the square of the length, so two months add about 200 certificates, and a call of 13 signers each is
+full after 60 years: `a_leader_cannot_make_the_chain_too_long_to_send_in_two_months`. A signer that has vanished still excuses growth at once. The cost falls on an honest council with a long chain whose
+dropped signers all still run: at 100 certificates it may wait three hours to add a replica, and at 365 two days.
 
 What had never been tried is whether the organiser gets out of it. With a chain of over 1 MB and the leader gone, `order recover` and a rollback brought every part
 back, and saving went on: `a_recovery_and_a_rollback_follow_a_leader_that_has_made_the_chain_too_long_to_send`.

@@ -15,7 +15,8 @@ use crate::wire::Ping;
 
 /// A chain of up to this many certificates grows freely. That is a sixteenth of what a call takes, or less.
 const FREE_LENGTH: usize = 32;
-/// A longer one gains one in this time, so a lying leader needs ten days or more to spoil it.
+/// It then gains one in this time, which rises with the square of its length. So a lying leader needs years to spoil it, even with
+/// the largest certificates.
 const GROWS_EVERY: Duration = Duration::from_secs(1200);
 /// It leaves time to answer the leader's call.
 const ANSWER_AWAITED: Duration = Duration::from_secs(4);
@@ -40,7 +41,8 @@ impl ChainGrowth {
     }
 
     pub fn may_grow(&self, now: Instant) -> bool {
-        self.length < FREE_LENGTH || now >= self.since + GROWS_EVERY
+        let pause = GROWS_EVERY.mul_f64((self.length as f64 / FREE_LENGTH as f64).powi(2));
+        self.length < FREE_LENGTH || now >= self.since + pause
     }
 }
 
@@ -61,8 +63,7 @@ impl Replica {
 
 /// A signer can't tell such a leader from an honest one whose former signers have all been replaced and still run.
 #[test]
-#[should_panic(expected = "the chain outgrows a call")]
-fn known_bug_a_leader_cannot_make_the_chain_too_long_to_send_in_two_months() {
+fn a_leader_cannot_make_the_chain_too_long_to_send_in_two_months() {
     hivemesh_testbed::run(446, async |bed| {
         let began = bed.machine().boot().0.now();
         let (mut growth, mut length) = (ChainGrowth::new(began), 1);
