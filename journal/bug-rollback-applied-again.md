@@ -11,4 +11,12 @@
 
 **Cost.** A log that an unreleased build wrote just after such a reclaim replays to another state than was signed, and its council then needs an order.
 
-**What is left.** If no running member has a log, a census has only the label, and still rolls back a part that was left and has not been saved since.
+## With no log left
+
+**How it showed.** If no running member had a log, a census had only the label, and rolled back a part that had been left and not saved since.
+
+**Fix.** A part whose label lacks its last rollback is saved again at once, with the same weights and the new number. Of two labels with one version, a census takes the higher number.
+
+**Test.** `a_census_keeps_the_rollback_that_left_a_save_unchanged_though_no_log_is_left`.
+
+**Cost.** One more save of each part that is left. Until an owner has made it, only the logs tell such a part from one that the order has yet to reach.

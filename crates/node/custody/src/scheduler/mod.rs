@@ -507,19 +507,19 @@ impl Scheduler {
                 tasks.entry(deposed).or_default().push(task(epoch, TaskKind::Run));
             }
             let Some(owner) = record.owner.filter(|_| !record.in_census) else { continue };
+            let is_due = must_be_saved_again(record) || record.has_outdated_label();
             let short = (record.saved.is_some() || record.salvaged || council_state.catalog.awaits(part))
                 && ring.len() >= COPIES_MIN
-                && (must_be_saved_again(record) || copies < self.layout.copies_wanted(part).min(ring.len()));
+                && (is_due || copies < self.layout.copies_wanted(part).min(ring.len()));
             let kind = match self.owners.heir(part) {
                 _ if !self.owners.is_running(part) => TaskKind::Start(
                     record.saved.as_ref().map(|saved| self.on_offer(self.with_spares(part, saved))),
                 ),
                 Some(heir) => TaskKind::HandTo(heir),
                 None if self.owners.is_moving(part) => TaskKind::Release,
-                None if short => TaskKind::Repair {
-                    serial: record.serial,
-                    urgent: must_be_saved_again(record) || copies < COPIES_MIN,
-                },
+                None if short => {
+                    TaskKind::Repair { serial: record.serial, urgent: is_due || copies < COPIES_MIN }
+                }
                 None => TaskKind::Run,
             };
             tasks.entry(owner).or_default().push(task(record.epoch, kind));

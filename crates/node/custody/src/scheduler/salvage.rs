@@ -113,7 +113,9 @@ impl SearchResults {
                     || !record.is_just_rolled_back()
                     || record.saved_digest() == Some(label.digest))
         });
-        newest_first.sort_by_key(|(label, evidence)| Reverse((label.version, evidence.holders.len())));
+        newest_first.sort_by_key(|(label, evidence)| {
+            Reverse((label.version, label.rollback, evidence.holders.len()))
+        });
 
         // A snapshot is better than the initial weights, but a census must never take one for the last save.
         let is_census = record.in_census && !record.given_up;

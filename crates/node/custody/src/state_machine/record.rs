@@ -65,6 +65,11 @@ impl PartRecord {
         self.rewound && self.saved.as_ref().is_none_or(|saved| saved.label.rollback < self.rollback)
     }
 
+    /// Whether its save's label lacks its last rollback. A census would then obey that order, even if it had left the part as it was.
+    pub fn has_outdated_label(&self) -> bool {
+        self.saved.as_ref().is_some_and(|saved| saved.label.rollback < self.rollback)
+    }
+
     /// Whether the part may go on from the version `from`.
     ///
     /// Going back past the last save takes the organiser's order, or a report from every holder that its copy is

@@ -391,6 +391,15 @@ fn a_save_from_before_a_rollback_stays_once_it_is_reclaimed() {
 
 #[test]
 fn a_census_keeps_the_rollback_that_left_a_save_unchanged() {
+    give_up_after_a_partial_rollback(true);
+}
+
+#[test]
+fn a_census_keeps_the_rollback_that_left_a_save_unchanged_though_no_log_is_left() {
+    give_up_after_a_partial_rollback(false);
+}
+
+fn give_up_after_a_partial_rollback(has_logs: bool) {
     run(683, async |bed| {
         let (mut swarm, snapshot) = ruined(bed, 24).await;
         swarm.rest().await;
@@ -411,7 +420,17 @@ fn a_census_keeps_the_rollback_that_left_a_save_unchanged() {
             swarm.restart(keeper).await;
         }
         swarm.wait(5).await;
-        swarm.give_up_council(swarm.voters()[0], 1).await.unwrap();
+        let founder = swarm.voters()[0];
+        if !has_logs {
+            swarm.wait(30).await;
+            swarm.kill(&swarm.up());
+            for node in 0..swarm.nodes.len() {
+                swarm.machine(node).disk().remove_where(|name| name == "council-0");
+                swarm.restart(node).await;
+            }
+            swarm.wait(30).await;
+        }
+        swarm.give_up_council(founder, 1).await.unwrap();
         swarm.wait(240).await;
         assert_eq!(swarm.served()[&part].0.step, step);
     });
