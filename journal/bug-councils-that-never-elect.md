@@ -14,3 +14,15 @@ restarted council of under four from electing, [until it is banned](bug-a-leader
 for only a minute, and [now waits for its learners](bug-sole-voters.md).
 
 **Tried against it.** On real processes a lone founder, a swarm of two and one of three elected again after a kill of every node. [The waits of sole voters](bug-sole-voters.md) have the rest.
+
+## A learner had more of the log than the only voter
+
+**Found by** a story that was played on more seeds.
+
+**How it showed.** A lone founder lost power as it named its first witnesses. `order recover` didn't restart it, though `status` named that order.
+
+**Cause.** A leader sends an entry while it syncs it, so a learner had one that the founder had lost. As a witness with no mark, the learner refused any log that was shorter than its own.
+
+**Fix.** No commit rests on a learner, so it now asks only for what it knows to be committed.
+
+**Test.** `a_lone_voter_resumes_though_a_learner_has_more_of_its_log`, on 52 seeds.

@@ -33,4 +33,19 @@ The model check now has the order, as an era that begins from any state with no 
 
 **Cost.** If the older half is gone for good, a member that is left of it stays out until its file is deleted, as its `status` says.
 
-**What is left.** An older half that has worked for under 30 s when it first meets the newer gives way, as does one that meets it before it has a second voter. What that passes over is kept and reported.
+## A blackout just after the halves met, and a half that had only just begun to save
+
+**Found by** the tester of the fixes to custody, once, and by a reading.
+
+**How it showed.** Both halves said that the council had split, and all lost power. Afterwards all followed the newer half. And an older half that had saved for under 30 s gave way at once.
+
+**Cause.** A refusal was written in the background, and a member that had none on disk followed the first later generation that it met. The 30 s stood for "has saved something".
+
+**Fix.** A signer syncs its refusal before it tells anyone. A member that meets a later generation within 20 s of its start first asks its own signers. And polls say whether a save has just been confirmed, which is reason enough to refuse.
+
+**Tests.** `a_split_outlasts_a_blackout_at_the_moment_that_both_halves_report_it` and `a_council_that_was_given_up_holds_out_from_its_first_save_on`.
+
+**Cost.** A member that returns after a give-up joins up to 8 s later. A council that wakes and saves before it finds its successor now needs the organiser's choice.
+
+**What is left.** An older half that is not working when it first meets the newer gives way, since it looks just like the stopped council that the order was meant for. So does one that meets it
+before it has a second voter. What that passes over is kept and reported.

@@ -81,7 +81,7 @@ calls! {
     130: AskRecorded [LIST] => Option<Recorded> [8 * LIST], Call, Custody;
     131: AskToVouch [LIST] => Option<HeldCopies> [2 * LIST], Call, Custody;
     133: Enrol [SMALL] => Option<Enrolment> [SMALL], Control, Custody;
-    140: Cosign [SMALL] => Option<Signature> [SMALL], Control, Custody;
+    140: Cosign [LIST] => Option<(Signature, Option<Signature>)> [SMALL], Control, Custody;
     141: Witness [LIST] => Option<Signature> [SMALL], Control, Custody;
     142: Confirm [8 * SMALL] => bool [SMALL], Control, Custody;
     143: AskStance [SMALL] => Option<(Stance, Option<Chain>)> [LIST], Control, Custody;

@@ -6,7 +6,7 @@ use raft::prelude::{Entry as RaftEntry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::log_file::{AppliedState, Base, DiskWrite, LogTail, PersistentState, frame};
-use super::message::{self, Entry, LogId};
+use super::message::{self, Entry, LogId, StateDigest};
 use super::{ReplicaId, StateMachine};
 use crate::codec::encode;
 
@@ -71,6 +71,19 @@ impl<M: StateMachine> Log<M> {
             state.apply(&Entry::from_raft(self.entry(index).ok()?), &mut effects);
         }
         Some((state, effects))
+    }
+
+    /// The entries since the base that are from before `term`, each with the state to which it leads.
+    pub fn steps_before(&self, term: u64) -> Vec<(LogId, StateDigest)> {
+        let is_step = |entry: &&RaftEntry| entry.index > self.base_at.index && entry.term < term;
+        let (mut state, mut effects) = (None, Vec::new());
+        let step = |entry: &RaftEntry| {
+            let state =
+                state.get_or_insert_with(|| self.base.as_ref().map(|base| base.state.clone())).as_mut()?;
+            state.apply(&Entry::from_raft(entry), &mut effects);
+            Some((LogId { index: entry.index, term: entry.term }, state.digest()))
+        };
+        self.entries.iter().filter(is_step).map_while(step).collect()
     }
 
     pub fn rewrite_file_next(&mut self) {

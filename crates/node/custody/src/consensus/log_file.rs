@@ -131,6 +131,18 @@ impl<M: StateMachine> PersistentState<M> {
         LogId { index: self.last_index(), term }
     }
 
+    /// The last entry that the council may have counted on this replica for. A learner's log can be ahead of the only voter's
+    /// disk, but then it was never committed that far.
+    pub fn counted_end(&self) -> LogId {
+        let committed =
+            self.tail.entries.iter().take(self.tail.commit.saturating_sub(self.base_at.index) as usize);
+        let index = self.base_at.index + committed.len() as u64;
+        let commit = LogId { index, term: committed.last().map_or(self.base_at.term, |entry| entry.term) };
+        let is_learner =
+            |state: AppliedState<M>| state.configuration.voters().all(|(id, _)| id != self.replica);
+        if self.replay(commit).is_some_and(is_learner) { commit } else { self.end() }
+    }
+
     /// The state as of that entry. `None` unless the log has it.
     pub fn replay(&self, to: LogId) -> Option<AppliedState<M>> {
         let entries =

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use hivemesh_ids::PeerId;
-use hivemesh_trust::{Chain, SIGNERS};
+use hivemesh_trust::{Chain, Endorsement, SIGNERS, Scope, Statement};
 use serde::{Deserialize, Serialize};
 
 use super::{Directory, Known};
@@ -20,14 +20,30 @@ use crate::wire::{AskStance, Search};
 /// A leader looks for its predecessor twice in this while.
 const CONTESTED_FOR: Duration = Duration::from_secs(40);
 
+/// A member that meets a later generation this soon after its start first asks whether the others refuse that. No order is called
+/// for sooner, so this keeps nobody from a census.
+const DOUBTS_AFTER_START: Duration = Duration::from_secs(20);
+const ADDRESS_SOUGHT: Duration = Duration::from_secs(3);
+
 /// How one council has been working, as one member has seen it.
 pub struct Holdout {
     generation: u32,
     /// The first and the last poll of a working leader, with no long gap between any two.
     since: Instant,
     last: Instant,
+    /// A save was confirmed between those two.
+    has_saved: bool,
     /// This member has promised to follow this generation, which therefore passes over nothing.
     promised: u32,
+    doubt: Doubt,
+}
+
+/// A blackout may have come before this member had heard of its council's refusal, or had written that down.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Doubt {
+    Unasked,
+    Asking,
+    Settled,
 }
 
 /// A member stays with its own generation, though the organiser has founded a later one.
@@ -38,9 +54,9 @@ pub struct Refusal {
 }
 
 impl Holdout {
-    /// A council that has only just woken has saved nothing meanwhile, and its leader soon finds its successor.
+    /// A council that has only just woken, and has saved nothing since, has nothing to hold out for.
     fn works(&self, now: Instant) -> bool {
-        now - self.last < LEADER_MISSED && self.last - self.since >= LEASE
+        now - self.last < LEADER_MISSED && (self.has_saved || self.last - self.since >= LEASE)
     }
 }
 
@@ -52,17 +68,25 @@ impl Known {
         if let Some(Refusal { own, refused }) = self.refusal(council) {
             return own < generation && generation <= refused;
         }
-        let Some(holdout) = self.holdouts.get(&council) else { return false };
-        let refuses =
-            self.trust.newest(council).is_some_and(|own| own.scope.generation == holdout.generation)
-                && generation > holdout.generation
-                && generation != holdout.promised
-                && holdout.works(directory.world().now())
-                && !chain.has_only_its_founder()
-                && directory.founder_of(chain).is_some();
-        self.refusals
-            .extend(refuses.then_some((council, Refusal { own: holdout.generation, refused: generation })));
-        refuses
+        let Some(holdout) = self.holdouts.get_mut(&council) else { return false };
+        let (now, own) = (directory.world().now(), holdout.generation);
+        let would_pass_over = self.trust.newest(council).is_some_and(|known| known.scope.generation == own)
+            && generation > own
+            && generation != holdout.promised
+            && !chain.has_only_its_founder()
+            && directory.founder_of(chain).is_some();
+        if !would_pass_over {
+            return false;
+        }
+        if holdout.works(now) {
+            self.refusals.insert(council, Refusal { own, refused: generation });
+            return true;
+        }
+        if holdout.doubt == Doubt::Unasked && now - holdout.since < DOUBTS_AFTER_START {
+            holdout.doubt = Doubt::Asking;
+            directory.world().spawn(directory.clone().settle_doubt(council));
+        }
+        holdout.doubt == Doubt::Asking
     }
 
     fn refusal(&self, council: u16) -> Option<Refusal> {
@@ -72,13 +96,51 @@ impl Known {
 }
 
 impl Directory {
+    /// Whether the last signers of `chain` have signed, or else any known ones. Those of a generation that is refused don't count.
+    pub fn is_signed(
+        &self,
+        scope: Scope,
+        chain: Option<&Chain>,
+        statement: Statement<'_>,
+        endorsements: &[Endorsement],
+    ) -> bool {
+        let known = &mut *self.known.lock();
+        !chain.is_some_and(|chain| known.refuses(chain, self))
+            && known.trust.is_signed(scope, chain, statement, endorsements)
+    }
+
     /// A leader that is not stalled has polled this node, which has `promised` nothing beyond that generation.
     pub fn note_working(&self, council: u16, promised: u32) {
         let (generation, now) = (self.generation(council), self.world().now());
         let holdouts = &mut self.known.lock().holdouts;
         let before = holdouts.get(&council).filter(|before| before.generation == generation);
-        let since = before.filter(|before| now - before.last < LEASE).map_or(now, |before| before.since);
-        holdouts.insert(council, Holdout { generation, since, last: now, promised });
+        let goes_on = |before: &&Holdout| before.doubt == Doubt::Settled && now - before.last < LEASE;
+        let (since, has_saved) =
+            before.filter(goes_on).map_or((now, false), |before| (before.since, before.has_saved));
+        holdouts.insert(
+            council,
+            Holdout { generation, since, last: now, has_saved, promised, doubt: Doubt::Settled },
+        );
+    }
+
+    /// That leader says that it has lately confirmed a save.
+    pub fn note_saved(&self, council: u16) {
+        self.known.lock().holdouts.entry(council).and_modify(|holdout| holdout.has_saved = true);
+    }
+
+    /// This node has just read from its disk which generation it followed, and which it has `promised`.
+    pub fn note_started(&self, council: u16, promised: u32) {
+        let (generation, now) = (self.generation(council), self.world().now());
+        let holdout =
+            Holdout { generation, since: now, last: now, has_saved: false, promised, doubt: Doubt::Unasked };
+        self.known.lock().holdouts.entry(council).or_insert(holdout);
+    }
+
+    async fn settle_doubt(self, council: u16) {
+        join_all(self.signers(council, &[]).into_iter().map(|signer| self.locate(signer, ADDRESS_SOUGHT)))
+            .await;
+        self.join_refusal(council).await;
+        self.known.lock().holdouts.entry(council).and_modify(|holdout| holdout.doubt = Doubt::Settled);
     }
 
     /// The later generation that this node refuses to follow.

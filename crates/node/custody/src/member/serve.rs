@@ -107,8 +107,8 @@ impl Member {
         self.on(|member, from, asked: Certify| async move {
             member.replica_in(asked.council, asked.generation)?.certify(from, asked).await
         });
-        self.on(|member, from, Cosign { council, mark }| async move {
-            member.replica(council)?.cosign(from, mark).await
+        self.on(|member, from, Cosign { council, mark, steps }| async move {
+            member.replica(council)?.cosign(from, mark, steps).await
         });
         self.on(|member, from, Confirm { council, confirmation }| async move {
             let Some(replica) = member.replica(council) else { return false };

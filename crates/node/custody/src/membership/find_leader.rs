@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::CouncilMembership;
 use crate::Outage;
 use crate::limits::{CALL_TIME, LEADER_MISSED, LEASE, SEEK_EVERY_MIN};
-use crate::wire::{Enrol, Enrolment, Ping};
+use crate::wire::{Enrol, Enrolment, FindLeader, Ping};
 
 const SEEK_EVERY_MAX: Duration = Duration::from_secs(6);
 /// By then a leader that had a place for this node has usually polled it.
@@ -78,6 +78,22 @@ impl CouncilMembership {
         }
     }
 
+    /// A council that has gone back in time has forgotten certificates, so this node may know one that outranks its leader's. That
+    /// leader is shown it when it polls this node, and then outnumbers it.
+    async fn enrol_with_outranked(&self) -> Option<()> {
+        let (directory, council) = (&self.context.directory, self.council);
+        let signer = *directory.signers(council, &[self.context.id()]).first()?;
+        let question = FindLeader { council, enrol: false, known: None };
+        let (shown, contact) = directory.call(signer, &question, CALL_TIME).await.ok()??;
+        if shown.generation() == directory.generation(council)
+            && Some(shown.precedence()) < directory.precedence(council)
+        {
+            directory.net.learn(contact);
+            directory.ask_for_leader(shown.leader, council, true).await;
+        }
+        Some(())
+    }
+
     /// A leader that is well, and doesn't poll a member that has asked it to, may have no place for it.
     async fn insist(self: Arc<Self>, has_copies: bool) {
         let (directory, council) = (&self.context.directory, self.council);
@@ -117,6 +133,10 @@ impl CouncilMembership {
             directory.look_up(council).await;
         }
         directory.review_refusal(council).await;
+        if !self.is_led() {
+            let membership = self.clone();
+            self.world().spawn(async move { _ = membership.enrol_with_outranked().await });
+        }
         let accounts = directory.outages(council).await.into_iter().chain(own);
         self.leader.lock().outage = Outage::best(accounts, directory.generation(council));
         pause.await;

@@ -19,6 +19,7 @@ pub use replica_slot::{ReplicaNews, peek_fence};
 pub use witness::peek_record;
 
 use crate::context::Context;
+use crate::directory::holdout::Refusal;
 use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED, VOTERS_MIN};
 use crate::wire::{Assignment, ConfirmedHistory, Notices};
 use crate::{Gathering, Outage};
@@ -41,6 +42,7 @@ pub struct CouncilMembership {
     /// It is held by the replica that may write the council's log.
     file_lock: Arc<tokio::sync::Mutex<()>>,
     fence_lock: tokio::sync::Mutex<()>,
+    written_refusal: tokio::sync::Mutex<Option<Refusal>>,
 }
 
 /// What this node has heard from the council's leader, or of its absence.
@@ -89,6 +91,7 @@ impl CouncilMembership {
             has_read_files: AtomicBool::default(),
             file_lock: Arc::default(),
             fence_lock: Default::default(),
+            written_refusal: Default::default(),
         })
     }
 
@@ -103,9 +106,12 @@ impl CouncilMembership {
 
     /// Returns a forgetful restart of which the leader has yet to be told.
     pub fn hear_history(self: &Arc<Self>, history: ConfirmedHistory) -> Option<Version> {
-        let ConfirmedHistory { mark, forgetful_restart, refuses } = history;
+        let ConfirmedHistory { mark, forgetful_restart, refuses, has_saved } = history;
         self.keep_confirmed(mark);
         let (directory, council) = (self.context.directory.clone(), self.council);
+        if has_saved {
+            directory.note_saved(council);
+        }
         if refuses > directory.refused(council) {
             self.world().spawn(async move { directory.join_refusal(council).await });
         }

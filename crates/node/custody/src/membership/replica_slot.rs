@@ -177,12 +177,16 @@ impl CouncilMembership {
         if let Some(refusal) = disk.load(&refusal_name(self.council), &REFUSAL).await? {
             directory.restore_refusal(self.council, refusal);
             self.slot.lock().refusal = refusal;
+            *self.written_refusal.lock().await = refusal;
         }
         if let Some(certificate) = disk.load(&fence_name(self.council), &FENCE).await? {
             directory.learn(certificate);
             self.slot.lock().fence = directory.with_chain(self.council, summary_of);
         }
         self.load_record().await?;
+        if self.slot.lock().fence.is_some() {
+            directory.note_started(self.council, self.promised().generation);
+        }
         if let Some(state) = replica::read(disk, self.council).await? {
             self.start_replica(state).await;
         }
@@ -414,14 +418,26 @@ impl CouncilMembership {
     }
 
     async fn write_refusal(self: Arc<Self>) {
-        let write = async || {
-            let _turn = self.fence_lock.lock().await;
-            let file = REFUSAL.encode(&self.slot.lock().refusal).into();
-            self.world().disk().replace(&refusal_name(self.council), file).await
-        };
-        while write().await.is_err() {
+        while self.sync_refusal().await.is_err() {
             self.world().sleep(REPLICA_RETRY).await;
         }
+    }
+
+    async fn sync_refusal(&self) -> io::Result<()> {
+        let mut written = self.written_refusal.lock().await;
+        let refusal = self.context.directory.refusal(self.council);
+        if *written != refusal {
+            self.world().disk().replace(&refusal_name(self.council), REFUSAL.encode(&refusal).into()).await?;
+            *written = refusal;
+        }
+        Ok(())
+    }
+
+    /// The generation that this node refuses. The other half reports a split on this word, so the disk has it first if it can.
+    pub(super) async fn kept_refusal(&self) -> Option<u32> {
+        let refused = self.context.directory.refused(self.council)?;
+        self.sync_refusal().await.unwrap_or_else(|_| self.context.store.note_failure());
+        Some(refused)
     }
 
     pub(super) fn write_fence(self: &Arc<Self>) {

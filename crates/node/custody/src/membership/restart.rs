@@ -24,7 +24,7 @@ use crate::outage::Lack;
 use crate::state_machine::{RestartPoint, offered_from};
 use crate::wire::{AskStance, BeginEra, FetchState, Promise};
 use crate::witness::restart::LATECOMERS_AWAITED;
-use crate::witness::{Canvass, Offer, OfferedState, SignedMark};
+use crate::witness::{Ballot, Canvass, Offer, OfferedState, SignedMark};
 use crate::{Outage, RecoverError};
 
 /// After a start, a witness that knows better has this long to be found. Each member looks for its council at least every 6 s.
@@ -206,7 +206,7 @@ impl CouncilMembership {
         let (council, directory) = (self.council, &self.context.directory);
         let log = self.own_log().await;
         let own = log.as_ref().and_then(|log| offered_from(log, None));
-        self.advance(point, own, true);
+        self.advance(point, own);
         let at_end = log
             .and_then(|log| log.replay(log.end()))
             .map(|state| state.machine.witnesses.electorate().members());
@@ -219,7 +219,11 @@ impl CouncilMembership {
             wanted.extend(point.iter().flat_map(|point| point.electorate.members()));
             let unasked: Vec<_> = wanted.iter().copied().filter(|&peer| asked.insert(peer)).collect();
             if unasked.is_empty() {
+                point.take_if(|point| point.is_outvoted(&canvass));
                 if let Some(point) = point {
+                    canvass.check_descents(&point.offered, |descent| {
+                        self.is_genuine(descent, Some(point.chain()))
+                    });
                     let (me, members) = (self.context.id(), point.electorate.members());
                     // A leader is never the first to sign, so even the first mark has left a trace on two disks.
                     let stances = members.iter().filter_map(|peer| canvass.0.get(peer));
@@ -243,7 +247,7 @@ impl CouncilMembership {
                 chain.inspect(|chain| _ = directory.learn_chain(chain));
                 canvass.0.insert(peer, stance);
             }
-            self.fetch_latest(point, &canvass).await;
+            self.fetch_latest(point, &mut canvass).await;
         }
     }
 
@@ -275,30 +279,40 @@ impl CouncilMembership {
         is_vetoed
     }
 
-    async fn fetch_latest(&self, point: &mut Option<RestartPoint>, canvass: &Canvass) {
-        let (council, directory) = (self.council, &self.context.directory);
-        for signed in canvass.marks().into_iter().take(MARKS_TRIED_MAX) {
+    async fn fetch_latest(&self, point: &mut Option<RestartPoint>, canvass: &mut Canvass) {
+        let marks = Vec::from_iter(canvass.marks().into_iter().take(MARKS_TRIED_MAX).cloned());
+        for signed in &marks {
             if point.as_ref().is_some_and(|point| !point.is_before(signed.mark.place)) {
                 return;
             }
-            let own = self.state_for(Some(signed)).await;
-            if self.advance(point, own, false) {
-                return;
-            }
-            let mut keepers = directory.signers(council, &[self.context.id()]);
-            keepers.retain(|peer| canvass.0.contains_key(peer));
-            let accept = |_, offered: Option<OfferedState>| {
-                self.verify(offered.filter(|one| one.place >= signed.mark.place)?, false)
-            };
-            let request = FetchState { council, signed: signed.clone() };
-            if let Some(fetched) = directory.ask_any(keepers, 3, &request, accept).await {
-                return *point = Some(fetched);
+            if canvass.marks().contains(&signed)
+                && let Some(later) = self.fetch_state(signed, canvass).await
+                && !point.as_ref().is_some_and(|point| later.gives_way_to(point, canvass))
+            {
+                return *point = Some(later);
             }
         }
     }
 
-    /// Returns whether `offered` is genuine, and later than `point`.
-    fn advance(&self, point: &mut Option<RestartPoint>, offered: Option<OfferedState>, is_own: bool) -> bool {
+    /// The state that has this mark, or a later one.
+    async fn fetch_state(&self, signed: &SignedMark, canvass: &Canvass) -> Option<RestartPoint> {
+        let (council, directory, me) = (self.council, &self.context.directory, self.context.id());
+        let accept = |_, offered: Option<OfferedState>| {
+            self.verify(offered.filter(|one| one.place >= signed.mark.place)?, false)
+        };
+        if let Some(own) = accept(me, self.state_for(Some(signed)).await) {
+            return Some(own);
+        }
+        let mut keepers = directory.signers(council, &[me]);
+        // The newest chain may be of another history.
+        let endorsers = signed.endorsements.iter().take(SIGNERS).map(|one| one.signer);
+        keepers.extend(endorsers.filter(|&peer| peer != me && !directory.is_signer(council, peer)));
+        keepers.retain(|peer| canvass.0.contains_key(peer));
+        directory.ask_any(keepers, 3, &FetchState { council, signed: signed.clone() }, accept).await
+    }
+
+    /// Moves `point` on to what this node's own log offers, if that is later.
+    fn advance(&self, point: &mut Option<RestartPoint>, offered: Option<OfferedState>) {
         let is_later = |one: &OfferedState| {
             point.as_ref().is_none_or(|point| {
                 if one.mark.is_some() {
@@ -308,11 +322,9 @@ impl CouncilMembership {
                 }
             })
         };
-        offered
-            .filter(is_later)
-            .and_then(|one| self.verify(one, is_own))
-            .map(|later| *point = Some(later))
-            .is_some()
+        if let Some(later) = offered.filter(is_later).and_then(|one| self.verify(one, true)) {
+            *point = Some(later);
+        }
     }
 
     /// A state needs two replicas' signatures, unless it is the end of a log that has no witnesses and `may_be_unmarked`.
@@ -408,15 +420,23 @@ impl CouncilMembership {
     ) -> Option<()> {
         let (council, directory, offered) = (self.council, &self.context.directory, &from.offered);
         (!self.is_vetoed_by_others(offered, canvass).await).then_some(())?;
-        let known = directory.ballot(council).max(offered.place.ballot());
+        let (generation, is_certain) =
+            (chain.scope.generation, canvass.is_certain(&from.electorate, offered));
+        // A lone founder's word must never outrank a true council.
+        let era = if is_certain || from.electorate.rests_on_one() { 0 } else { canvass.dated_era() };
+        let known = [directory.ballot(council), offered.place.ballot()]
+            .into_iter()
+            .filter(|one| one.generation == generation);
         let offer = Offer {
-            ballot: canvass.next_ballot(chain.scope.generation, known),
+            ballot: canvass
+                .next_ballot(&from.electorate, known.fold(Ballot { generation, era }, Ballot::max)),
             from: offered.place,
             digest: offered.digest(),
-            is_marked: offered.mark.is_some(),
+            mark: offered.mark.as_ref().map(|signed| signed.mark),
+            descent: canvass.descent_of(offered).cloned(),
             voters,
             draw: self.world().rng().random(),
-            is_certain: canvass.is_certain(&from.electorate, offered),
+            is_certain,
         };
         let (scope, request) = (chain.scope, Promise { council, offer: offer.clone(), chain: chain.clone() });
         let ask = async |signer| {
@@ -457,8 +477,9 @@ impl CouncilMembership {
         (offer.is_of(&offered) && offer.ballot.generation == offer.from.generation).then_some(())?;
         let asked = AskStance { council: self.council, generation: offer.from.generation, signers: 0 };
         let own = self.stance(self.context.id(), &asked).await;
-        let from = self.verify(offered, own.log_end.is_some() && own.accepts(offer.from, false))?;
+        let from = self.verify(offered, own.log_end.is_some() && own.accepts_unmarked(offer.from))?;
         let is_carried = !from.electorate.rests_on_one()
+            && offer.descent.iter().all(|descent| self.is_genuine(descent, Some(from.chain())))
             && offer.is_carried(from.chain().scope, &from.electorate, &promises);
         is_carried.then_some(())?;
         self.join_era(&from, &offer, from.chain().clone()).await
@@ -479,11 +500,6 @@ impl CouncilMembership {
         let mut point = None;
         self.canvass(&mut point).await;
         point.filter(|point| point.offered.mark.is_some())
-    }
-
-    /// The latest state that this node's log could offer by itself.
-    pub(super) async fn own_state(&self) -> Option<OfferedState> {
-        self.state_for(None).await
     }
 
     /// The state that has this mark, or else a later one.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::channel::oneshot;
 use hivemesh_ids::PeerId;
 use hivemesh_net::Signature;
-use hivemesh_trust::Statement;
+use hivemesh_trust::{Chain, Statement};
 use hivemesh_world::Disk;
 use hivemesh_world::format::Format;
 use parking_lot::Mutex;
@@ -16,9 +16,11 @@ use parking_lot::Mutex;
 use super::CouncilMembership;
 use crate::codec::decode;
 use crate::consensus::{frame, take_frame};
+use crate::directory::calendar::own_date_s;
 use crate::limits::LEADER_MISSED;
+use crate::state_machine::offered_from;
 use crate::wire::{AskStance, Promise, Witness};
-use crate::witness::{Ballot, EraPlace, SignedMark, Stance, WitnessRecord};
+use crate::witness::{Ballot, Descent, EraPlace, Place, SignedMark, Stance, WitnessRecord};
 
 /// After its first line the file has a frame for each record, of which the last sound one counts.
 const RECORDS: Format<WitnessRecord> = Format::new("witness", 3);
@@ -54,13 +56,17 @@ fn read(file: &[u8]) -> Option<WitnessRecord> {
     let last = std::iter::from_fn(|| take_frame(&mut frames)).last()?;
     let (mut record, rest) = postcard::take_from_bytes::<WitnessRecord>(last).ok()?;
     if !rest.is_empty() {
-        record.traces = decode(rest)?;
+        let (traces, rest) = postcard::take_from_bytes(rest).ok()?;
+        record.traces = traces;
+        if !rest.is_empty() {
+            record.line = decode(rest)?;
+        }
     }
     Some(record)
 }
 
 fn frame_of(record: &WitnessRecord) -> bytes::Bytes {
-    frame(&(record, &record.traces))
+    frame(&(record, &record.traces, &record.line))
 }
 
 /// What the disk's node has last signed. Writes nothing.
@@ -75,17 +81,29 @@ impl CouncilMembership {
         Ok(())
     }
 
-    pub async fn sign_mark(self: &Arc<Self>, Witness { signed, chain, .. }: Witness) -> Option<Signature> {
+    pub async fn sign_mark(
+        self: &Arc<Self>,
+        Witness { signed, descent, chain, .. }: Witness,
+    ) -> Option<Signature> {
         let Self { council, context, witness, .. } = &**self;
         let generation = signed.mark.place.generation;
         (self.has_read_files()
             && generation >= context.directory.generation(*council)
             && context.directory.is_marked(*council, &signed, chain.as_ref())
-            && witness.record.lock().sign(&signed))
+            && descent.iter().all(|descent| self.is_genuine(descent, chain.as_ref()))
+            && witness.record.lock().sign(&signed, descent))
         .then_some(())?;
         witness.has_signed.store(true, Ordering::Relaxed);
         self.sync_record().await?;
         Some(signed.mark.as_witness(|statement| self.sign(generation, statement)))
+    }
+
+    pub(super) fn is_genuine(&self, descent: &Descent, chain: Option<&Chain>) -> bool {
+        let scope = self.context.layout.scope(self.council, descent.mark.place.generation);
+        let is_signed = |statement: Statement<'_>| {
+            self.context.directory.is_signed(scope, chain, statement, &descent.endorsements)
+        };
+        descent.as_replica(is_signed)
     }
 
     /// A member that has not signed a mark must know of it all the same. If the witnesses forget the mark, it then vetoes their
@@ -159,9 +177,11 @@ impl CouncilMembership {
 
     /// It binds this node to nothing.
     pub async fn stance(&self, candidate: PeerId, asked: &AskStance) -> Stance {
-        let WitnessRecord { promised, mark, traces, .. } = self.witness.record.lock().clone();
+        let WitnessRecord { promised, mark, traces, line, .. } = self.witness.record.lock().clone();
         let needs_log_end = mark.as_ref().is_none_or(|own| own.mark.place.generation < asked.generation);
-        let own = if needs_log_end { self.own_state().await } else { None };
+        let log = if needs_log_end { self.own_log().await } else { None };
+        let unmarked = log.filter(|log| offered_from(log, None).is_some_and(|own| own.mark.is_none()));
+        let refuses = self.kept_refusal().await;
         let (offered, is_leaving) = {
             let leader = self.leader.lock();
             (leader.offered, leader.is_leaving)
@@ -169,11 +189,13 @@ impl CouncilMembership {
         Stance {
             promised,
             mark,
+            line,
+            date_s: own_date_s(self.world()),
             heard: traces.heard,
             is_leaving,
             remembers: self.witness.has_signed.load(Ordering::Relaxed),
-            log_end: own.filter(|own| own.mark.is_none()).map(|own| own.place),
-            refuses: self.context.directory.refused(self.council),
+            log_end: unmarked.map(|log| Place::new(log.generation, log.counted_end())),
+            refuses,
             uptime: self.context.uptime(),
             is_willing: self.is_willing(candidate),
             // Nobody gives way to a candidate that has had its turn.
@@ -209,7 +231,7 @@ impl CouncilMembership {
             let record = &mut *self.witness.record.lock();
             let before = record.promised;
             let has_promised =
-                (offer.is_marked || stance.accepts(offer.from, false)) && record.promise(&offer);
+                (offer.mark.is_some() || stance.accepts_unmarked(offer.from)) && record.promise(&offer);
             let last = &mut *self.witness.last_candidate.lock();
             let has_turn = last
                 .is_some_and(|(one, when)| one == candidate && self.world().since(when) < TURN_ENDS_AFTER);

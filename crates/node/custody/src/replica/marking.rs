@@ -1,6 +1,7 @@
 //! How a committed entry comes to count. The leader makes one [`Mark`] at a time, of all that it has applied:
 //!
-//! 1. Another replica replays its own log to that entry, and signs the mark if it comes to the same state.
+//! 1. Another replica replays its own log to that entry, and signs the mark if it comes to the same state. It also signs the
+//!    [`Descent`] of a term's first mark.
 //! 2. The witnesses sync the mark and sign it (`membership/witness.rs`). A majority confirms it.
 //! 3. The leader answers those who waited, and shows the signatures to the other replicas, which check them.
 //!
@@ -15,15 +16,15 @@ use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
 use hivemesh_ids::PeerId;
 use hivemesh_net::Signature;
-use hivemesh_trust::{Chain, Endorsement};
+use hivemesh_trust::{Chain, Endorsement, Statement};
 use hivemesh_world::Task;
 
 use super::{Replica, ReplicaState};
 use crate::consensus::{AppliedState, Base, RaftMessage, RaftNode, ReplicaId};
-use crate::limits::{CALL_TIME, HEDGE_AFTER, TICK};
+use crate::limits::{CALL_TIME, HEDGE_AFTER, LEASE, TICK};
 use crate::state_machine::{CouncilState, Effect};
 use crate::wire::{Confirm, Cosign, Witness};
-use crate::witness::{Basis, Confirmation, Electorate, Mark, Place, SignedMark};
+use crate::witness::{Basis, Confirmation, Descent, Electorate, Mark, Place, SignedMark, Step};
 
 /// A leader whose mark has waited for this long is stalled. It tells its members so, and changes no owner and no voter.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
@@ -37,6 +38,8 @@ pub struct Marking {
     _task: Task,
     /// When the mark that is under way was made.
     began: Option<Instant>,
+    /// When it last had a save confirmed.
+    saved: Option<Instant>,
     /// The index of the last confirmation that each replica has, or `None` while one is on its way.
     told: BTreeMap<ReplicaId, Option<u64>>,
     /// Those who wait for the next time that the witnesses are asked.
@@ -46,9 +49,14 @@ pub struct Marking {
 /// A mark that the leader has made, and who may sign it.
 struct Round {
     mark: Mark,
+    steps: Vec<Step>,
     chain: Chain,
     cosigners: Vec<PeerId>,
     electorate: Electorate,
+}
+
+fn unsigned_descent(mark: Mark, steps: Vec<Step>) -> Option<Descent> {
+    (!steps.is_empty()).then_some(Descent { mark, steps, endorsements: Vec::new() })
 }
 
 impl Replica {
@@ -56,6 +64,7 @@ impl Replica {
         Marking {
             _task: self.world().spawn_owned(self.clone().keep_marking()),
             began: None,
+            saved: None,
             told: BTreeMap::new(),
             era_checks: Vec::new(),
         }
@@ -74,6 +83,10 @@ impl Replica {
         marking
             .began
             .is_some_and(|began| self.world().since(began) >= STALLED_AFTER * self.directory.slowdown())
+    }
+
+    pub(super) fn has_saved_lately(&self, marking: &Marking) -> bool {
+        marking.saved.is_some_and(|when| self.world().since(when) < LEASE)
     }
 
     /// The last mark that witnesses have confirmed in this era.
@@ -97,35 +110,37 @@ impl Replica {
                 self.world().sleep(TICK).await;
                 continue;
             }
-            let Some(signed) = self.gather_replicas(&round, &mut nearest).await else {
+            let Some(request) = self.gather_replicas(&round, &mut nearest).await else {
+                // A replica that has restarted may have forgotten the last confirmation, without which it signs nothing.
+                self.with_marking(|marking| marking.told.retain(|_, known| known.is_none()));
                 self.world().sleep(TICK).await;
                 continue;
             };
             let checks = self.with_marking(|marking| std::mem::take(&mut marking.era_checks));
-            let signatures = self.gather_witnesses(&signed, &round).await;
+            let signatures = self.gather_witnesses(&request, &round).await;
             self.with(|state| {
                 let began = state.leader_state.as_mut()?.marking.began.take()?;
                 self.world().meter().observe("mark_s", self.world().since(began).as_secs_f64());
                 let replayed = state.raft.replay(round.mark.place.log_id())?;
                 self.adopt(
                     state,
-                    Confirmation::new(signed.clone(), &round.electorate, &signatures),
+                    Confirmation::new(request.signed.clone(), &round.electorate, &signatures),
                     replayed,
                 );
                 Some(())
             });
             checks.into_iter().flatten().for_each(|check| _ = check.send(()));
-            last = Some((signed, round));
+            last = Some((request, round));
         }
     }
 
     /// Has the witnesses sign the `last` mark again, if anyone waits for a check of the era.
-    async fn repeat_mark(self: &Arc<Self>, last: Option<&(SignedMark, Round)>) -> Option<()> {
-        let (signed, round) = last?;
+    async fn repeat_mark(self: &Arc<Self>, last: Option<&(Witness, Round)>) -> Option<()> {
+        let (request, round) = last?;
         let checks = self.with_marking(|marking| std::mem::take(&mut marking.era_checks));
         let checks = checks.filter(|checks| !checks.is_empty())?;
         self.with_marking(|marking| marking.began = Some(self.world().now()));
-        self.gather_witnesses(signed, round).await;
+        self.gather_witnesses(request, round).await;
         checks.into_iter().for_each(|check| _ = check.send(()));
         self.with_marking(|marking| marking.began = None)
     }
@@ -157,38 +172,68 @@ impl Replica {
                 confirmed,
                 epoch_floor: machine.era.epoch_floor,
             },
+            steps: self.steps_before(raft, at.term),
             cosigners: self.directory.signers(self.council, &[me]).into_iter().filter(may_sign).collect(),
             electorate: machine.witnesses.electorate(),
             chain,
         })
     }
 
-    async fn gather_replicas(&self, round: &Round, nearest: &mut Option<PeerId>) -> Option<SignedMark> {
+    fn steps_before(&self, raft: &RaftNode<CouncilState>, term: u64) -> Vec<Step> {
+        raft.steps_before(term)
+            .into_iter()
+            .map(|(at, digest)| (Place::new(self.generation, at), digest))
+            .collect()
+    }
+
+    /// Returns what the witnesses are to be asked.
+    async fn gather_replicas(&self, round: &Round, nearest: &mut Option<PeerId>) -> Option<Witness> {
         let (mark, mut cosigners) = (round.mark, round.cosigners.clone());
         cosigners.sort_by_key(|&peer| Some(peer) != *nearest);
-        let accept = |signer, signature: Option<Signature>| {
-            let endorsement = Endorsement { signer, signature: signature? };
-            mark.as_replica(|statement| self.scope.verify(statement, &endorsement)).then_some(endorsement)
+        let mut descent = unsigned_descent(mark, round.steps.clone());
+        let accept = |signer, reply: Option<(Signature, Option<Signature>)>| {
+            let (on_mark, on_descent) = reply?;
+            let on_mark = Endorsement { signer, signature: on_mark };
+            let on_descent = on_descent.map(|signature| Endorsement { signer, signature });
+            let is_signed = |descent: &Descent| {
+                on_descent
+                    .is_some_and(|one| descent.as_replica(|statement| self.scope.verify(statement, &one)))
+            };
+            (mark.as_replica(|statement| self.scope.verify(statement, &on_mark))
+                && descent.iter().all(is_signed))
+            .then_some((on_mark, on_descent))
         };
-        let request = Cosign { council: self.council, mark };
+        let request = Cosign { council: self.council, mark, steps: round.steps.clone() };
         let ask = self.directory.ask_any(cosigners, COSIGNERS_ASKED, &request, accept);
-        let second = match round.chain.signers().sole.contains(&self.directory.net.id()) {
+        let (on_mark, on_descent) = match round.chain.signers().sole.contains(&self.directory.net.id()) {
             true => self.world().within(HEDGE_AFTER, ask).await.flatten(),
             false => ask.await,
+        }
+        .unzip();
+        *nearest = on_mark.map(|one| one.signer);
+        let choose = |own, second: Option<Endorsement>| {
+            round.chain.signers().choose(&Vec::from_iter([own].into_iter().chain(second)))
         };
-        *nearest = second.map(|one| one.signer);
-        let given =
-            Vec::from_iter([mark.as_replica(|statement| self.endorse(statement))].into_iter().chain(second));
-        Some(SignedMark { mark, endorsements: round.chain.signers().choose(&given)? })
+        let endorsements = choose(mark.as_replica(|statement| self.endorse(statement)), on_mark)?;
+        if let Some(descent) = &mut descent {
+            descent.endorsements =
+                choose(descent.as_replica(|statement| self.endorse(statement)), on_descent.flatten())?;
+        }
+        Some(Witness {
+            council: self.council,
+            signed: SignedMark { mark, endorsements },
+            descent,
+            chain: None,
+        })
     }
 
     /// Waits for a majority, however long that takes.
     ///
     /// The leader is not the first to sign. A blackout would often leave the mark on its disk alone, and if it then missed the
     /// restart, it would have to keep and report its copies of saves that were never confirmed.
-    async fn gather_witnesses(self: &Arc<Self>, signed: &SignedMark, round: &Round) -> Vec<Endorsement> {
+    async fn gather_witnesses(self: &Arc<Self>, request: &Witness, round: &Round) -> Vec<Endorsement> {
         let (sender, mut replies) = mpsc::unbounded();
-        let shared = Arc::new((signed.clone(), round.chain.clone()));
+        let shared = Arc::new((request.clone(), round.chain.clone()));
         let ask =
             |witness| self.world().spawn(self.clone().ask_witness(witness, shared.clone(), sender.clone()));
         let (mut own, others): (Vec<_>, Vec<_>) =
@@ -208,10 +253,10 @@ impl Replica {
     async fn ask_witness(
         self: Arc<Self>,
         signer: PeerId,
-        shared: Arc<(SignedMark, Chain)>,
+        shared: Arc<(Witness, Chain)>,
         replies: mpsc::UnboundedSender<Endorsement>,
     ) {
-        let mut request = Witness { council: self.council, signed: shared.0.clone(), chain: None };
+        let mut request = shared.0.clone();
         while !replies.is_closed() {
             match self.directory.call(signer, &request, CALL_TIME).await {
                 Ok(Some(signature)) => {
@@ -234,6 +279,11 @@ impl Replica {
         let (before, at) =
             (state.raft.base().map(|(at, _)| at.term), confirmation.signed.mark.place.log_id());
         state.raft.confirm(at, Base { state: applied, basis: Basis::Confirmed(confirmation) });
+        if let Some(led) = &mut state.leader_state
+            && effects.iter().any(|effect| matches!(effect, Effect::Saved(..)))
+        {
+            led.marking.saved = Some(self.world().now());
+        }
         self.on_confirmed(state, effects, before != Some(at.term));
         self.tell_replicas(state);
     }
@@ -266,14 +316,33 @@ impl Replica {
         Some(())
     }
 
-    /// A follower's signature on its leader's mark. That the entry is committed is the leader's word, as it always is in Raft.
-    pub async fn cosign(&self, from: PeerId, mark: Mark) -> Option<Signature> {
-        let (applied, _) = self.replay_for(from, mark).await?;
+    /// A follower's signatures on its leader's mark, and on its descent. That the entry is committed is the leader's word, as it
+    /// always is in Raft. That the mark goes on from a confirmed one is not, once the founder has stopped signing alone.
+    pub async fn cosign(
+        &self,
+        from: PeerId,
+        mark: Mark,
+        steps: Vec<Step>,
+    ) -> Option<(Signature, Option<Signature>)> {
         // A mark that named a later one as confirmed would veto every restart.
-        (applied.digest() == mark.digest
-            && mark.confirmed < mark.place
-            && !self.is_coup(&applied.configuration).await)
-            .then(|| mark.as_replica(|statement| self.endorse(statement)).signature)
+        (mark.confirmed < mark.place && self.is_led_by(from, mark)).then_some(())?;
+        let replay = |raft: &RaftNode<CouncilState>| {
+            let (base_at, Base { state: AppliedState { machine: base, .. }, .. }) = raft.base()?;
+            let (base_at, is_believed) =
+                (Place::new(self.generation, base_at), base.authority.has_sole_signer());
+            (is_believed || mark.confirmed <= base_at).then_some(())?;
+            let (applied, _) = raft.replay(mark.place.log_id())?;
+            let own = if steps.is_empty() { Vec::new() } else { self.steps_before(raft, mark.place.term) };
+            // With two steps at once, its witnesses need have none in common with those of the last mark.
+            let is_gradual =
+                is_believed || applied.machine.witnesses.revision() <= base.witnesses.revision() + 1;
+            (is_gradual && steps.iter().all(|step| step.0 <= base_at || own.contains(step)))
+                .then_some(applied)
+        };
+        let applied = self.wait_until(replay).await?;
+        (applied.digest() == mark.digest && !self.is_coup(&applied.configuration).await).then_some(())?;
+        let sign = |statement: Statement<'_>| self.endorse(statement).signature;
+        Some((mark.as_replica(sign), unsigned_descent(mark, steps).map(|descent| descent.as_replica(sign))))
     }
 
     /// Returns whether this follower now has that state as confirmed, or a later one.
@@ -284,7 +353,12 @@ impl Replica {
         if before >= Some(mark.place.index) {
             return true;
         }
-        let Some(replayed) = self.replay_for(from, mark).await else { return false };
+        if !self.is_led_by(from, mark) {
+            return false;
+        }
+        let Some(replayed) = self.wait_until(|raft| raft.replay(mark.place.log_id())).await else {
+            return false;
+        };
         let machine = &replayed.0.machine;
         if !self.directory.is_marked(self.council, &confirmation.signed, Some(&machine.authority.chain)) {
             return false;
@@ -305,19 +379,11 @@ impl Replica {
             && self.with(adopt).flatten().is_some()
     }
 
-    /// Waits a moment for the mark's entry, if the caller leads.
-    async fn replay_for(
-        &self,
-        from: PeerId,
-        mark: Mark,
-    ) -> Option<(AppliedState<CouncilState>, Vec<Effect>)> {
-        let may_ask = |state: &ReplicaState| {
-            state.leader.is_some_and(|(_, leader)| leader == from)
-                && !state.liars.contains(&from)
-                && mark.place.generation == self.generation
-        };
-        may_ask(&self.state.lock()).then_some(())?;
-        self.wait_until(|raft| raft.replay(mark.place.log_id())).await
+    fn is_led_by(&self, from: PeerId, mark: Mark) -> bool {
+        let state = self.state.lock();
+        state.leader.is_some_and(|(_, leader)| leader == from)
+            && !state.liars.contains(&from)
+            && mark.place.generation == self.generation
     }
 
     /// Whether Raft may be given `message`. An InstallSnapshot replaces all that a replica knows, so it must be of a confirmed

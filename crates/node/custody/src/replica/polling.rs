@@ -118,7 +118,9 @@ impl Replica {
         }
         scheduler.update_assignments(configuration, council_state);
         let (forgetful_restart, refuses) = (polling.forgetful_restart, self.directory.refused(self.council));
-        let confirmed = confirmed.map(|mark| ConfirmedHistory { mark, forgetful_restart, refuses });
+        let has_saved = self.has_saved_lately(marking);
+        let confirmed =
+            confirmed.map(|mark| ConfirmedHistory { mark, forgetful_restart, refuses, has_saved });
         for due in scheduler.take_due_polls() {
             let named = due.assignment.iter().flat_map(|(_, assignment)| peers_named(assignment));
             let mut poll = Poll {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Authority, CouncilState, PartRecord};
 use crate::codec::{decode, encode};
 use crate::consensus::{AppliedState, Base, Configuration, LogId, PersistentState, era_start};
-use crate::witness::{Basis, Electorate, EraPlace, Offer, OfferedState, Place, SignedMark};
+use crate::witness::{Basis, Canvass, Electorate, EraPlace, Offer, OfferedState, Place, SignedMark};
 
 /// More epochs than a part can have used in a forgotten while: one a minute for six weeks.
 pub(super) const EPOCH_LEAP_MIN: u32 = 1 << 16;
@@ -153,6 +153,55 @@ impl RestartPoint {
     pub fn is_before(&self, place: Place) -> bool {
         let own = self.offered.place;
         own < place || (self.offered.mark.is_none() && own.generation == place.generation)
+    }
+
+    /// Whether this state's history went on without that entry.
+    fn has_passed_over(&self, mark: EraPlace) -> bool {
+        let own = self.offered.place.ballot();
+        mark.place.generation == own.generation
+            && mark.place.index > 0
+            && mark.place.ballot() <= own
+            && self.state.machine.restart_that_passed_over(mark, own.era).is_some()
+    }
+
+    /// The last confirmed entry that `peer` shows, if this state's history went on without it. Nobody has such a one unless more
+    /// witnesses have forgotten than we assume. There are then two histories, and a higher era is no sign of the later.
+    fn would_undo(&self, canvass: &Canvass, peer: PeerId) -> Option<Place> {
+        let mark = canvass.0.get(&peer)?.mark.as_ref()?.mark;
+        self.has_passed_over(EraPlace { place: mark.confirmed, ..mark.era_place() }).then_some(mark.confirmed)
+    }
+
+    /// Whether enough of its witnesses have answered, and it has no majority without those of another history.
+    pub fn is_outvoted(&self, canvass: &Canvass) -> bool {
+        let is_for_it = |peer| canvass.is_able(peer) && self.would_undo(canvass, peer).is_none();
+        self.electorate.lack_to_restart(|peer| canvass.is_able(peer)) == 0
+            && self.electorate.lack_to_confirm(is_for_it) > 0
+    }
+
+    /// If the witnesses of another history are enough to restart that by themselves, those of this one are treated as unable, and
+    /// have no veto. Returns whether they are.
+    pub fn gives_way_to(&self, other: &Self, canvass: &mut Canvass) -> bool {
+        let undone = |peer| self.would_undo(canvass, peer).filter(|_| canvass.is_able(peer));
+        let gives_way = other.electorate.lack_to_restart(|peer| undone(peer).is_some()) == 0;
+        let Some(latest) =
+            other.electorate.members().into_iter().filter_map(undone).max().filter(|_| gives_way)
+        else {
+            return false;
+        };
+        let is_own = |signed: &mut SignedMark| {
+            let mark = signed.mark.era_place();
+            mark.place.ballot() >= latest.ballot()
+                && mark.place.ballot() <= self.offered.place.ballot()
+                && !self.has_passed_over(mark)
+        };
+        for stance in canvass.0.values_mut() {
+            stance.heard.take_if(is_own);
+            if stance.mark.take_if(is_own).is_some() {
+                stance.life = None;
+            }
+            stance.promised = stance.promised.max(self.offered.place.ballot());
+        }
+        true
     }
 
     pub fn has_no_voter_but(&self, peer: PeerId) -> bool {

@@ -5,7 +5,7 @@ use hivemesh_trust::{Chain, Endorsement, LeaderCertificate, Signers};
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{RaftMessage, ReplicaId};
-use crate::witness::{Confirmation, Mark, Offer, OfferedState, SignedMark};
+use crate::witness::{Confirmation, Descent, Mark, Offer, OfferedState, SignedMark, Step};
 
 /// Replica to replica: one of Raft's messages.
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,18 +61,20 @@ pub struct Certify {
     pub signers: Signers,
 }
 
-/// Leader to replica: does your log lead to this state too?
+/// Leader to replica: does your log lead to this state too, by these steps? The reply has a signature for each, if there are steps.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Cosign {
     pub council: u16,
     pub mark: Mark,
+    pub steps: Vec<Step>,
 }
 
 /// Leader to witness: sync this mark, and sign it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Witness {
     pub council: u16,
     pub signed: SignedMark,
+    pub descent: Option<Descent>,
     /// Left out unless the witness has refused once.
     pub chain: Option<Chain>,
 }

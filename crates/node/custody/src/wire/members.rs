@@ -63,6 +63,8 @@ pub struct ConfirmedHistory {
     pub forgetful_restart: Option<Version>,
     /// The later generation that the leader refuses to follow.
     pub refuses: Option<u32>,
+    /// Whether it has lately confirmed a save, which a later generation would pass over.
+    pub has_saved: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

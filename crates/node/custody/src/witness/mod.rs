@@ -6,6 +6,8 @@
 //! old one. The two quorums overlap, and each witness keeps a [record](record) of what it has signed, so a restart passes over
 //! nothing that was confirmed. `docs/internals/custody.md` has the whole argument.
 
+pub mod descent;
+pub mod eras;
 pub mod list;
 pub mod mark;
 #[cfg(test)]
@@ -17,6 +19,7 @@ pub mod restart;
 #[path = "../../tests/unit/witness.rs"]
 mod tests;
 
+pub use descent::{Descent, Step};
 pub use list::{Electorate, WitnessList};
 pub use mark::{Ballot, Basis, Confirmation, EraPlace, Mark, OfferedState, Place, SignedMark};
 pub use record::WitnessRecord;

@@ -2,11 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::mark::{Ballot, EraPlace, Place, SignedMark};
+use super::descent::Descent;
+use super::eras::{DATED_ERAS_END, ERA_STEP_MAX};
+use super::mark::{Ballot, EraPlace, Mark, Place, SignedMark};
 use super::restart::Offer;
-
-/// One offer raises a witness's era by this much at most, so that a liar can't use up the eras.
-pub const ERA_STEP_MAX: u32 = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessRecord {
@@ -22,6 +21,24 @@ pub struct WitnessRecord {
     /// Older files lack it, so it is stored behind the rest.
     #[serde(skip)]
     pub traces: Traces,
+    /// The same.
+    #[serde(skip)]
+    pub line: Line,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    /// False if an earlier release signed its mark. The leader after that may have shown no descent.
+    pub is_checked: bool,
+    /// That of its mark, or of the offer that it has promised since. A restart may need it to convince other witnesses.
+    pub descent: Option<Descent>,
+}
+
+impl Line {
+    /// Whether a witness that has signed `own` may let its council restart from `from`.
+    pub fn allows(&self, own: &Mark, from: &Mark, descent: Option<&Descent>) -> bool {
+        from.follows(own, descent) || (!self.is_checked && own.place <= from.place)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,12 +64,13 @@ impl WitnessRecord {
         self.mark.as_ref().map(|signed| signed.mark.place).unwrap_or_default()
     }
 
-    /// Whether it may sign the mark: not if it has signed a later one, or has promised a later era.
-    pub fn sign(&mut self, signed: &SignedMark) -> bool {
+    /// Whether it may sign the mark: only if that goes on from its last, and it has promised no later era.
+    pub fn sign(&mut self, signed: &SignedMark, descent: Option<Descent>) -> bool {
         let place = signed.mark.place;
-        let is_repeat = self.mark.as_ref().is_some_and(|own| own.mark == signed.mark);
-        let may_sign = place.ballot() >= self.promised && (place > self.place() || is_repeat);
+        let follows = |own: &SignedMark| signed.mark.follows(&own.mark, descent.as_ref());
+        let may_sign = place.ballot() >= self.promised && self.mark.iter().all(follows);
         if may_sign {
+            self.line = Line { is_checked: true, descent };
             let last = self.mark.replace(signed.clone()).map(|last| last.mark.era_place());
             let own = signed.mark.era_place();
             if let Some(last) = last.filter(|last| !last.is_in_era_of(own)) {
@@ -82,10 +100,22 @@ impl WitnessRecord {
     pub fn promise(&mut self, offer: &Offer) -> bool {
         let Ballot { generation, era } = offer.ballot;
         let own_era = if generation == self.promised.generation { self.promised.era } else { 0 };
-        let reachable = Ballot { generation, era: era.min(own_era.saturating_add(ERA_STEP_MAX)) };
+        let reachable =
+            Ballot { generation, era: era.min(own_era.max(DATED_ERAS_END).saturating_add(ERA_STEP_MAX)) };
         if reachable > self.promised {
             (self.promised, self.offer) = (reachable, Some(offer.hash()));
         }
-        (self.promised, self.offer) == (offer.ballot, Some(offer.hash())) && self.place() <= offer.from
+        let is_covered = |own: &SignedMark| match &offer.mark {
+            Some(from) => {
+                from.place == offer.from && self.line.allows(&own.mark, from, offer.descent.as_ref())
+            }
+            None => own.mark.place <= offer.from,
+        };
+        let has_promised = (self.promised, self.offer) == (offer.ballot, Some(offer.hash()))
+            && self.mark.iter().all(is_covered);
+        if has_promised && offer.descent.is_some() {
+            self.line.descent.clone_from(&offer.descent);
+        }
+        has_promised
     }
 }

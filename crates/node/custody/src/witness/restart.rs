@@ -10,9 +10,10 @@ use hivemesh_ids::PeerId;
 use hivemesh_trust::{Endorsement, Scope, Statement};
 use serde::{Deserialize, Serialize};
 
+use super::descent::Descent;
 use super::list::{Electorate, UNRELIABLE_MAX, majority};
-use super::mark::{Ballot, OfferedState, Place, SignedMark};
-use super::record::ERA_STEP_MAX;
+use super::mark::{Ballot, Mark, OfferedState, Place, SignedMark};
+use super::record::Line;
 use crate::codec::encode;
 use crate::consensus::StateDigest;
 
@@ -27,8 +28,10 @@ pub struct Offer {
     pub ballot: Ballot,
     pub from: Place,
     pub digest: StateDigest,
-    /// False if the state is the end of a log that has no witnesses yet.
-    pub is_marked: bool,
+    /// `None` if the state is the end of a log that has no witnesses yet.
+    pub mark: Option<Mark>,
+    /// The witnesses take it on trust, and the voters check its signatures.
+    pub descent: Option<Descent>,
     /// The first voters, the candidate first. Each is named with its life, so none can begin the era again after a restart.
     pub voters: Vec<(PeerId, u64)>,
     /// A random number, for the leap of the epochs.
@@ -42,6 +45,7 @@ pub struct Offer {
 pub struct Stance {
     pub promised: Ballot,
     pub mark: Option<SignedMark>,
+    pub line: Line,
     /// The latest that a leader has told it was confirmed.
     pub heard: Option<SignedMark>,
     /// It has signed its own mark since it started, so its disk can't have gone back.
@@ -60,6 +64,8 @@ pub struct Stance {
     pub refuses: Option<u32>,
     /// How long its process has run.
     pub uptime: Duration,
+    /// By its own calendar, in Unix seconds.
+    pub date_s: u64,
 }
 
 /// The stances of all who have answered.
@@ -77,7 +83,8 @@ impl Offer {
     }
 
     pub fn is_of(&self, state: &OfferedState) -> bool {
-        (self.from, self.digest, self.is_marked) == (state.place, state.digest(), state.mark.is_some())
+        (self.from, self.digest, self.mark)
+            == (state.place, state.digest(), state.mark.as_ref().map(|signed| signed.mark))
             && self.ballot > self.from.ballot()
             && state
                 .mark
@@ -99,14 +106,17 @@ impl Stance {
         self.life.is_some() && self.mark.is_none() && self.log_end.is_none()
     }
 
-    /// Whether it knows of nothing that a restart from there would pass over. Anyone could make up a state that has no mark, so
-    /// such a one is refused by all who have seen a mark.
-    pub fn accepts(&self, from: Place, is_marked: bool) -> bool {
-        let own = self.mark.as_ref().map(|signed| signed.mark.place);
-        match is_marked {
-            true => own <= Some(from),
-            false => own.is_none_or(|own| own.generation < from.generation) && self.log_end <= Some(from),
+    /// Whether it knows of nothing that a restart from there would pass over.
+    fn accepts(&self, state: &OfferedState, descent: Option<&Descent>) -> bool {
+        match &state.mark {
+            Some(from) => self.mark.iter().all(|own| self.line.allows(&own.mark, &from.mark, descent)),
+            None => self.accepts_unmarked(state.place),
         }
+    }
+
+    /// Anyone could make up a state that has no mark, so such a one is refused by all who have seen a mark.
+    pub fn accepts_unmarked(&self, from: Place) -> bool {
+        self.mark.iter().all(|own| own.mark.place.generation < from.generation) && self.log_end <= Some(from)
     }
 }
 
@@ -182,18 +192,23 @@ impl Canvass {
     }
 
     pub fn accepts(&self, peer: PeerId, state: &OfferedState) -> bool {
-        self.is_able(peer) && self.0[&peer].accepts(state.place, state.mark.is_some())
+        self.is_able(peer) && self.0[&peer].accepts(state, self.descent_of(state))
     }
 
-    /// An era of `generation` beyond all that were promised, and beyond `known`. A few may lie, so their word raises it only a
-    /// little.
-    pub fn next_ballot(&self, generation: u32, known: Ballot) -> Ballot {
-        let era = |ballot: Ballot| if ballot.generation == generation { ballot.era } else { 0 };
-        let mut eras: Vec<u32> = self.0.values().map(|stance| era(stance.promised)).collect();
-        eras.sort();
-        let believed = eras.get(eras.len().saturating_sub(UNRELIABLE_MAX + 1)).copied().unwrap_or(0);
-        let highest = eras.last().copied().unwrap_or(0).min(believed.saturating_add(ERA_STEP_MAX / 2));
-        Ballot { generation, era: highest.max(era(known)).saturating_add(1) }
+    pub fn descent_of(&self, state: &OfferedState) -> Option<&Descent> {
+        let mark = state.mark.as_ref()?.mark;
+        self.0.values().filter_map(|stance| stance.line.descent.as_ref()).find(|descent| descent.mark == mark)
+    }
+
+    /// Drops the descents that were shown for this state, up to the first that is genuine.
+    pub fn check_descents(&mut self, state: &OfferedState, is_genuine: impl Fn(&Descent) -> bool) {
+        let mark = state.mark.as_ref().map(|signed| signed.mark);
+        for shown in self.0.values_mut().map(|stance| &mut stance.line.descent) {
+            *shown = shown.take().filter(|descent| Some(descent.mark) == mark && is_genuine(descent));
+            if shown.is_some() {
+                return;
+            }
+        }
     }
 
     /// How many of the `signers` stand, and come before `candidate`. The order changes with the era.

@@ -47,6 +47,8 @@ fn lie(swarm: &Swarm, liar: usize, mut state: CouncilState) -> Arc<AtomicBool> {
         is_leaving: false,
         refuses: None,
         remembers: true,
+        line: Default::default(),
+        date_s: u64::MAX,
         uptime: Default::default(),
         promised: Ballot { generation: 0, era: u32::MAX },
         mark: signed.clone(),

@@ -8,10 +8,12 @@ use super::last_resort::council_state;
 use super::swarm::Swarm;
 use crate::codec::{decode, encode};
 use crate::consensus::AppliedState;
+use crate::directory::calendar::own_date_s;
 use crate::read_checkpoint;
 use crate::state_machine::CouncilState;
 use crate::wire::{AskStance, BeginEra, Confirm, Cosign, Promise, Witness};
-use crate::witness::{Ballot, Mark, Offer, OfferedState, Place, SignedMark, Stance};
+use crate::witness::eras::era_at;
+use crate::witness::{Ballot, Descent, Mark, Offer, OfferedState, Place, SignedMark, Stance};
 
 fn signed_alone(swarm: &Swarm, liar: usize, chain: &Chain, mark: Mark) -> SignedMark {
     let own = mark.as_replica(|statement| chain.scope.endorse(swarm.life(liar).net.identity(), statement));
@@ -38,7 +40,8 @@ fn no_witness_signs_a_mark_that_one_replica_has_made_up_and_no_such_mark_vetoes_
         let (liar, chain) = (swarm.voters()[0], council_state(&swarm).authority.chain);
         let signed = signed_alone(&swarm, liar, &chain, far_ahead());
         for node in swarm.up() {
-            let request = Witness { council: 0, signed: signed.clone(), chain: Some(chain.clone()) };
+            let request =
+                Witness { council: 0, signed: signed.clone(), descent: None, chain: Some(chain.clone()) };
             assert_eq!(call(&swarm, liar, node, &request).await, None);
         }
         black_out(&mut swarm).await;
@@ -49,6 +52,8 @@ fn no_witness_signs_a_mark_that_one_replica_has_made_up_and_no_such_mark_vetoes_
             is_leaving: false,
             refuses: None,
             remembers: true,
+            line: Default::default(),
+            date_s: u64::MAX,
             promised,
             mark: Some(signed),
             log_end: None,
@@ -59,7 +64,8 @@ fn no_witness_signs_a_mark_that_one_replica_has_made_up_and_no_such_mark_vetoes_
         };
         swarm.life(liar).net.serve(move |_, _: AskStance| std::future::ready(Some((lie.clone(), None))));
         swarm.save_all(90).await;
-        assert!(swarm.losses() == 0 && swarm.leaders()[0].1.era < 1000);
+        let today = era_at(own_date_s(swarm.life(liar).net.world()));
+        assert!(swarm.losses() == 0 && swarm.leaders()[0].1.era < today + 1000);
     });
 }
 
@@ -75,11 +81,74 @@ fn no_follower_signs_a_mark_that_would_veto_every_restart() {
         swarm.rest().await;
         let (liar, follower) = (swarm.voters()[0], swarm.voters()[1]);
         let mark = own_state(&swarm, liar).await.mark.unwrap().mark;
-        let asked = [mark.confirmed, far_ahead().place]
-            .map(|confirmed| Cosign { council: 0, mark: Mark { confirmed, ..mark } });
+        let asked = [mark.confirmed, far_ahead().place].map(|confirmed| Cosign {
+            council: 0,
+            mark: Mark { confirmed, ..mark },
+            steps: Vec::new(),
+        });
         let signed =
             futures::future::join_all(asked.iter().map(|one| call(&swarm, liar, follower, one))).await;
         assert_eq!(Vec::from_iter(signed.iter().map(Option::is_some)), [true, false]);
+    });
+}
+
+/// The liar has kept an honest voter on another line since the last mark but one. That voter's signature is made with its key.
+#[test]
+fn no_witness_signs_or_promises_a_later_mark_of_another_line() {
+    run(625, async |bed| {
+        let mut swarm = Swarm::invited(bed, 24, 26).await;
+        swarm.rest().await;
+        let (voters, chain) = (swarm.voters(), council_state(&swarm).authority.chain);
+        let (liar, last) = (voters[0], own_state(&swarm, voters[0]).await);
+        let ((state, place), confirmed) = (without_saves(&last), last.mark.as_ref().unwrap().mark.confirmed);
+        let mark = Mark { place, digest: state.digest(), confirmed, epoch_floor: 0 };
+        let endorse = |&node: &usize| {
+            mark.as_replica(|statement| chain.scope.endorse(swarm.life(node).net.identity(), statement))
+        };
+        let signed = SignedMark { mark, endorsements: voters[..2].iter().map(endorse).collect() };
+        // The liar alone says that the line goes through the last mark.
+        let mut descent =
+            Descent { mark, steps: vec![(last.place, last.digest())], endorsements: Vec::new() };
+        let own =
+            descent.as_replica(|statement| chain.scope.endorse(swarm.life(liar).net.identity(), statement));
+        descent.endorsements = vec![own, own];
+        for descent in [None, Some(descent)] {
+            let request = Witness { council: 0, signed: signed.clone(), descent, chain: Some(chain.clone()) };
+            let asked = swarm.up().into_iter().map(|node| call(&swarm, liar, node, &request));
+            assert_eq!(futures::future::join_all(asked).await.into_iter().flatten().count(), 0);
+        }
+
+        black_out(&mut swarm).await;
+        swarm.wait(5).await;
+        let offered = OfferedState { place, state: encode(&state).into(), mark: Some(signed) };
+        assert_eq!(offer(&swarm, (liar, &voters), &chain, offered).await, (0, 0));
+        swarm.train(true);
+        swarm.save_all(90).await;
+        assert_eq!(swarm.losses(), 0);
+    });
+}
+
+#[test]
+fn no_follower_signs_a_step_that_its_log_lacks_or_calls_an_unconfirmed_entry_confirmed() {
+    run(626, async |bed| {
+        let swarm = Swarm::invited(bed, 12, 12).await;
+        let (liar, follower) = (swarm.voters()[0], swarm.voters()[1]);
+        swarm
+            .up()
+            .into_iter()
+            .for_each(|node| swarm.life(node).net.serve(|_, _: Witness| std::future::ready(None)));
+        swarm.wait(6).await;
+        let log = swarm.life(follower).custody.member().memberships[0].replica().unwrap().log();
+        let (base, place) = (Place::new(0, log.base_at), Place::new(0, log.end()));
+        let between = Place { index: base.index + 1, ..base };
+        assert!(between < place);
+        let mark =
+            Mark { place, digest: log.replay(log.end()).unwrap().digest(), confirmed: base, epoch_floor: 0 };
+        let asked = [(base, vec![]), (between, vec![]), (base, vec![(between, [7; 32])])]
+            .map(|(confirmed, steps)| Cosign { council: 0, mark: Mark { confirmed, ..mark }, steps });
+        let signed =
+            futures::future::join_all(asked.iter().map(|one| call(&swarm, liar, follower, one))).await;
+        assert_eq!(Vec::from_iter(signed.iter().map(Option::is_some)), [true, false, false]);
     });
 }
 
@@ -94,7 +163,8 @@ async fn offer(
         ballot: Ballot { generation: 0, era: 1 },
         from: offered.place,
         digest: offered.digest(),
-        is_marked: offered.mark.is_some(),
+        mark: offered.mark.as_ref().map(|signed| signed.mark),
+        descent: None,
         voters: voters
             .iter()
             .map(|&node| (swarm.life(node).net.id(), swarm.life(node).custody.life()))
@@ -182,7 +252,8 @@ fn a_candidate_that_collects_promises_again_and_again_does_not_keep_a_council_fr
                 ballot,
                 from: last.place,
                 digest: last.digest(),
-                is_marked: true,
+                mark: last.mark.as_ref().map(|signed| signed.mark),
+                descent: None,
                 voters,
                 is_certain: false,
                 draw: 0,

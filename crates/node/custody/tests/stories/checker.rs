@@ -55,12 +55,6 @@ impl PartHistory {
         self.stored.iter().any(|&(version, peer)| peer == holder && Some(version) > self.saved)
     }
 
-    /// Excuses the saves that are under way. A paused leader may report them as confirmed when they have long been forgotten.
-    pub fn forget_attempts(&mut self) {
-        let attempts = self.stored.iter().filter(|&&(version, _)| Some(version) > self.saved);
-        self.lost.extend(attempts.map(|&(version, _)| (version, None)));
-    }
-
     /// What the latest epoch began from.
     pub fn restored(&self) -> Option<Version> {
         *self.epochs.last_key_value()?.1

@@ -170,10 +170,10 @@ fn the_folders_of_voters_that_their_council_has_restarted_without_are_not_called
     });
 }
 
-type Copies = Vec<(PartId, Version, usize)>;
+pub type Copies = Vec<(PartId, Version, usize)>;
 
 /// The copies of the last saves that these nodes have.
-fn held_by(swarm: &Swarm, nodes: &[usize]) -> Copies {
+pub fn held_by(swarm: &Swarm, nodes: &[usize]) -> Copies {
     let copies = |part| {
         let holders = swarm.holders(part).into_iter().filter(|holder| nodes.contains(holder));
         holders.map(move |holder| (part, swarm.saved(part).unwrap(), holder))
@@ -181,7 +181,7 @@ fn held_by(swarm: &Swarm, nodes: &[usize]) -> Copies {
     swarm.parts().flat_map(copies).collect()
 }
 
-async fn assert_are_kept_and_reported(swarm: &Swarm, copies: Copies) {
+pub async fn assert_are_kept_and_reported(swarm: &Swarm, copies: Copies) {
     assert!(!copies.is_empty());
     for (part, version, holder) in copies {
         let copy = read_checkpoint(swarm.machine(holder).disk(), part, version).await;

@@ -207,3 +207,28 @@ fn a_council_of_24_outlives_ten_leaders_that_die_five_seconds_apart() {
 fn known_bug_a_council_outlives_leaders_that_die_five_seconds_apart() {
     assert_outlives_leaders(12);
 }
+
+/// After a blackout one of three sleeps. The other two are killed, it wakes, and they start again.
+#[test]
+fn three_members_save_again_after_two_restarts_in_a_row_of_which_one_sleeps_through_the_second() {
+    for seed in 0..24 {
+        println!("seed {seed}");
+        run(seed, async |bed| {
+            let mut swarm = Swarm::training(bed, 3, 8).await;
+            crate::forks::black_out(&mut swarm).await;
+            swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
+            swarm.bed.sleep(Duration::from_millis(seed / 2 * 150)).await;
+            let sleeper = swarm.voters()[1];
+            let others = Vec::from_iter((0..3).filter(|&node| node != sleeper));
+            swarm.machine(sleeper).pause(seed % 2 == 0);
+            swarm.wait(8).await;
+            swarm.kill(&others);
+            swarm.machine(sleeper).resume();
+            swarm.wait(8).await;
+            for node in others {
+                swarm.restart(node).await;
+            }
+            swarm.save_all(85).await;
+        });
+    }
+}

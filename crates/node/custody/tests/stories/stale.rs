@@ -193,36 +193,71 @@ fn known_bug_seven_old_disks_of_nine_undo_no_save_however_late_the_other_two_are
     });
 }
 
-/// Seven of nine go back, which is more than we assume. If the other two return while vetoes are awaited, every save that they
-/// hold is kept. If they return later, their logs have entries that the council has forgotten, so they must begin again.
-fn return_with_the_forgotten_entries(is_only_paused: bool, are_in_time: bool, wants_their_saves: bool) {
+/// Seven of nine go back, which is more than we assume. Returns the voters, of whom the first two are still away.
+async fn go_back_without_two(
+    bed: Testbed,
+    is_only_paused: bool,
+    are_in_time: bool,
+    wants_their_saves: bool,
+) -> (Swarm, Vec<usize>) {
+    let mut swarm = Swarm::training(bed, 9, 18).await;
+    let voters = swarm.voters();
+    let (disks, on_old_disks) = (copy_disks(&swarm, &voters[2..]), last_saves(&swarm));
+    swarm.save_all(40).await;
+    swarm.wait(30).await;
+    // The first is the leader, which never notices that it was deposed.
+    for &node in &voters[..2] {
+        if is_only_paused { swarm.machine(node).pause(true) } else { swarm.kill(&[node]) }
+    }
+    // Only a part that those two hold has a later save left.
+    let older: Vec<_> = (swarm.parts().map(|part| {
+        swarm.saved(part).filter(|_| swarm.holders(part).iter().any(|node| voters[..2].contains(node)))
+    }))
+    .collect();
+    swarm.kill(&voters[2..]);
+    forget_all_since(&swarm, if wants_their_saves { &older } else { &on_old_disks });
+    go_back(&mut swarm, &disks).await;
+    if are_in_time {
+        swarm.wait(55).await;
+    } else {
+        swarm.wait(60).await;
+        swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
+        swarm.wait(20).await;
+    }
+    (swarm, voters)
+}
+
+/// The saves that the paused leader reports when it wakes, even if it reaches none of the seven. So they had signed for them
+/// before they went back.
+fn confirmed_before_the_pause() -> Vec<(PartId, Version)> {
     run(206, async |bed| {
-        let mut swarm = Swarm::training(bed, 9, 18).await;
-        let voters = swarm.voters();
-        let (disks, on_old_disks) = (copy_disks(&swarm, &voters[2..]), last_saves(&swarm));
-        swarm.save_all(40).await;
+        let (swarm, voters) = go_back_without_two(bed, true, false, false).await;
+        swarm.isolate(&voters[..2]);
+        voters[2..].iter().for_each(|&node| swarm.machine(node).pause(true));
+        swarm
+            .histories
+            .lock()
+            .values_mut()
+            .for_each(|history| (history.is_split, history.saves) = (true, [].into()));
+        voters[..2].iter().for_each(|&node| swarm.machine(node).resume());
         swarm.wait(30).await;
-        // The first is the leader, which never notices that it was deposed.
-        for &node in &voters[..2] {
-            if is_only_paused { swarm.machine(node).pause(true) } else { swarm.kill(&[node]) }
-        }
-        // Only a part that those two hold has a later save left.
-        let older: Vec<_> = (swarm.parts().map(|part| {
-            swarm.saved(part).filter(|_| swarm.holders(part).iter().any(|node| voters[..2].contains(node)))
-        }))
-        .collect();
-        swarm.kill(&voters[2..]);
-        if is_only_paused && !wants_their_saves {
-            swarm.histories.lock().values_mut().for_each(|history| history.forget_attempts());
-        }
-        forget_all_since(&swarm, if wants_their_saves { &older } else { &on_old_disks });
-        go_back(&mut swarm, &disks).await;
-        if are_in_time {
-            swarm.wait(55).await;
-        } else {
-            swarm.wait(60).await;
-            swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
-            swarm.wait(20).await;
+        swarm
+            .parts()
+            .flat_map(|part| swarm.history(part).saves.into_iter().map(move |save| (part, save)))
+            .collect()
+    })
+}
+
+/// If the two return while vetoes are awaited, every save that they hold is kept. If they return later, their logs have entries
+/// that the council has forgotten, so they must begin again.
+fn return_with_the_forgotten_entries(is_only_paused: bool, are_in_time: bool, wants_their_saves: bool) {
+    let forgotten =
+        if is_only_paused && !wants_their_saves { confirmed_before_the_pause() } else { Vec::new() };
+    run(206, async |bed| {
+        let (mut swarm, voters) =
+            go_back_without_two(bed, is_only_paused, are_in_time, wants_their_saves).await;
+        for (part, save) in forgotten {
+            swarm.histories.lock().entry(part).or_default().lost.insert(save, None);
         }
         for &node in &voters[..2] {
             if is_only_paused { swarm.machine(node).resume() } else { swarm.restart(node).await }

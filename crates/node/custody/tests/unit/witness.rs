@@ -1,7 +1,8 @@
 use hivemesh_ids::PeerId;
 
+use super::eras::{DATED_ERAS_END, ERA_STEP_MAX};
 use super::list::{majority, restart_quorum};
-use super::record::ERA_STEP_MAX;
+
 use super::*;
 
 fn peers(numbers: impl IntoIterator<Item = u8>) -> Vec<PeerId> {
@@ -20,7 +21,8 @@ fn mark(era: u32, index: u64) -> SignedMark {
 
 fn offer(era: u32, from: Place) -> Offer {
     let ballot = Ballot { generation: 0, era };
-    Offer { ballot, from, digest: [0; 32], is_marked: true, voters: Vec::new(), is_certain: false, draw: 0 }
+    let (mark, descent) = (Some(mark(from.ballot().era, from.index).mark), None);
+    Offer { ballot, from, digest: [0; 32], mark, descent, voters: Vec::new(), is_certain: false, draw: 0 }
 }
 
 #[test]
@@ -52,23 +54,60 @@ fn a_change_of_witnesses_needs_both_lists_until_it_has_ended() {
 #[test]
 fn a_witness_that_has_signed_refuses_an_older_state_and_one_that_has_promised_refuses_the_old_era() {
     let mut record = WitnessRecord::default();
-    assert!(record.sign(&mark(0, 5)) && record.sign(&mark(0, 5)) && !record.sign(&mark(0, 4)));
+    assert!(
+        record.sign(&mark(0, 5), None) && record.sign(&mark(0, 5), None) && !record.sign(&mark(0, 4), None)
+    );
     assert!(!record.promise(&offer(1, place(0, 4))));
     assert!(record.promise(&offer(2, place(0, 5))) && record.promise(&offer(2, place(0, 5))));
     assert!(!record.promise(&offer(2, place(0, 6))), "an era has one offer");
-    assert!(!record.promise(&offer(1, place(0, 5))) && !record.sign(&mark(0, 6)));
-    assert!(record.sign(&mark(2, 7)) && !record.promise(&offer(2, place(0, 5))));
+    assert!(!record.promise(&offer(1, place(0, 5))) && !record.sign(&mark(0, 6), None));
+    assert!(record.sign(&mark(2, 7), None) && !record.promise(&offer(2, place(0, 5))));
 }
 
 #[test]
 fn a_liar_cannot_use_up_the_eras() {
     let mut record = WitnessRecord::default();
     assert!(!record.promise(&offer(u32::MAX, place(0, 1))));
-    assert_eq!(record.promised.era, ERA_STEP_MAX);
+    assert_eq!(record.promised.era, DATED_ERAS_END + ERA_STEP_MAX);
+    assert!(!record.promise(&offer(u32::MAX, place(0, 1))));
+    assert_eq!(record.promised.era, DATED_ERAS_END + 2 * ERA_STEP_MAX);
 
     let stance = |era| Stance { promised: Ballot { generation: 0, era }, ..Stance::default() };
     let canvass = Canvass(peers(1..=4).into_iter().zip([3, 3, 4, u32::MAX].map(stance)).collect());
-    assert_eq!(canvass.next_ballot(0, Ballot::default()).era, 3 + ERA_STEP_MAX / 2 + 1);
+    assert_eq!(canvass.next_ballot(&Electorate::default(), Ballot::default()).era, 3 + ERA_STEP_MAX / 2 + 1);
+}
+
+#[test]
+fn an_offer_that_reached_one_witness_with_a_wrong_date_holds_up_no_restart_that_needs_it() {
+    let stance = |era| Stance { promised: Ballot { generation: 0, era }, life: Some(1), ..Stance::default() };
+    let canvass = Canvass(peers(1..=3).into_iter().zip([3, 3, 70_000_000].map(stance)).collect());
+    assert_eq!(
+        canvass.next_ballot(&Electorate::default().and(peers(1..=3)), Ballot::default()).era,
+        70_000_001
+    );
+}
+
+/// Mark 5 is confirmed. A leader has had this witness sign 6, and the next has made 8.
+#[test]
+fn a_witness_goes_on_only_from_its_own_mark_or_from_a_later_one_that_is_confirmed() {
+    let mut record = WitnessRecord::default();
+    assert!(record.sign(&mark(0, 6), None));
+    let mut next = mark(0, 8);
+    next.mark.confirmed = place(0, 5);
+    let by = |digest| {
+        Some(Descent { mark: next.mark, steps: vec![(place(0, 6), digest)], endorsements: Vec::new() })
+    };
+    let agrees = |record: &WitnessRecord, descent: Option<Descent>| {
+        let offer = Offer { mark: Some(next.mark), descent: descent.clone(), ..offer(1, next.mark.place) };
+        (record.clone().sign(&next, descent), record.clone().promise(&offer))
+    };
+    assert_eq!(agrees(&record, None), (false, false));
+    assert_eq!(agrees(&record, by([1; 32])), (false, false));
+    assert_eq!(agrees(&record, by([0; 32])), (true, true));
+    assert!(record.clone().sign(&mark(0, 8), None));
+    // An earlier release's last mark has no descent.
+    record.line = Default::default();
+    assert_eq!(agrees(&record, None), (false, true));
 }
 
 #[test]

@@ -22,7 +22,7 @@ use super::probation::Probation;
 use super::quorum::LogTrust;
 use super::{
     Admissions, AppliedState, Base, ConfChange, Configuration, DiskWrite, LogId, PersistentState,
-    RaftMessage, ReplicaId, StateMachine, era_of,
+    RaftMessage, ReplicaId, StateDigest, StateMachine, era_of,
 };
 use crate::codec::encode;
 use crate::limits::REPLICAS_MAX;
@@ -171,6 +171,11 @@ impl<M: StateMachine> RaftNode<M> {
     /// The state as of an entry, and what has happened since the base. `None` unless the log has the entry.
     pub fn replay(&self, to: LogId) -> Option<(AppliedState<M>, Vec<M::Effect>)> {
         self.raw_node.store().replay(to)
+    }
+
+    /// The entries since the base that are from before `term`, each with the state to which it leads.
+    pub fn steps_before(&self, term: u64) -> Vec<(LogId, StateDigest)> {
+        self.raw_node.store().steps_before(term)
     }
 
     /// Moves the base on to a state from [`Self::replay`] that has been confirmed.

@@ -1,9 +1,10 @@
 //! More witnesses forget than we assume, and one member knows better.
 
 use hivemesh_custody::{Lack, read_checkpoint};
-use hivemesh_testbed::run;
+use hivemesh_testbed::{Testbed, run};
 
 use super::{outage, replicas, witnesses};
+use crate::forks::{assert_are_kept_and_reported, black_out, held_by};
 use crate::stale::{copy_disks, forget_all_since, go_back, last_saves};
 use crate::swarm::Swarm;
 use crate::unreadable::proofs::await_attempt;
@@ -64,15 +65,14 @@ fn a_save_that_was_taken_for_an_attempt_is_kept_for_good_once_any_member_knows_b
 
 /// The forgotten history has had three restarts, and the present one only one.
 #[test]
-#[should_panic(expected = "until the swarm has settled")]
-fn known_bug_latecomers_from_a_forgotten_higher_era_join_the_council_that_works() {
+fn latecomers_from_a_forgotten_higher_era_join_the_council_that_works() {
     run(684, async |bed| {
         let mut swarm = Swarm::training(bed, 9, 18).await;
         swarm.rest().await;
         let (disks, before) = (copy_disks(&swarm, &[2, 3, 4, 5, 6, 7, 8]), swarm.histories.lock().clone());
         swarm.train(true);
         for _ in 0..3 {
-            crate::forks::black_out(&mut swarm).await;
+            black_out(&mut swarm).await;
             swarm.save_all(120).await;
         }
         swarm.kill(&swarm.up());
@@ -84,4 +84,60 @@ fn known_bug_latecomers_from_a_forgotten_higher_era_join_the_council_that_works(
         swarm.settle(180).await;
         swarm.save_all(60).await;
     });
+}
+
+/// Members 0 and 1 are away. The other seven have gone back past some blackouts, and have since saved every part. Their
+/// calendars are then off by `offset_s`. Returns the forgotten saves that the two hold.
+async fn work_without_latecomers(
+    bed: Testbed,
+    blackouts: usize,
+    offset_s: f64,
+) -> (Swarm, crate::forks::Copies) {
+    let mut swarm = Swarm::training(bed, 9, 18).await;
+    swarm.rest().await;
+    let (disks, before) = (copy_disks(&swarm, &[2, 3, 4, 5, 6, 7, 8]), swarm.histories.lock().clone());
+    swarm.train(true);
+    for _ in 0..blackouts {
+        black_out(&mut swarm).await;
+        swarm.save_all(120).await;
+    }
+    swarm.rest().await;
+    let forgotten = held_by(&swarm, &[0, 1]);
+    swarm.kill(&swarm.up());
+    (0..9).for_each(|node| swarm.machine(node).set_clock(offset_s, 0.0));
+    *swarm.histories.lock() = before;
+    go_back(&mut swarm, &disks).await;
+    swarm.train(true);
+    swarm.save_all(200).await;
+    (swarm, forgotten)
+}
+
+/// The checker fails a story if a part goes on from anything but the new history's last save.
+#[test]
+fn latecomers_from_a_forgotten_higher_era_undo_no_save_and_report_their_own() {
+    const DAY_S: f64 = 86_400.0;
+    for (seed, blackouts, offset_s) in [(685, 3, 0.0), (686, 1, 0.0), (687, 3, -DAY_S), (688, 1, -DAY_S)] {
+        for (wait_s, in_a_blackout) in [(0, false), (100, false), (100, true)] {
+            println!(
+                "{blackouts} blackouts, calendars off by {offset_s} s, {wait_s} s later, {in_a_blackout}"
+            );
+            run(seed, async |bed| {
+                let (mut swarm, forgotten) = work_without_latecomers(bed, blackouts, offset_s).await;
+                swarm.wait(wait_s).await;
+                if in_a_blackout {
+                    black_out(&mut swarm).await;
+                }
+                swarm.restart(0).await;
+                swarm.restart(1).await;
+                for _ in 0..2 {
+                    swarm.wait(180).await;
+                    swarm.save_all(60).await;
+                    assert_are_kept_and_reported(&swarm, forgotten.clone()).await;
+                    black_out(&mut swarm).await;
+                }
+                swarm.settle(180).await;
+                assert_eq!(swarm.losses(), 0);
+            });
+        }
+    }
 }

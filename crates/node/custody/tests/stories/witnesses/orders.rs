@@ -119,6 +119,12 @@ fn the_organiser_goes_back_to_saves_that_turn_up_and_can_undo_that() {
 /// The organiser is cut off with two of eight, and gives the council up. Both halves save, and then they meet. Returns the last
 /// saves of the five.
 async fn given_up_while_it_works(bed: Testbed) -> (Swarm, Vec<Version>) {
+    let (swarm, saves) = given_up_until_they_meet(bed).await;
+    swarm.wait(200).await;
+    (swarm, saves)
+}
+
+async fn given_up_until_they_meet(bed: Testbed) -> (Swarm, Vec<Version>) {
     let swarm = Swarm::training(bed, 8, 16).await;
     swarm.isolate(&[0, 1, 2]);
     swarm.wait(70).await;
@@ -131,7 +137,6 @@ async fn given_up_while_it_works(bed: Testbed) -> (Swarm, Vec<Version>) {
     let saves = saves_at(&swarm, 3).await;
     swarm.machine(0).run(swarm.life(0).archive.waiting()).await.unwrap().unwrap();
     swarm.bed.heal();
-    swarm.wait(200).await;
     (swarm, saves)
 }
 
@@ -212,5 +217,103 @@ fn the_older_half_keeps_every_save_however_slowly_it_wakes() {
         for (part, save) in swarm.parts().zip(saves) {
             assert!(swarm.history(part).descends(swarm.saved(part), save), "{part:?}");
         }
+    });
+}
+
+async fn assert_the_older_half_can_be_kept(swarm: &Swarm, saves: Vec<Version>) {
+    assert!(
+        (3..8).all(|node| swarm.has_trouble(node, "is in the older half")),
+        "the older half has given way"
+    );
+    swarm.recover(3, &swarm.organiser, 2).await.unwrap();
+    swarm.settle(180).await;
+    swarm.train(true);
+    swarm.save_all(60).await;
+    for (part, save) in swarm.parts().zip(saves) {
+        assert!(swarm.history(part).descends(swarm.saved(part), save), "{part:?}");
+    }
+}
+
+#[test]
+fn a_split_outlasts_a_blackout_at_the_moment_that_both_halves_report_it() {
+    for seed in 671..677 {
+        println!("seed {seed}");
+        run(seed, async |bed| {
+            let (mut swarm, saves) = given_up_until_they_meet(bed).await;
+            let fsync = (seed % 2 == 0).then(|| std::time::Duration::from_secs(1));
+            (3..8).for_each(|node| swarm.machine(node).disk().set_fsync(fsync));
+            let reports =
+                |mut half: std::ops::Range<usize>| half.any(|node| swarm.life(node).custody.is_split(0));
+            let both_report = async {
+                while !(reports(0..3) && reports(3..8)) {
+                    swarm.bed.sleep(std::time::Duration::from_millis(5)).await;
+                }
+            };
+            swarm.bed.within(crate::swarm::seconds(200), both_report).await.unwrap();
+            crate::forks::black_out(&mut swarm).await;
+            (3..8).for_each(|node| swarm.machine(node).disk().set_fsync(None));
+            swarm.wait(200).await;
+            assert_the_older_half_can_be_kept(&swarm, saves).await;
+        });
+    }
+}
+
+/// The five are cut off, and have no power while the order is given. They meet the others just after their first saves.
+#[test]
+fn a_council_that_was_given_up_holds_out_from_its_first_save_on() {
+    for seed in 671..674 {
+        println!("seed {seed}");
+        run(seed, async |bed| {
+            let mut swarm = Swarm::training(bed, 8, 16).await;
+            swarm.isolate(&[0, 1, 2]);
+            swarm.wait(70).await;
+            swarm.kill(&[3, 4, 5, 6, 7]);
+            swarm.give_up_council(0, 1).await.unwrap();
+            swarm.wait(90).await;
+            swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+            let old_saves = |swarm: &Swarm| {
+                swarm
+                    .histories
+                    .lock()
+                    .values()
+                    .flat_map(|one| &one.saves)
+                    .filter(|save| save.generation == 0)
+                    .count()
+            };
+            // They must know of one another, and not only of the three.
+            swarm.kill(&[0, 1, 2]);
+            for node in (3..8).chain(0..3) {
+                swarm.restart(node).await;
+            }
+            swarm
+                .until("the five have a leader", 120, |swarm| swarm.leaders().iter().any(|one| one.0 >= 3))
+                .await;
+            swarm.wait(2).await;
+            let before = old_saves(&swarm);
+            swarm.until("they save", 20, |swarm| old_saves(swarm) > before).await;
+            swarm.wait(3).await;
+            swarm.bed.heal();
+            swarm.train(false);
+            swarm.wait(200).await;
+            assert!(swarm.leaders().iter().any(|one| one.1.generation == 0), "the older half has given way");
+            let last_old_save =
+                |part| swarm.history(part).saves.into_iter().rfind(|save| save.generation == 0);
+            let saves = swarm.parts().map(|part| last_old_save(part).unwrap()).collect();
+            assert_the_older_half_can_be_kept(&swarm, saves).await;
+        });
+    }
+}
+
+#[test]
+fn a_split_outlasts_a_blackout_though_only_two_had_written_it_down() {
+    run(671, async |bed| {
+        let (mut swarm, saves) = given_up_while_it_works(bed).await;
+        swarm.kill(&swarm.up());
+        for node in 0..8 {
+            swarm.machine(node).disk().remove_where(|name| node > 4 && name == "refusal-0");
+            swarm.restart(node).await;
+        }
+        swarm.wait(200).await;
+        assert_the_older_half_can_be_kept(&swarm, saves).await;
     });
 }

@@ -1,9 +1,10 @@
 //! An exhaustive check that no restart passes over a confirmed state, on the product's own lists, quorums and records.
 //!
 //! Within an era the log is taken to be one line, which is what Raft gives among voters that have not forgotten. It leaves out
-//! Raft itself, a leader that shows followers different entries, and progress. `beyond.rs` has vetoes, latecomers and one key in two places.
+//! Raft itself, and progress. `forks.rs` has the logs that a liar can make, and `beyond.rs` has vetoes, latecomers and one key in two places.
 
 mod beyond;
+mod forks;
 mod model;
 mod rules;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use hivemesh_ids::PeerId;
 
 use crate::witness::list::majority;
-use crate::witness::{Ballot, Mark, Offer, Place, SignedMark, WitnessList, WitnessRecord};
+use crate::witness::{Ballot, Descent, Mark, Offer, Place, SignedMark, WitnessList, WitnessRecord};
 
 /// A set of members, with a bit for each.
 pub type Set = u8;
@@ -76,6 +76,12 @@ fn peers(set: Set) -> Vec<PeerId> {
 
 fn set_of(peers: &[PeerId]) -> Set {
     peers.iter().fold(0, |set, peer| set | 1 << peer.0[0])
+}
+
+/// A mark of an era whose log goes through the witness's own.
+fn on_one_line(record: &WitnessRecord, place: Place) -> (Mark, Descent) {
+    let mark = Mark { place, digest: Default::default(), confirmed: Place::default(), epoch_floor: 0 };
+    (mark, Descent { mark, steps: vec![(record.place(), mark.digest)], endorsements: Vec::new() })
 }
 
 impl Rules {
@@ -162,9 +168,10 @@ impl Rules {
         let mut record = self.records[usize::from(from)].clone();
         let agrees = match request {
             Request::Sign(place) => {
-                let mark =
-                    Mark { place, digest: Default::default(), confirmed: Place::default(), epoch_floor: 0 };
-                record.sign(&SignedMark { mark, endorsements: Vec::new() })
+                let (mark, descent) = on_one_line(&record, place);
+                let signs = record.sign(&SignedMark { mark, endorsements: Vec::new() }, Some(descent));
+                record.line.descent = None;
+                signs
             }
             Request::Promise { era, from, draw } => self.promise(&mut record, era, from, draw),
         };
@@ -178,8 +185,10 @@ impl Rules {
 
     fn promise(&self, record: &mut WitnessRecord, era: u32, from: Place, draw: u64) -> bool {
         let (ballot, digest) = (ballot(era), Default::default());
+        // On one line only the places matter, as they do for an offer with no mark.
+        let (mark, descent) = (None, None);
         let offer =
-            Offer { ballot, from, digest, is_marked: true, voters: Vec::new(), is_certain: false, draw };
+            Offer { ballot, from, digest, mark, descent, voters: Vec::new(), is_certain: false, draw };
         match self.without {
             Some(Without::KeepingPromises) => record.clone().promise(&offer),
             Some(Without::ComparingMarks) => {
