@@ -29,5 +29,16 @@ The small run above had the fix, and slowed a third of its nodes for 10 s. Its s
 
 **The cost.** Each message adds and removes up to three entries in an ordered set. That wasn't measured.
 
-**Still open.** `known_bug_one_turn_of_20_ms_makes_no_call_late_at_a_fiftieth_of_a_core` shows the second cause, for which no fix was tried. It needs every turn cut to a few milliseconds, or calls ended from a thread of their own.
-So [the limit](bug-sudden-starvation.md) is not a hundredth of a core. With turns of 22 ms it is about a twentieth.
+## One long turn
+
+**The cause.** A thread with little to do shows no lag, however slow it is. So it had no warning before a long turn.
+
+**The fix** (`world/src/slowdown.rs`). While a call has under 2 s left, the thread measures how much longer its work takes than the processor time that it gets, up to a hundred times a second.
+Calls are given up sooner by what a turn of 25 ms would then take, less 0.3 s. That is nothing down to a twelfth of a core, and 0.95 s at a fiftieth.
+Ending calls from a thread of their own was rejected untried: the record would be in time, but a caller on the node's thread would get its result no sooner.
+
+**The test.** `one_turn_of_20_ms_makes_no_call_late_at_a_fiftieth_of_a_core` was an expected failure, at 3.40 s. **`modest` was not run again.**
+
+**The cost.** Under a twelfth of a core, slow calls end as `starved` sooner. One stall of a thread that is nearly idle can have that effect for a second or two.
+
+**What is left** is [the limit](bug-sudden-starvation.md): a thread that is stopped for 0.4 s with no warning, as when its processor is taken during the long turn itself.

@@ -3,11 +3,14 @@
 //! Tasks run in the order in which they woke, so a task whose time is up waits behind all the others, and on a
 //! starved thread that can take seconds. Two rules prevent it. Other tasks yield to a task whose deadline
 //! has come, or that has waited long for the turn in which to name it. And deadlines come sooner by twice the
-//! scheduling lag that the thread has lately shown, or by the time for which its cap may be about to stop it.
+//! scheduling lag that the thread has lately shown, or by the time for which its cap or one long turn may be about to
+//! stop it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Waker;
 use std::time::{Duration, Instant};
+
+use crate::slowdown::Slowdown;
 
 /// A lag is remembered for a few seconds, since the work that caused it comes in bursts.
 const LAG_HALF_LIFE: Duration = Duration::from_secs(2);
@@ -19,6 +22,11 @@ pub const MARGIN_MAX: Duration = Duration::from_secs(2);
 /// Any busy machine shows this much, and whoever sets a deadline allows for it.
 const LAG_USUAL: Duration = Duration::from_millis(50);
 
+/// The longest turns that we have timed cost 22 ms (journal/bug-calls-that-had-not-begun.md).
+const TURN_COST_MAX: Duration = Duration::from_millis(25);
+/// Whoever sets a deadline allows for a turn that takes this long.
+const TURN_TIME_USUAL: Duration = Duration::from_millis(300);
+
 /// On a healthy thread the work's own timers fire within this time, so it ends with its own result.
 const GRACE: Duration = Duration::from_millis(5);
 
@@ -28,7 +36,6 @@ const UNDATED_WAIT_MAX: Duration = Duration::from_millis(800);
 /// A deadline, and a serial number that tells equal ones apart.
 pub type DeadlineKey = (Instant, u64);
 
-#[derive(Default)]
 pub struct Deadlines {
     waiting: BTreeMap<DeadlineKey, Waker>,
     serial: u64,
@@ -42,9 +49,16 @@ pub struct Deadlines {
     peak: Option<(Duration, Instant)>,
     /// How long the cap may be about to stop the thread.
     pub throttle_time: Duration,
+    pub slowdown: Slowdown,
 }
 
 impl Deadlines {
+    pub fn new(now: Instant) -> Self {
+        let (waiting, serial, overdue, undated, unstarted, peak, throttle_time) = Default::default();
+        let slowdown = Slowdown::new(now);
+        Self { waiting, serial, overdue, undated, unstarted, peak, throttle_time, slowdown }
+    }
+
     pub fn lag(&self, now: Instant) -> Duration {
         self.peak.map_or(Duration::ZERO, |(lag, seen)| {
             lag.mul_f64((-now.saturating_duration_since(seen).div_duration_f64(LAG_HALF_LIFE)).exp2())
@@ -59,9 +73,15 @@ impl Deadlines {
         }
     }
 
+    /// Whether a deadline is so near that some margin would have it given up now.
+    pub fn is_any_near(&self, now: Instant) -> bool {
+        self.waiting.first_key_value().is_some_and(|(&(due, _), _)| due <= now + MARGIN_MAX)
+    }
+
     /// When to give up what must be over by `deadline`.
     fn give_up_at(&self, deadline: Instant, now: Instant) -> Instant {
-        (deadline + GRACE).checked_sub(self.margin(now)).unwrap_or(now)
+        let long_turn = self.slowdown.time_for(TURN_COST_MAX, now).saturating_sub(TURN_TIME_USUAL);
+        (deadline + GRACE).checked_sub(self.margin(now).max(long_turn).min(MARGIN_MAX)).unwrap_or(now)
     }
 
     /// Whether new work would have so little time that it is not worth beginning.

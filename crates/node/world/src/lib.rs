@@ -15,6 +15,7 @@ mod meter;
 mod oldest_first;
 pub mod real;
 mod runtime;
+mod slowdown;
 mod socket;
 mod suspicion;
 mod task;
@@ -79,7 +80,8 @@ impl World {
         recorder: Arc<dyn Recorder>,
         rng: Rng,
     ) -> Self {
-        let (meter, deadlines, attacks, suspicions) = Default::default();
+        let (meter, attacks, suspicions) = Default::default();
+        let deadlines = Mutex::new(Deadlines::new(runtime.now()));
         let throttle = Mutex::new(CpuThrottle::new(runtime.now()));
         Self(Arc::new(WorldInner {
             memory: Memory::default(),

@@ -1,6 +1,7 @@
 //! The check that runs before each poll of a task, and lets tasks whose deadlines have come go first.
 
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use crate::World;
 use crate::deadlines::DeadlineKey;
@@ -59,13 +60,27 @@ impl TaskGate {
         if std::mem::take(&mut self.is_unstarted) {
             deadlines.unstarted.pop_front();
         }
+        let is_sample_due = deadlines.is_any_near(now) && deadlines.slowdown.begin_sample(now);
         drop(deadlines);
+        if is_sample_due {
+            self.sample_slowdown(now);
+        }
         if must_yield {
             // Going to the back of the queue puts this task behind those that are overdue. More may be by then.
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         Poll::Ready(())
+    }
+
+    /// The thread has work until a task that is spawned now has its turn. That one passes no gate.
+    fn sample_slowdown(&self, began: Instant) {
+        let (world, runtime) = (self.world.clone(), &self.world.0.runtime);
+        let spent_before = runtime.thread_time();
+        runtime.spawn(Box::pin(async move {
+            let (now, spent) = (world.now(), world.0.runtime.thread_time().saturating_sub(spent_before));
+            world.0.deadlines.lock().slowdown.end_sample(began, now, spent);
+        }));
     }
 }
 
