@@ -20,7 +20,16 @@ says only that the lab still works. **The whole of `modest` was not run.** The s
 
 **The cost.** A capped node's thread is frozen more often, so earlier figures for capped scenarios are too kind.
 
-**The attempt that failed.** With `CpuCap` in the simulator, one story turned red by [a bug in placement](bug-more-experts-for-a-late-host.md), and stayed red after a fix of that. So the simulator still has the old rules,
-and those two tests are `known_bug_` tests. Mend placement first.
+**The simulator** now uses `CpuCap` too, so those two tests are plain ones. A first attempt had turned one story red by [a bug in placement](bug-more-experts-for-a-late-host.md).
 
-**Still open.** That host kept its parts, since a node gives up hosting only when its own thread lags. `known_bug_a_host_whose_arithmetic_gets_no_processor_loses_its_experts` shows it, in a swarm that has a caller but no trainer. We had a node also call itself starved once its oldest call's arithmetic had been over 3 s old for 8 s, and then without those 8 s. It kept its experts either way. We didn't trace why, but a handover needs a checkpoint, which is arithmetic too.
+## A host whose arithmetic gets no processor
+
+**How it showed.** That host kept its parts. Arithmetic runs at the lowest priority, so busy programs can do the same to a volunteer.
+
+**The causes.** A node called itself starved only when its own thread lagged. And a handover needs a checkpoint, which is arithmetic too. Mending only the first had no effect.
+
+**The fix.** A node is also starved once its oldest call's arithmetic has been over 3 s old for 8 s. If a starved owner has not handed a part over in 45 s, and reports no unsaved work, its leader gives the part to another.
+
+**The test.** `a_host_whose_arithmetic_gets_no_processor_loses_its_experts` was an expected failure, and failed with only the first half of the fix.
+
+**The cost.** Gradients that such an owner has taken, but has had no processor to apply, are dropped. An owner with unsaved steps keeps its parts until its arithmetic has got through their checkpoints, since taking them would drop those steps.

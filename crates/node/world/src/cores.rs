@@ -106,6 +106,12 @@ impl World {
         self.0.cores.lanes[lane as usize].turn(began).await
     }
 
+    /// How long the oldest unfinished job in the lane of calls has taken so far.
+    pub fn age_of_calls_job(&self) -> Duration {
+        let began = self.0.cores.lanes[Lane::Calls as usize].held_since();
+        began.map_or(Duration::ZERO, |began| self.since(began))
+    }
+
     /// [`Self::timed`] for a stage, within [`Self::compute`]. It runs in a rayon pool, and the time is that of all
     /// the pool's threads. Its helpers must ask [`Self::has_spare_core`] before each piece of work.
     pub fn spread<T: Send>(&self, flops: f64, job: impl FnOnce() -> T + Send) -> (T, Duration) {

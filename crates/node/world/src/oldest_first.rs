@@ -3,7 +3,7 @@
 //! Two steps that share the processor or the link evenly both finish late. If the older goes first, it finishes as if it
 //! were alone, and the younger no later than before.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::task::{Poll, Waker};
 use std::time::Instant;
@@ -19,14 +19,14 @@ pub struct OldestFirst(Mutex<Line>);
 
 struct Line {
     at_once: usize,
-    holders: usize,
+    holders: BTreeSet<Place>,
     waiting: BTreeMap<Place, Waker>,
     asked: u64,
 }
 
 impl Default for Line {
     fn default() -> Self {
-        Self { at_once: 1, holders: 0, waiting: BTreeMap::new(), asked: 0 }
+        Self { at_once: 1, holders: BTreeSet::new(), waiting: BTreeMap::new(), asked: 0 }
     }
 }
 
@@ -36,7 +36,12 @@ pub struct Turn<'a>(&'a OldestFirst, Place);
 impl OldestFirst {
     pub fn is_free(&self) -> bool {
         let line = self.0.lock();
-        line.holders < line.at_once
+        line.holders.len() < line.at_once
+    }
+
+    /// When the oldest work that has its turn began.
+    pub fn held_since(&self) -> Option<Instant> {
+        self.0.lock().holders.first().map(|&(began, _)| began)
     }
 
     /// Turns that have been given go on.
@@ -68,10 +73,10 @@ impl Line {
     }
 
     fn advance(&mut self) {
-        while self.holders < self.at_once
-            && let Some((_, waker)) = self.waiting.pop_first()
+        while self.holders.len() < self.at_once
+            && let Some((place, waker)) = self.waiting.pop_first()
         {
-            self.holders += 1;
+            self.holders.insert(place);
             waker.wake();
         }
     }
@@ -81,7 +86,7 @@ impl Drop for Turn<'_> {
     fn drop(&mut self) {
         let mut line = self.0.0.lock();
         if line.waiting.remove(&self.1).is_none() {
-            line.holders -= 1;
+            line.holders.remove(&self.1);
             line.advance();
         }
     }

@@ -104,7 +104,7 @@ impl Member {
     async fn keep_ticking(self: Arc<Self>) {
         loop {
             let lag = self.world().lag().max(self.context.directory.net.read_backlog());
-            self.starvation.lock().note_lag(self.world().now(), lag);
+            self.starvation.lock().note_lag(self.world().now(), lag, self.world().age_of_calls_job());
             self.memberships.iter().for_each(|membership| self.tick(membership));
             self.world().sleep(MEMBER_TICK).await;
         }

@@ -223,6 +223,9 @@ impl OwnerPlanner {
                 Some(owner) if self.stagnation.has(part) && !is_out_of_reach(part, record, members) => {
                     hosts.choose(part, holders, |peer| peer != owner.peer)
                 }
+                Some(owner) if self.is_held_up(part, owner.peer, members) => {
+                    hosts.choose(part, holders, |peer| peer != owner.peer)
+                }
                 Some(owner) if self.is_stuck(part, record, members) => {
                     let other = |peer| peer != owner.peer;
                     let holder = hosts.choose(part, holders, |peer| other(peer) && holders.contains(&peer));
@@ -242,7 +245,7 @@ impl OwnerPlanner {
                     Some(owner) if members.is_dead(owner.peer) => "owner dead",
                     Some(owner) if members.has_ended(owner) => "owner restarted or distrusted",
                     Some(_) if self.is_stuck(part, record, members) => "never started",
-                    Some(_) => "withheld or stagnant",
+                    Some(_) => "withheld, stagnant or held up",
                 };
                 hosts.log_move(part, record.owner.map(|owner| owner.peer), Some(peer), why);
                 hosts.count(peer, part, 1);
@@ -304,6 +307,13 @@ impl OwnerPlanner {
         let under_way =
             imported().filter(|&(&part, record)| record.owner.is_some() && !self.is_running(part));
         (at_once.max(1) as usize).saturating_sub(under_way.count())
+    }
+
+    /// Whether a starved owner has failed to hand over a part, and would lose no step with it. A handover takes arithmetic,
+    /// which may get no processor at all.
+    fn is_held_up(&self, part: PartId, owner: PeerId, members: &MemberTable) -> bool {
+        self.handovers.get(&part).is_some_and(|wait| members.now - wait.since >= OWNER_PATIENCE)
+            && members.live(owner).is_some_and(|report| report.is_starved && !report.has_unsaved)
     }
 
     /// Whether the part's owner has had time to start it, and a holder to fetch it from, but has not.

@@ -72,8 +72,7 @@ fn a_task_that_has_let_an_overdue_one_go_first_soon_has_its_turn() {
 
 /// Deadlines are kept on the thread that does that work. See `journal/bug-calls-that-had-not-begun.md`.
 #[test]
-#[should_panic(expected = "the call took")]
-fn known_bug_one_turn_of_20_ms_makes_no_call_late_at_a_fiftieth_of_a_core() {
+fn one_turn_of_20_ms_makes_no_call_late_at_a_fiftieth_of_a_core() {
     let took_s = time_of_a_call_s(async |bed, client, call| {
         drop(client.forward_quantized(call));
         bed.sleep(Duration::from_millis(2400)).await;
@@ -82,10 +81,9 @@ fn known_bug_one_turn_of_20_ms_makes_no_call_late_at_a_fiftieth_of_a_core() {
     assert!(took_s < 3.0, "the call took {took_s} s");
 }
 
-/// Only its own thread's lag makes a node give up hosting. See `journal/bug-the-labs-cap.md`.
+/// Its own thread shows no lag. See `journal/bug-the-labs-cap.md`.
 #[test]
-#[should_panic(expected = "it keeps experts that it can't run")]
-fn known_bug_a_host_whose_arithmetic_gets_no_processor_loses_its_experts() {
+fn a_host_whose_arithmetic_gets_no_processor_loses_its_experts() {
     run(seed(), |bed| async move {
         bed.set_links(Links::steady(100.0));
         let swarm = Swarm::of(&bed, 5, 1024).await;
