@@ -29,13 +29,22 @@ packets than it could read, a save had only two copies for 49 to 87 s, where it 
 (`a_leader_with_a_backlog_says_so_and_has_saves_repaired_in_the_end`). One that doesn't wait [takes everybody for dead](an-overloaded-leader.md).
 
 **Fix.** A leader whose backlog has stood for 8 s passes the lead to a voter that isn't starved, leads no other council and is as reachable. By then it
-counts as starved itself, for five minutes. It stays if two other voters are starved, so where the lead is too much for anyone, that moves only twice in that time.
+counts as starved itself, for five minutes.
 
 **Test.** `a_leader_with_a_backlog_has_saves_repaired_within_half_a_minute` was an expected failure.
 
-**Cost.** An election. Where three or more voters are starved, failover is as slow as before. We didn't run `modest` again, in which all are slow.
+**Cost.** An election. We didn't run `modest` again, in which all are slow.
 
 **Tried against it.** With one, two, three or all nine voters slow and flooded for 400 s, the lead moved at most once, no step was dropped, and every part was served at the end.
 
-**Still open.** With the leader and three other voters in that state, the repair took 105, 21 and 95 s (`known_bug_saves_are_repaired_within_half_a_minute_though_four_voters_have_a_backlog`). We tried passing the lead on however many are starved.
-It then took 32, 21 and 32 s, which is better and still late. We didn't keep that. Where the lead is too much for anyone it could go round all nine voters, with an election each time, and we have not run such a swarm with it.
+## Several voters with a backlog
+
+**How it showed.** With the leader and three other voters in that state, the repair took 105, 21 and 95 s.
+
+**Causes.** The leader stayed if two other voters were starved. Without that rule 3 draws of 12 were still late, at 30 to 42 s. In each a starved voter had won the next election, and led for 11 to 15 s.
+
+**Fix.** A leader with a backlog passes the lead to any voter that isn't starved. A replica with a backlog asks for no votes in its first 8 s without a leader, though it still gives its own (`replica/deference.rs`).
+
+**Test.** `saves_are_repaired_within_half_a_minute_though_four_voters_have_a_backlog` was an expected failure. Its twelve draws now take 15 to 29 s.
+
+**Cost.** Where the lead is too much for anyone, it can pass through all nine voters once in five minutes. Where every voter has a backlog, an election takes 8 s longer. Neither was run, nor was `modest`.

@@ -29,6 +29,7 @@ mod barred_suspects;
 mod chain_growth;
 mod commit;
 mod coup;
+mod deference;
 
 mod cross_checks;
 mod former_leaders;
@@ -77,6 +78,7 @@ use crate::state_machine::{CouncilState, Effect};
 use crate::wire::{CreateReplica, RaftCall};
 use barred_suspects::BarredSuspects;
 use chain_growth::ChainGrowth;
+use deference::Deference;
 use former_leaders::FormerLeaders;
 use last_saves::LastSaves;
 use leader::LeaderState;
@@ -123,6 +125,7 @@ struct ReplicaState {
     last_led: Option<Instant>,
     former_leaders: FormerLeaders,
     candidacy: Candidacy,
+    deference: Deference,
     /// The number of the newest signers' certificate that has been passed on to the directory.
     chain_shared: u64,
     chain_growth: ChainGrowth,
@@ -194,6 +197,7 @@ impl Replica {
             last_led: None,
             former_leaders: FormerLeaders::default(),
             candidacy: Candidacy::default(),
+            deference: Deference::default(),
             chain_shared: 0,
             chain_growth: ChainGrowth::new(world.now()),
             liars: BTreeSet::new(),
@@ -406,7 +410,7 @@ impl Replica {
             state.raft.publish_commit();
         }
         // What entries have done is reported once they are confirmed.
-        let Output { messages, writes, effects: _ } = state.raft.take_output();
+        let Output { mut messages, writes, effects: _ } = state.raft.take_output();
         if !writes.is_empty() {
             state.writes.extend(writes);
             self.has_writes.notify_one();
@@ -418,6 +422,11 @@ impl Replica {
         {
             self.has_unmarked.notify_one();
         }
+        messages.retain(|message| {
+            !(message.is_request_vote()
+                && self.directory.slowdown() > 1
+                && state.deference.defers(self.world().now(), state.last_led))
+        });
         messages.into_iter().for_each(|message| self.send(state, message));
         Some(result)
     }

@@ -36,8 +36,6 @@ const LEARNER_RESTED: Duration = Duration::from_secs(20);
 const LEADER_TENURE_MIN: Duration = Duration::from_secs(6);
 /// A leader whose backlog has stood for this long passes the lead on. By then it reports itself as starved.
 const BACKLOG_BORNE: Duration = Duration::from_secs(8);
-/// With more starved voters than this, the lead itself may be too much for anyone, and would only go round.
-const STARVED_OTHERS_MAX: usize = 1;
 /// The uplink that a leader should have for each member. One of 500 sends 2.4 to 4.6 Mbps at rest (journal/ordinary-absences.md).
 const LEAD_BYTES_PER_S_AND_MEMBER: usize = 1500;
 /// A busy link under this, 16 Mbps in either direction, loses its experts' rows by leading (journal/bug-slow-relays.md).
@@ -325,8 +323,8 @@ impl VoterPlanner {
     ) -> Option<ReplicaId> {
         let others = configuration.voters().filter(|&(_, peer)| peer != self.me);
         let others = others.filter_map(|(replica, peer)| Some((replica, peer, members.live(peer)?)));
-        let (starved, fit): (Vec<_>, Vec<_>) = others.partition(|(.., report)| report.is_starved);
-        let has_backlog = self.behind_for >= BACKLOG_BORNE && starved.len() <= STARVED_OTHERS_MAX;
+        let fit = others.filter(|(.., report)| !report.is_starved);
+        let has_backlog = self.behind_for >= BACKLOG_BORNE;
         let needed = scaled(LEAD_BYTES_PER_S_AND_MEMBER * members.all.len()) as u64;
         let uplink = members.live(self.me).map(|mine| mine.uplink_bytes_per_s);
         let thin_uplink = uplink.filter(|&uplink| uplink < needed && self.tenure >= LEADER_TENURE_MIN);
@@ -336,7 +334,7 @@ impl VoterPlanner {
             .filter(|mine| mine.is_busy && !mine.is_backing_off && self.tenure >= NARROW_TENURE_MIN);
         let narrow_link =
             busy.map(|mine| mine.link_bytes_per_s).filter(|&link| link < scaled(NARROW_BYTES_PER_S) as u64);
-        let able = fit.into_iter().filter(|&(replica, peer, report)| {
+        let able = fit.filter(|&(replica, peer, report)| {
             let is_wider = narrow_link.is_some_and(|link| {
                 report.capacity.link_bytes_per_s > (2 * link).max(scaled(NARROW_BYTES_PER_S) as u64)
                     && report.uplink_bytes_per_s >= needed

@@ -249,9 +249,7 @@ fn a_leader_with_a_backlog_has_saves_repaired_within_half_a_minute() {
 
 /// See `journal/bug-repair-without-an-owner.md`.
 #[test]
-#[should_panic(expected = "the repair was late")]
-fn known_bug_saves_are_repaired_within_half_a_minute_though_four_voters_have_a_backlog() {
-    // Two draws in five are in time.
+fn saves_are_repaired_within_half_a_minute_though_four_voters_have_a_backlog() {
     for repairs in (0..4).map(|round| repairs_under_a_backlog(round, 3)) {
         assert!(repairs.iter().all(|&(took, _)| took < seconds(30)), "the repair was late: {repairs:?}");
     }
