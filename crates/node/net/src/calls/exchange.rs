@@ -48,6 +48,8 @@ pub struct Unsent {
     pub position: Option<QueuePosition>,
     /// It is a reply that its caller takes so slowly that it delays nobody else, so it is no part of the backlog.
     pub is_trickling: bool,
+    /// It has no unscheduled part.
+    pub keeps_to_grant: bool,
 }
 
 /// How much of the peer's message has arrived.
@@ -73,6 +75,7 @@ impl Unsent {
             created,
             position: None,
             is_trickling: false,
+            keeps_to_grant: false,
         }
     }
 
@@ -82,8 +85,9 @@ impl Unsent {
 
     /// Whether what is left must keep to the rate that the receiver grants.
     pub fn is_scheduled(&self, connection: &Connection) -> bool {
-        self.body_bytes - self.body.len()
-            >= unscheduled_bytes(self.class, connection.calls.is_peer_backing_off)
+        self.keeps_to_grant
+            || self.body_bytes - self.body.len()
+                >= unscheduled_bytes(self.class, connection.calls.is_peer_backing_off)
     }
 }
 

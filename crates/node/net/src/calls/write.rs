@@ -255,6 +255,7 @@ impl CallLayer {
         // If this node is busy with calls, so are its peers.
         if begins_transfer && transport.link.down.has_calls() {
             connection.transfers.await_grant(now);
+            unsent.keeps_to_grant = true;
         }
         let is_scheduled = unsent.is_scheduled(connection);
         let keeps_to_grant = is_scheduled || connection.calls.is_peer_backing_off;

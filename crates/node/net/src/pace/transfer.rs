@@ -12,8 +12,6 @@ use crate::limits::{INITIAL_RATE, PACING_GAIN, QUANTUM_BYTES, RATE_MIN};
 pub(super) const OVERFLOW_LOSS: f64 = 0.08;
 /// The factor by which a ceiling rises each second.
 const RECOVERY: f64 = 1.04;
-/// What a busy peer is sent until it has granted a rate. Several senders may begin at once.
-const UNGRANTED_RATE: f64 = INITIAL_RATE / 8.0;
 /// A grant that has not been used for this long says nothing of the peer's link now.
 const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -53,10 +51,10 @@ impl TransferPacer {
         self.grant = rate;
     }
 
-    /// Unless a transfer is under way, keeps to a low rate until the next grant.
+    /// Unless a transfer is under way, keeps to the lowest rate until the next grant. Many senders may begin at once.
     pub fn await_grant(&mut self, now: Instant) {
         if self.last_sent.is_none_or(|last| now - last > GRANT_LIFETIME) {
-            self.grant = self.grant.min(scaled(UNGRANTED_RATE));
+            self.grant = self.grant.min(scaled(RATE_MIN));
         }
     }
 

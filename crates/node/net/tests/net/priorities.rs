@@ -81,8 +81,7 @@ fn transfers_that_begin_together_do_not_overflow_a_downlink_that_is_busy_with_ca
 }
 
 #[test]
-#[should_panic(expected = "the downlink overflows")]
-fn known_bug_transfers_do_not_overflow_a_downlink_of_which_calls_take_three_fifths() {
+fn transfers_do_not_overflow_a_downlink_of_which_calls_take_three_fifths() {
     begin_transfers_among_calls(150);
 }
 
