@@ -67,10 +67,11 @@ impl StandingQueue {
         let is_ours =
             own_bytes.into_iter().zip(self.rates).any(|(own, rate)| own as f64 > rate * OWN_SHARE_MAX);
         self.seconds = if late_share >= LATE_SHARE_TO_BEGIN && !is_ours { self.seconds + 1 } else { 0 };
-        self.until.take_if(|until| *until <= now);
         if self.seconds >= SECONDS_TO_BEGIN || self.is_standing() && late_share >= LATE_SHARE_TO_GO_ON {
             self.until = Some(now + HOLD);
         }
+        // Only now, so that the last second of the hold counts too.
+        self.until.take_if(|until| *until <= now);
     }
 
     pub fn is_standing(&self) -> bool {
