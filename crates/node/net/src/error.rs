@@ -1,3 +1,5 @@
+use std::net::SocketAddr;
+
 use thiserror::Error;
 
 /// Why a call has no reply. After `Timeout`, `Unreachable`, `Malformed` or `Closed` the peer may or
@@ -58,6 +60,9 @@ pub enum DialError {
          ask the organiser or a delegate for yours"
     )]
     Uninvited,
+    /// Only from [`crate::Net::dial_or_be_referred`].
+    #[error("many are joining through that address; try the member at {0}")]
+    Crowded(SocketAddr),
     #[error("that address is this node's own; give another member's")]
     Myself,
     #[error("this node is shutting down")]

@@ -112,6 +112,28 @@ impl Net {
     /// Connects to whichever member is at `address`.
     pub async fn dial(&self, address: SocketAddr, deadline: Instant) -> Result<PeerId, DialError> {
         loop {
+            match self.dial_once(address, deadline).await {
+                // It has shared the dial of a newcomer.
+                Err(DialError::Crowded(_)) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The same for a newcomer, for which any member will do.
+    pub async fn dial_or_be_referred(
+        &self,
+        address: SocketAddr,
+        deadline: Instant,
+    ) -> Result<PeerId, DialError> {
+        self.0.shared.change(|engine| engine.set_referable(address, true));
+        let outcome = self.dial_once(address, deadline).await;
+        self.0.shared.change(|engine| engine.set_referable(address, false));
+        outcome
+    }
+
+    async fn dial_once(&self, address: SocketAddr, deadline: Instant) -> Result<PeerId, DialError> {
+        loop {
             let (caller, outcome) = oneshot::channel();
             self.0.shared.change(|engine| engine.dial_address(address, caller))?;
             match self.world().before(deadline, outcome).await.ok_or(DialError::NoAnswer)? {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hivemesh_dht::Dht;
+use hivemesh_ids::PeerId;
 use hivemesh_net::{CallError, Class, DialError, Duplicate, Net, Purpose, Rpc, TlsSetupError};
 use hivemesh_run::SIGNED_RUN_FILE_BYTES_MAX;
 use hivemesh_run::{Invite, RunFile, SignedOrder, SignedRunFile, SignedRunFileError};
@@ -124,10 +125,31 @@ async fn try_address(
     address: SocketAddr,
     deadline: Instant,
 ) -> Result<(RunFile, JoinReply), JoinError> {
-    let peer = net.dial(address, deadline).await.map_err(|error| match error {
-        DialError::NoAnswer | DialError::Myself | DialError::Closed => JoinError::NoAnswer,
-        refusal => JoinError::Refused(address, refusal),
-    })?;
+    match net.dial_or_be_referred(address, deadline).await {
+        Ok(peer) => ask_to_join(net, dht, invite, peer, &[address], deadline).await,
+        // The DHT goes on trying the invite's address, so that this node doesn't depend on a stranger's word. Nor does a
+        // stranger's refusal end the join.
+        Err(DialError::Crowded(other)) => {
+            let peer = net.dial(other, deadline).await.or(Err(JoinError::NoAnswer))?;
+            ask_to_join(net, dht, invite, peer, &[other, address], deadline)
+                .await
+                .or(Err(JoinError::NoAnswer))
+        }
+        Err(DialError::NoAnswer | DialError::Myself | DialError::Closed) => Err(JoinError::NoAnswer),
+        Err(refusal) => Err(JoinError::Refused(address, refusal)),
+    }
+}
+
+/// `peer` is at the first of the `addresses`.
+async fn ask_to_join(
+    net: &Net,
+    dht: &Dht,
+    invite: &Invite,
+    peer: PeerId,
+    addresses: &[SocketAddr],
+    deadline: Instant,
+) -> Result<(RunFile, JoinReply), JoinError> {
+    let address = addresses[0];
     let ask = async {
         loop {
             match net.call(peer, &JoinRequest, deadline).await {
@@ -138,7 +160,7 @@ async fn try_address(
             }
         }
     };
-    match futures::future::join(ask, dht.join(&[address], deadline)).await {
+    match futures::future::join(ask, dht.join(addresses, deadline)).await {
         (Ok(reply), Ok(_)) if Some(reply.run_file.founding()) != net.founding() => {
             Err(JoinError::Refused(address, DialError::OtherFounding))
         }

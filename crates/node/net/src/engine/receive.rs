@@ -5,16 +5,20 @@ use std::net::SocketAddr;
 use quinn_proto::{ConnectionError, Dir, Event, StreamEvent, StreamId};
 
 use super::Engine;
-use crate::Purpose;
 use crate::contact::RelayPath;
 use crate::handles::ConnectionNumber;
 use crate::nat::FarRelays;
 use crate::transport::{CloseReason, Received};
 use crate::wire::envelope::{Packet, Preamble, Route, UnreadablePacket};
 use crate::wire::message::{CloseCode, ControlMessage};
+use crate::{DialError, Purpose};
 
 /// Packets. Each private method returns the purpose under which the packet is counted, if that is known.
 impl Engine {
+    pub fn set_referable(&mut self, address: SocketAddr, is_referable: bool) {
+        self.transport.set_referable(address, is_referable);
+    }
+
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8]) {
         let purpose = match self.transport.link.envelope().read(bytes) {
             Ok(Packet::Half(half)) => match self.transport.link.halves.join(from, half) {
@@ -85,7 +89,13 @@ impl Engine {
         packet: Result<Packet, UnreadablePacket>,
         bytes: usize,
     ) -> Option<Purpose> {
-        if let Ok(Packet::Handshake { .. } | Packet::Refusal { .. } | Packet::ProbeAnswer(_)) = packet {
+        if let Ok(
+            Packet::Handshake { .. }
+            | Packet::Refusal { .. }
+            | Packet::Referral { .. }
+            | Packet::ProbeAnswer(_),
+        ) = packet
+        {
             self.transport.end_silence(route.remote());
         }
         match packet {
@@ -109,6 +119,11 @@ impl Engine {
             Ok(Packet::Refusal { why, mac }) => {
                 for (number, error) in self.transport.on_refusal(route, why, mac) {
                     self.forget_connection(number, CloseReason::Refused(error));
+                }
+            }
+            Ok(Packet::Referral { to, mac }) => {
+                if let Some(number) = self.transport.referred_dial(mac) {
+                    self.forget_connection(number, CloseReason::Refused(DialError::Crowded(to)));
                 }
             }
             Ok(Packet::DialBack(nonce)) => self.nat.on_dial_back(&mut self.transport, route.remote(), nonce),
@@ -140,6 +155,11 @@ impl Engine {
             Received::Delivered(delivery) => {
                 self.handle_events(delivery.connection);
                 return self.transport.acknowledge(delivery);
+            }
+            Received::NewConnection(incoming)
+                if preamble.is_some_and(|preamble| self.transport.refer(route, preamble, packet)) =>
+            {
+                self.transport.connections.ignore(incoming)
             }
             Received::NewConnection(incoming) => self.accept(incoming, route, preamble),
             Received::Stateless => {}

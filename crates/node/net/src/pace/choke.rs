@@ -42,6 +42,8 @@ pub struct Witnesses {
     pub dialled_were_late: bool,
     /// Some packet has lately met no queue.
     pub some_were_prompt: bool,
+    /// Some peer's packets have lately all arrived, and met none.
+    pub some_were_spared: bool,
     /// Only one member's packets were late or lost, and it has had long replies. Nothing tells its link from ours.
     pub is_one_caller: bool,
 }
@@ -79,13 +81,20 @@ impl Choke {
     }
 
     pub fn testify(&self, now: Instant, witnesses: &mut Witnesses) {
-        witnesses.some_were_prompt |= self.prompt_at.is_some_and(|then| now < then + LATELY);
+        let was_prompt = self.prompt_at.is_some_and(|then| now < then + LATELY);
+        witnesses.some_were_prompt |= was_prompt;
+        witnesses.some_were_spared |= was_prompt && !self.has_suffered(now);
         witnesses.some_are_choked |= self.is_on();
         witnesses.others_were_late |= !self.is_on() && self.was_late(now);
     }
 
     pub fn has_suffered(&self, now: Instant) -> bool {
         self.was_late(now) || u64::from(self.seconds_without_loss) < LATELY.as_secs()
+    }
+
+    /// It lapses soon enough for a ping to be answered before [`Witnesses::some_were_spared`] does.
+    pub fn was_just_spared(&self, now: Instant) -> bool {
+        self.prompt_at.is_some_and(|then| now < then + LATELY / 3) && !self.has_suffered(now)
     }
 
     pub fn was_late(&self, now: Instant) -> bool {

@@ -31,6 +31,8 @@ const SAMPLE_BYTES_MIN: usize = 40_000;
 /// The estimate falls no lower than this on the evidence of choked peers, or of one caller. If the link really is
 /// slower, their connections' own limits relieve it.
 const DOUBTFUL_RATE_MIN: f64 = INITIAL_RATE / 2.0;
+/// Of a second's bytes, those that must have queued for longer than the estimate explains, for its losses to be our link's.
+const OVERFLOW_SHARE_MIN: f64 = 0.5;
 /// How often the bounds are worked out while the link is in demand.
 const REVIEW_SLOTS: u64 = 4;
 
@@ -178,6 +180,12 @@ impl Uplink {
         }
     }
 
+    /// Whether enough has left in the last second for [`Self::tick`] to judge by.
+    pub fn has_sent_a_sample(&self, now: Instant) -> bool {
+        let second = self.number(now).saturating_sub(SLOTS_A_SECOND)..self.number(now);
+        second.map(|number| self.slot(number).tracked).sum::<usize>() >= scaled(SAMPLE_BYTES_MIN)
+    }
+
     /// Call it once a second. It judges the second that ended two seconds ago, and returns whether
     /// our own link's queue was full then.
     pub fn tick(&mut self, now: Instant, witnesses: Witnesses) -> bool {
@@ -201,12 +209,18 @@ impl Uplink {
         let overrun_share = overrun as f64 / tracked as f64;
         let carried = self.best_bound(first, first + SLOTS_A_SECOND);
         self.bursts.note(carried, if witnesses.is_one_caller { 0.0 } else { overrun_share }, self.rate());
-        if !saturated {
+        // Bursts overflow a slow link without keeping it full, and get its peers choked. But they spare no peer.
+        let overflows = lossy
+            && overrun_share >= OVERFLOW_SHARE_MIN
+            && witnesses.dialled_were_late
+            && !(witnesses.some_were_spared || witnesses.is_one_caller);
+        if !saturated && !overflows {
             self.estimate.unsaturated();
             return false;
         }
         let all_were_late = standing && witnesses.others_were_late && !witnesses.some_were_prompt;
-        let is_doubtful = witnesses.is_one_caller || witnesses.some_are_choked && !all_were_late;
+        let is_doubtful =
+            witnesses.is_one_caller || witnesses.some_are_choked && !all_were_late && !overflows;
         let least = if is_doubtful { scaled(DOUBTFUL_RATE_MIN) } else { 0.0 };
         self.estimate.saturated(carried.max(least));
         standing && carried >= least

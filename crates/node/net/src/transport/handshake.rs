@@ -54,7 +54,7 @@ impl Negotiation {
     }
 
     pub fn preamble(&self, urgent: bool) -> Preamble {
-        Preamble { version: self.version, founding: self.founding, urgent }
+        Preamble { version: self.version, founding: self.founding, urgent, is_referable: false }
     }
 
     /// Returns whether to go on with a handshake. A newcomer joins the first founding that it hears from, before any

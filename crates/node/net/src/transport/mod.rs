@@ -9,11 +9,14 @@ mod lifecycle;
 mod liveness;
 mod paths;
 mod receive;
+mod referrals;
 mod route_proof;
 mod silent_addresses;
 mod tail_loss;
 mod transmit;
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -43,6 +46,9 @@ use handshake::Negotiation;
 use silent_addresses::SilentAddresses;
 use transmit::SentBurst;
 
+/// One is enough, unless its ping is lost.
+const WITNESSES_PINGED: usize = 3;
+
 /// The layers above are handed this with each event. They use its public parts through those parts' own methods.
 pub struct Transport {
     pub now: Instant,
@@ -53,6 +59,8 @@ pub struct Transport {
 
     negotiation: Negotiation,
     dial_queue: DialQueue,
+    /// The addresses that are being dialled only to reach some member.
+    referable: BTreeSet<SocketAddr>,
     silent_addresses: SilentAddresses,
     online: OnlineTracker,
     /// Limits how often we ask others for a silent peer's contact.
@@ -74,6 +82,7 @@ impl Transport {
             connections: ConnectionTable::new(endpoint, client_config, config.connections_max),
             negotiation: Negotiation::new(config.version, config.founding),
             dial_queue: DialQueue::new(now),
+            referable: BTreeSet::new(),
             silent_addresses: SilentAddresses::default(),
             online: OnlineTracker::new(now, world.wall(), rng.random()),
             contact_queries: LeakyBucket::new(now),
@@ -95,12 +104,30 @@ impl Transport {
         witnesses.is_one_caller = members.next().is_some_and(|first| members.all(|other| other == first))
             && sufferers().any(|one| one.transfers.choke.has_had_long_reply);
         drop(members);
+        self.seek_witnesses();
         let was_uplink_full = self.link.tick(self.now, lag, witnesses, meter);
         if was_uplink_full {
             // Our own link caused the losses that lowered these ceilings.
             self.connections
                 .values_mut()
                 .for_each(|connection| connection.transfers.set_ceiling(f64::INFINITY));
+        }
+    }
+
+    /// While every peer that is heard has had packets queued or lost, pings some that are idle. If the queue isn't in this node's uplink, they
+    /// show that before its estimate falls.
+    fn seek_witnesses(&mut self) {
+        let now = self.now;
+        let chokes = || self.connections.values().map(|one| &one.transfers.choke);
+        if chokes().any(|choke| choke.was_late(now))
+            && !chokes().any(|choke| choke.was_just_spared(now))
+            && self.link.up.has_sent_a_sample(now)
+        {
+            let is_idle = |one: &Connection| !one.transfers.choke.has_suffered(now) && !one.is_awaiting_ack();
+            for number in self.sample_connections(WITNESSES_PINGED, is_idle) {
+                self.connections.get_mut(number).into_iter().for_each(|connection| connection.quic.ping());
+                self.connections.mark_dirty(number);
+            }
         }
     }
 

@@ -139,14 +139,14 @@ impl Transport {
     }
 
     pub(super) fn send_quic(&mut self, number: ConnectionNumber, quic: &[u8]) {
+        let preamble = is_handshake(quic).then(|| self.preamble_of(number));
         let Some(connection) = self.connections.get_mut(number) else { return };
         connection.path.last_sent = self.now;
         connection.path.proof.sent(self.now, connection.path.route, quic.len());
         let purpose = connection.purpose;
-        if !is_handshake(quic) {
+        let Some(preamble) = preamble else {
             return self.link.send(self.now, connection.route(), Packet::Quic(quic), purpose);
-        }
-        let preamble = self.negotiation.preamble(connection.handshake.urgent);
+        };
         if let Some(dial) = &mut connection.handshake.dial {
             dial.mac.get_or_insert_with(|| self.link.envelope().handshake_mac(preamble, quic));
         }

@@ -29,6 +29,7 @@ const PROBE: u8 = 9;
 const PROBE_ANSWER: u8 = 10;
 const CHALLENGE: u8 = 11;
 const HALF: u8 = 12;
+const REFERRAL: u8 = 13;
 
 pub type HandshakeMac = [u8; 16];
 /// The first bytes of a peer's id, which take as much room in a packet as an IPv4 address does.
@@ -61,6 +62,8 @@ pub struct Preamble {
     pub founding: Option<FoundingId>,
     /// A call is waiting for this handshake. The MAC does not cover this.
     pub urgent: bool,
+    /// Any member will do for the sender. Nor does the MAC cover this.
+    pub is_referable: bool,
 }
 
 /// Why two nodes can't connect.
@@ -135,6 +138,11 @@ pub enum Packet<'a> {
         why: Mismatch,
         mac: HandshakeMac,
     },
+    /// Answers it with the address of another member.
+    Referral {
+        to: SocketAddr,
+        mac: HandshakeMac,
+    },
     Parity(&'a [u8]),
     /// Asks a relay to pass `inner` on.
     Forward {
@@ -192,11 +200,14 @@ impl PacketCodec {
                 put(&[
                     &[HANDSHAKE, preamble.version],
                     &self.handshake_mac(preamble, quic),
-                    &[preamble.urgent.into(), preamble.version],
+                    &[u8::from(preamble.urgent) | u8::from(preamble.is_referable) << 1, preamble.version],
                 ]);
                 put(&[&preamble.founding_bytes(), quic]);
             }
             Packet::Refusal { why, mac } => put(&[&[REFUSAL, why.to_byte()], &mac]),
+            Packet::Referral { to, mac } => {
+                self.write_relayed(REFERRAL, (WireAddress::from(to), mac), &[], out)
+            }
             Packet::Parity(parity) => put(&[&[PARITY], parity]),
             Packet::Forward { to, inner } => self.write_relayed(FORWARD, WireAddress::from(to), inner, out),
             Packet::Forwarded { from, inner } => {
@@ -219,6 +230,9 @@ impl PacketCodec {
             [REFUSAL, why, mac @ ..] => {
                 mac.try_into().ok().map(|mac| Packet::Refusal { why: Mismatch::from_byte(*why), mac })
             }
+            [REFERRAL, rest @ ..] => self
+                .read_relayed::<(WireAddress, _)>(rest)
+                .map(|((to, mac), _)| Packet::Referral { to: to.into(), mac }),
             [PARITY, parity @ ..] => Some(Packet::Parity(parity)),
             [FORWARD, rest @ ..] => self
                 .read_relayed::<WireAddress>(rest)
@@ -254,12 +268,12 @@ impl PacketCodec {
     }
 
     fn read_handshake<'a>(&self, version: u8, rest: &'a [u8]) -> Result<Packet<'a>, UnreadablePacket> {
-        let Some((&mac, [urgent, _version_again, rest @ ..])) = rest.split_first_chunk() else {
+        let Some((&mac, [flags, _version_again, rest @ ..])) = rest.split_first_chunk() else {
             return Err(UnreadablePacket::Noise);
         };
         let (&founding, quic) = rest.split_first_chunk().ok_or(UnreadablePacket::Noise)?;
         let founding = NonZeroU64::new(u64::from_le_bytes(founding)).map(FoundingId);
-        let preamble = Preamble { version, founding, urgent: *urgent != 0 };
+        let preamble = Preamble { version, founding, urgent: flags & 1 != 0, is_referable: flags & 2 != 0 };
         // Compared as one number, in constant time.
         if u128::from_le_bytes(mac) != u128::from_le_bytes(self.handshake_mac(preamble, quic)) {
             return Err(UnreadablePacket::Stranger { version, mac });
@@ -290,7 +304,12 @@ impl PacketCodec {
 #[test]
 fn golden() {
     let (envelope, inner, remote) = (PacketCodec::new(&[1; 32]), b"inner", ([192, 0, 2, 1], 7423).into());
-    let preamble = Preamble { version: 5, founding: Some(FoundingId(NonZeroU64::MAX)), urgent: true };
+    let preamble = Preamble {
+        version: 5,
+        founding: Some(FoundingId(NonZeroU64::MAX)),
+        urgent: true,
+        is_referable: false,
+    };
     let packets = [
         Packet::Handshake { preamble, quic: inner },
         Packet::Refusal { why: Mismatch::Run, mac: [2; 16] },
@@ -317,8 +336,12 @@ mod tests {
 
     use super::*;
 
-    const PREAMBLE: Preamble =
-        Preamble { version: crate::WIRE_VERSION, founding: Some(FoundingId(NonZeroU64::MAX)), urgent: true };
+    const PREAMBLE: Preamble = Preamble {
+        version: crate::WIRE_VERSION,
+        founding: Some(FoundingId(NonZeroU64::MAX)),
+        urgent: true,
+        is_referable: true,
+    };
 
     fn written(envelope: &PacketCodec, packet: Packet<'_>) -> Vec<u8> {
         let mut bytes = Vec::new();
@@ -348,6 +371,7 @@ mod tests {
                 Packet::Handshake { preamble: PREAMBLE, quic: inner },
                 Packet::Refusal { why: Mismatch::Version(9), mac },
                 Packet::Refusal { why: Mismatch::Founding, mac },
+                Packet::Referral { to: address, mac },
                 Packet::Parity(inner),
                 Packet::Forward { to: address, inner },
                 Packet::Forwarded { from: address, inner },

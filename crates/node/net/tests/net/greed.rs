@@ -377,7 +377,14 @@ fn replies_that_are_never_acknowledged_are_not_kept_without_limit() {
 #[test]
 fn dialled_callers_that_lose_nearly_everything_do_not_pass_for_a_collapse_of_the_uplink() {
     for case in [(4, 50, 19_000), (20, 50, 19_000), (20, 8, 1 << 20)] {
-        dialled_callers_lose_nearly_everything(true, case);
+        dialled_callers_lose_nearly_everything(Bystander::Polls, case);
+    }
+}
+
+#[test]
+fn dialled_callers_do_not_lower_the_uplink_of_a_node_whose_only_other_peer_is_idle() {
+    for losers in [8, 12, 16, 20] {
+        dialled_callers_lose_nearly_everything(Bystander::Idles, (losers, 8, 1 << 20));
     }
 }
 
@@ -386,7 +393,7 @@ fn dialled_callers_that_lose_nearly_everything_do_not_pass_for_a_collapse_of_the
 #[should_panic(expected = "it takes its uplink for")]
 fn known_bug_dialled_callers_do_not_lower_the_uplink_of_a_node_that_hears_nobody_else() {
     for losers in [8, 12, 16, 20] {
-        dialled_callers_lose_nearly_everything(false, (losers, 8, 1 << 20));
+        dialled_callers_lose_nearly_everything(Bystander::None, (losers, 8, 1 << 20));
     }
 }
 
@@ -406,15 +413,29 @@ fn a_node_that_hears_only_callers_learns_that_its_uplink_has_collapsed() {
     });
 }
 
+enum Bystander {
+    Polls,
+    Idles,
+    None,
+}
+
 fn dialled_callers_lose_nearly_everything(
-    is_polled: bool,
+    bystander: Bystander,
     (losers, loops, reply_bytes): (usize, usize, usize),
 ) {
     run(11, |bed| async move {
         bed.set_links(Links::steady(20.0));
         let (holder, losers) = (Node::new(&bed), nodes(&bed, losers));
         holder.machine.set_mbps(20.0, 50.0);
-        let _leader = if is_polled { poller(&bed, &holder).await } else { Vec::new() };
+        let _bystanders = match bystander {
+            Bystander::Polls => poller(&bed, &holder).await,
+            Bystander::Idles => {
+                let idle = nodes(&bed, 1);
+                idle[0].meet(std::slice::from_ref(&holder)).await;
+                idle
+            }
+            Bystander::None => Vec::new(),
+        };
         holder.meet(&losers).await;
         let narrow = |loser: &Node| loser.machine.set_mbps(10.0, 0.02);
         pester_with::<CALL>(&losers, &holder, loops, (0, reply_bytes, 600.0), narrow).await;

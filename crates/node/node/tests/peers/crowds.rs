@@ -26,11 +26,9 @@ fn join_times(count: u32, founder_mbps: f64, limit: Duration) -> Vec<Duration> {
     })
 }
 
-/// The founder's link fills and stays full. On 1 Mbps all join in 31 s, so this link should let them in within about
-/// 100. See `journal/four-thousand-members.md`.
+/// Their handshakes alone would fill the founder's link. See `journal/bug-a-crowd-and-a-slow-founder.md`.
 #[test]
-#[should_panic(expected = "of 250 have joined")]
-fn known_bug_a_crowd_joins_through_a_slow_founder_in_the_end() {
+fn a_crowd_joins_through_a_slow_founder_in_the_end() {
     let times = join_times(250, 0.3, seconds(150));
     assert!(
         times.len() == 250,

@@ -1,0 +1,17 @@
+# A crowd never got in through a slow founder
+
+**Who found it.** [A run of 4,000 members](four-thousand-members.md#two-crowds-by-themselves).
+
+**How it showed.** Of 250 newcomers that began within 5 s, through a founder on 0.3 Mbps, 16 had joined after 150 s.
+
+**Cause.** Their first packets alone were many times the founder's link. It answered each that got through with kilobytes, which were lost and sent again. Those who had joined could have let the rest in, but the rest had only the founder's address.
+
+**Fix** (`net/src/transport/referrals.rs`). A newcomer's handshake says that any member will do. A node that has 16 unfinished handshakes answers it with one short packet, which names an open member that it hears.
+The newcomer joins through that one. If that fails in any way, it goes back to the invite's addresses, and its DHT goes on trying those in any case.
+
+**Test.** `a_crowd_joins_through_a_slow_founder_in_the_end` was an expected failure. All 250 now join, the last after about two minutes. That is far from promise 5, but a referral can be had only through the founder's link. It was not run on real processes.
+
+**Cost.** In a crowd, a join takes a round trip more, and up to 8 s more if the member has just died. A newcomer may first hear of the run's orders from a member that its invite doesn't name, and anyone who knows the run's secret can bring that about by
+leaving 16 handshakes unfinished. The run file is checked against the invite as before. The wire has a new packet and a new flag.
+
+[Earlier attempts](bug-late-joins-and-floods.md#more-attempts-that-failed) limited the founder's handshakes and slowed the newcomers' repeats.
