@@ -46,7 +46,7 @@ but seven still took 10.9 to 15.9 s, and began up to 26 s after the fall. That o
 **Tried against it.** A liar can easily get itself dialled. Twenty such callers that lost nearly everything took an estimate of 2.1 MB/s down to 0.17, and honest calls failed; without this fix they could not.
 Now a second passes for a collapse only if no packet to anyone has got through promptly in the last 3 s, and a leader polls more often than that.
 `dialled_callers_that_lose_nearly_everything_do_not_pass_for_a_collapse_of_the_uplink` is that case, and the test of a true collapse passes with eight other shifts of its seeds.
-A node all of whose busy peers have had packets queued or lost also pings three idle ones each second, so any other peer will do (`dialled_callers_do_not_lower_the_uplink_of_a_node_whose_only_other_peer_is_idle`, in which the estimate fell to 0.15 MB/s without the pings).
+A node with several busy peers, all of which have had packets queued or lost, also pings three idle ones each second, so any other peer will do (`dialled_callers_do_not_lower_the_uplink_of_a_node_whose_only_other_peer_is_idle`, in which the estimate fell to 0.15 MB/s without the pings).
 A node that has no other peer at all can still be misled, since it sees nearly what a collapse would show it: `known_bug_dialled_callers_do_not_lower_the_uplink_of_a_node_that_hears_nobody_else`. We kept the rule, as a node that floods its own link for good is worse.
 
 ## A member that is admitted again

@@ -119,7 +119,8 @@ impl Transport {
     fn seek_witnesses(&mut self) {
         let now = self.now;
         let chokes = || self.connections.values().map(|one| &one.transfers.choke);
-        if chokes().any(|choke| choke.was_late(now))
+        // One peer alone can't take the estimate far down.
+        if chokes().filter(|choke| choke.was_late(now)).count() > 1
             && !chokes().any(|choke| choke.was_just_spared(now))
             && self.link.up.has_sent_a_sample(now)
         {
