@@ -16,4 +16,13 @@ ticket whose gradient it has sent before.
 
 **The cost.** Up to 1.5 MB of memory, and a round trip for a resend after a move.
 
-**What is left.** If the old owner has died or can't be reached, a resend gets `Moved`, though the first sending may be in a save. Telling would take the tickets' numbers in every checkpoint.
+## When the owner has gone
+
+**How it showed.** If the old owner had died or restarted, a resend got `Moved`, which says to run the batch again. The first sending might be in the heir's save.
+
+**The fix.** A client notes how each sending ended. A gradient that it has seen taken is a `Duplicate` from then on. One that went unanswered is `Moved` only if the
+same life of its owner says that it didn't take it, and otherwise `InDoubt`. In Python that is a kind of `Duplicate`, so existing programs go on without repeating the batch.
+
+**Tests.** `a_resent_gradient_that_the_heir_has_is_a_duplicate_though_its_owner_is_dead` and `a_gradient_whose_reply_was_lost_with_its_owner_is_not_to_be_made_again`.
+
+**The cost.** A gradient in doubt may never have been taken, and is then lost, like any that its owner had yet to save. To know would take the tickets' numbers in every checkpoint.

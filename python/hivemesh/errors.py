@@ -29,6 +29,10 @@ class Duplicate(CallError):
     """This ticket's gradient was taken before, and was not taken again."""
 
 
+class InDoubt(Duplicate):
+    """The gradient was sent before with no answer, and its owner has stopped since. Don't run its batch again."""
+
+
 class Moved(CallError):
     """The part has a new owner, and its old tickets are void. Call forward again."""
 

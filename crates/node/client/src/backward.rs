@@ -1,6 +1,7 @@
 //! Backward calls: gradients to experts, and pushes to shards.
 
 use futures::future::{OptionFuture, join};
+use hivemesh_ids::CallId;
 use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, InputGradient, Push, Refusal, WereTaken};
 use hivemesh_world::Work;
 use hivemesh_world::history::Op;
@@ -8,7 +9,45 @@ use hivemesh_world::history::Op;
 use crate::message::{Destination, Message, Timing, ended};
 use crate::{Arrival, CallError, Client, Gradient, GradientAck, Replies, Ticket};
 
+/// What a client knows of a gradient's earlier sendings.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Earlier {
+    NotTaken,
+    Unanswered,
+    Taken,
+}
+
+impl Earlier {
+    /// Only a gradient that is known not to have been taken may be made again from a new forward call.
+    fn error_for(self, refusal: Refusal) -> CallError {
+        match (self, refusal) {
+            (Self::Taken, _) => CallError::Duplicate,
+            (Self::Unanswered, Refusal::Forgotten) => CallError::InDoubt,
+            _ => refusal.into(),
+        }
+    }
+}
+
 impl Client {
+    /// Each call has two bits: whether its gradient may have been taken, and whether it surely was.
+    fn earlier(&self, id: CallId) -> Earlier {
+        let sent = self.shared.gradients_sent.lock();
+        match [0, 1].map(|bit| sent.contains(2 * id.number + bit)) {
+            [_, true] => Earlier::Taken,
+            [true, false] => Earlier::Unanswered,
+            [false, false] => Earlier::NotTaken,
+        }
+    }
+
+    fn note_sending(&self, id: CallId, known: Earlier) {
+        let sent = &mut self.shared.gradients_sent.lock();
+        match known {
+            Earlier::NotTaken => sent.remove(2 * id.number),
+            Earlier::Unanswered => sent.insert(2 * id.number),
+            Earlier::Taken => sent.insert(2 * id.number + 1),
+        }
+    }
+
     /// Sends each gradient to the host that issued its ticket.
     pub fn backward_quantized(&self, calls: Vec<Gradient>) -> Replies<GradientAck<InputGradient>> {
         let (count, asked) = (calls.len(), self.asked());
@@ -52,15 +91,15 @@ impl Client {
         timing: Timing,
     ) -> Arrival<GradientAck<InputGradient>> {
         let tickets = Vec::from_iter(calls.iter().map(|(_, call)| &call.ticket));
-        let mut taken = Vec::new();
-        if tickets.iter().any(|ticket| self.shared.gradients_sent.lock().contains(ticket.id.number)) {
+        let mut refusals = Vec::new();
+        if tickets.iter().any(|ticket| self.earlier(ticket.id) == Earlier::Unanswered) {
             let question = WereTaken(tickets.iter().map(|one| (one.part, one.version, one.number)).collect());
             let ask = async { Ok(self.net().call(tickets[0].host, &question, timing.deadline()).await?) };
-            taken = self.in_time(timing, ask).await.unwrap_or_default();
+            refusals = self.in_time(timing, ask).await.unwrap_or_default();
         }
-        let mut taken = taken.into_iter();
+        let mut refusals = refusals.into_iter();
         let refuse = |(position, Gradient { ticket, .. })| {
-            let error = if taken.next() == Some(true) { CallError::Duplicate } else { CallError::Moved };
+            let error = self.earlier(ticket.id).error_for(refusals.next().unwrap_or(Refusal::Forgotten));
             self.record_ends(&[ended(ticket.part, Op::Backward, ticket.id, Some(&error), None)], timing);
             (position, Err(error))
         };
@@ -79,9 +118,13 @@ impl Client {
             calls.iter().flat_map(|(_, call)| call.payload.rows()).map(|rows| self.reply_bytes(rows)).sum();
         let describe = |(position, Gradient { ticket, payload })| {
             let Ticket { part, id, version, number, .. } = ticket;
-            self.shared.gradients_sent.lock().insert(id.number);
+            let earlier = self.earlier(id);
+            self.note_sending(id, Earlier::Unanswered);
             let rows = payload.rows().map_or(0, |rows| rows.rows(self.spec().expert_width));
-            ((position, part, id, rows), BackwardItem { part, version, ticket: number, gradient: payload })
+            (
+                (position, part, id, rows, earlier),
+                BackwardItem { part, version, ticket: number, gradient: payload },
+            )
         };
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
         let request = Backward { reply_bits: self.bits.replies, items };
@@ -99,16 +142,22 @@ impl Client {
         let mut reply = self.in_time(timing, reply).await.map(Vec::into_iter);
 
         let mut ends = Vec::with_capacity(calls.len());
-        let finish = |(position, part, id, rows)| {
+        let finish = |(position, part, id, rows, earlier): (_, _, _, _, Earlier)| {
             let result = reply.as_mut().map_err(|error| error.clone()).and_then(|results| {
                 let Accepted { staleness, counted, is_ahead, input_gradient } =
-                    results.next().unwrap_or(Err(Refusal::Invalid))?;
+                    results.next().unwrap_or(Err(Refusal::Invalid)).map_err(|why| earlier.error_for(why))?;
                 self.world().saw_work(Work::Hosting, host, rows as u64);
                 let counted_share = f32::from(counted) / 255.0;
                 self.shared.owners.lock().note_taught(part, rows as f64 * f64::from(counted_share));
                 let surplus_share = if is_ahead { 1.0 - counted_share } else { 0.0 };
                 Ok(GradientAck { input_gradient, staleness, surplus_share })
             });
+            let known = match result {
+                Ok(_) | Err(CallError::Duplicate) => Earlier::Taken,
+                Err(CallError::Timeout | CallError::Starved | CallError::Unavailable) => Earlier::Unanswered,
+                Err(_) => earlier,
+            };
+            self.note_sending(id, known);
             ends.push(ended(part, Op::Backward, id, result.as_ref().err(), None));
             (position, result)
         };

@@ -17,6 +17,10 @@ pub enum CallError {
     Stale,
     #[error("this ticket's gradient was already taken")]
     Duplicate,
+    #[error(
+        "this gradient was sent before, and its owner has stopped since, so it may have been taken; don't run its batch again"
+    )]
+    InDoubt,
     #[error("the part has a new owner, and its old tickets are void; call forward again")]
     Moved,
     #[error("the owner no longer keeps this ticket; call forward again")]
@@ -44,7 +48,7 @@ impl CallError {
             Self::Starved => "starved",
             Self::Stale => "stale",
             Self::Duplicate => "duplicate",
-            Self::Moved => "moved",
+            Self::Moved | Self::InDoubt => "moved",
             Self::Expired => "expired",
             Self::Outdated => "outdated",
             Self::Timeout => "timeout",
@@ -64,7 +68,7 @@ impl From<Refusal> for CallError {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::Busy => Self::Busy,
-            Refusal::Moved => Self::Moved,
+            Refusal::Moved | Refusal::Forgotten => Self::Moved,
             Refusal::Stale => Self::Stale,
             Refusal::Duplicate => Self::Duplicate,
             Refusal::Expired => Self::Expired,

@@ -62,16 +62,18 @@ impl Host {
         let mut results = answer_all(admitted, calls).await;
         // After any other refusal a caller may run its batch again, which would then be learned twice.
         for (result, ticket) in results.iter_mut().zip(tickets) {
-            if result.is_err() && self.was_taken(ticket) {
-                *result = Err(Refusal::Duplicate);
+            let Err(refusal) = result else { continue };
+            let as_void = self.refuse_void(ticket);
+            if *refusal == Refusal::Moved || as_void == Refusal::Duplicate {
+                *refusal = as_void;
             }
         }
         self.count_answers(&results, &costs);
         BackwardReply { results }
     }
 
-    pub(crate) fn was_taken(&self, (part, version, ticket): (PartId, Version, u64)) -> bool {
-        self.tickets_for(part).lock().was_taken(ticket, part, version)
+    pub(crate) fn refuse_void(&self, (part, version, ticket): (PartId, Version, u64)) -> Refusal {
+        self.tickets_for(part).lock().refuse_void(ticket, part, version)
     }
 
     /// 2. Each gradient joins its part's next batch. Once it has been accumulated, the part's stepping task is woken.

@@ -77,7 +77,7 @@ impl Host {
         serve!(Backward, |host, from, message| host.backward(from, message));
         serve!(Push, |host, from, message| host.backward(from, message.0));
         serve!(WereTaken, |host, _from, message| async {
-            message.0.into_iter().map(|ticket| host.was_taken(ticket)).collect()
+            message.0.into_iter().map(|ticket| host.refuse_void(ticket)).collect()
         });
         serve!(CertificatesRefused, |host, _from, message| async { host.note_refusals(&message.0) });
     }

@@ -180,7 +180,20 @@ impl TicketTable {
     }
 
     pub fn was_taken(&self, number: u64, part: PartId, version: Version) -> bool {
-        self.taken.contains(number) && self.lowest.get(&part).is_some_and(|&lowest| lowest <= version)
+        self.taken.contains(number) && self.is_of_this_life(part, version)
+    }
+
+    fn is_of_this_life(&self, part: PartId, version: Version) -> bool {
+        self.lowest.get(&part).is_some_and(|&lowest| lowest <= version)
+    }
+
+    /// What to say of a ticket whose epoch has ended.
+    pub fn refuse_void(&self, number: u64, part: PartId, version: Version) -> Refusal {
+        match self.is_of_this_life(part, version) {
+            true if self.taken.contains(number) => Refusal::Duplicate,
+            true => Refusal::Moved,
+            false => Refusal::Forgotten,
+        }
     }
 
     pub fn set_going_back(&mut self, is_going_back: bool) {

@@ -9,6 +9,7 @@ import_exception!(hivemesh.errors, Closed);
 import_exception!(hivemesh.errors, ConnectError);
 import_exception!(hivemesh.errors, Duplicate);
 import_exception!(hivemesh.errors, Expired);
+import_exception!(hivemesh.errors, InDoubt);
 import_exception!(hivemesh.errors, Invalid);
 import_exception!(hivemesh.errors, Moved);
 import_exception!(hivemesh.errors, Stale);
@@ -27,6 +28,7 @@ pub fn raise_in_words(error: &CallError, words: String) -> PyErr {
         }
         CallError::Stale => Stale::new_err(words),
         CallError::Duplicate => Duplicate::new_err(words),
+        CallError::InDoubt => InDoubt::new_err(words),
         CallError::Moved => Moved::new_err(words),
         CallError::Expired => Expired::new_err(words),
         CallError::Timeout | CallError::Starved => TimedOut::new_err(words),
