@@ -12,5 +12,24 @@
 
 **The cost.** A lookup for each trained part that changes hands, and up to 3 s in which its heir calls gradients `Busy`.
 
-**What is left.** An old owner that its heir can't reach either goes on serving whoever can reach it, and may answer a restarted client below a version that it once saw. It can't tell that
-from a council that has stopped. Refusing in both cases would stop all calls whenever a council does, and make every failover wait for a lease to end. We didn't try that.
+## An owner that missed the heir's call
+
+**How it showed.** An owner slept while its heir began, and their council then stopped. When it woke it served on beside the heir, and those steps were lost.
+One that had heard the heir began again after its minute.
+
+**The fix.** An owner that has woken, or whose lease no leader has renewed for 12.5 s, looks its parts up, and asks whoever claims a later epoch for the certificate.
+It does so after a second, and then ever more rarely, down to every 20 s.
+
+**Test.** `an_owner_that_wakes_after_its_council_has_stopped_gives_way_to_its_heir`.
+
+**The cost.** While a council is down, its owners make a lookup for each of their listings every 20 s. An owner that wakes may serve for a few seconds before it has found the heir.
+
+## What no rule can do
+
+Take an owner and a new client that hear each other, and too few others to make a council.
+
+- In one world the others are switched off. There is no heir, and promise 5 says that the client reaches the expert (`an_owner_goes_on_answering_while_its_council_has_no_majority`).
+- In the other they are behind a partition, and have named an heir, which has answered this client's earlier life.
+
+The two get the very same packets in both, so the client is answered in both (`known_bug_a_restarted_client_is_not_answered_by_a_deposed_owner`). To refuse in both would stop every call
+whenever a council stops, and make each failover wait for a lease to run out on another machine's clock. Nothing that the old owner learns is ever called saved.

@@ -108,8 +108,16 @@ pub trait PartHost: Send + Sync + 'static {
 
     fn evict(&self, part: PartId);
 
+    /// The same for a part that is to go back to a snapshot on this node. It may answer forward calls until it has.
+    fn evict_for_rollback(&self, part: PartId) {
+        self.evict(part);
+    }
+
     /// The part may be served until `until`. A later call replaces an earlier one.
     fn lease(&self, part: PartId, until: Instant);
+
+    /// No leader renews these parts' lease, so they may have heirs. It stops serving any whose heir it finds.
+    fn seek_heirs(&self, _: Vec<PartId>) {}
 
     /// The share of this node's capacity that the part uses.
     fn load(&self, part: PartId) -> f32;

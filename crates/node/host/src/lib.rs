@@ -32,7 +32,7 @@ mod waypoints;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use hivemesh_dht::Dht;
@@ -107,6 +107,10 @@ pub struct Host {
     parts: Mutex<BTreeMap<PartId, OwnedPart>>,
     /// Parts that were handed over, and answer forward calls until callers have found their heirs.
     draining: Mutex<BTreeMap<PartId, Arc<Part>>>,
+    /// For the certificates of its parts' heirs.
+    trust: OnceLock<Mutex<hivemesh_trust::TrustStore>>,
+    /// The search for those that is under way, by the first of its parts.
+    searches: Mutex<BTreeSet<PartId>>,
     /// Raised when the parts to announce may have changed.
     changed: Notify,
     admission: Mutex<Admission>,
@@ -151,6 +155,8 @@ impl Host {
             refused_trainers: Mutex::default(),
             parts: Mutex::default(),
             draining: Mutex::default(),
+            trust: OnceLock::new(),
+            searches: Mutex::default(),
             changed: Notify::new(),
             admission: Mutex::default(),
             cpu: CpuScheduler::new(world.clone()),

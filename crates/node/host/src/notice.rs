@@ -71,6 +71,8 @@ impl Host {
             Some((id, summary.version, summary.certificate.as_ref()?.abridged(&mut bookmarks)))
         };
         let certificates = certificates_wanted.iter().filter_map(certificate).collect();
+        let rollback_of_drained =
+            self.draining.lock().values().map(|part| part.summary.lock().rollback).min();
         let parts = self.parts.lock();
         let experts = parts.range(..PartId(self.spec.experts()));
         let count = experts.clone().count();
@@ -88,7 +90,8 @@ impl Host {
         let rollback = told.first().map_or(0, |&(rollback, ..)| rollback);
         let biases = told.iter().map(|&(_, bias, _)| bias).collect();
         let rows_learned = told.iter().filter(|one| one.0 == rollback).map(|&(.., rows)| rows).collect();
-        let rollback_of_all = parts.values().map(|held| held.part.summary.lock().rollback).min();
+        let held = parts.values().map(|held| held.part.summary.lock().rollback);
+        let rollback_of_all = held.chain(rollback_of_drained).min();
         HostNotice { rows_learned, rollback, rollback_of_all, biases, certificates, ..self.load_notice() }
     }
 

@@ -178,10 +178,33 @@ impl PartHost for Host {
         }
     }
 
+    fn evict_for_rollback(&self, id: PartId) {
+        if let Some(part) =
+            self.held(id).filter(|part| self.has_begun(id) && part.is_serving(self.world.now()))
+        {
+            // As a frozen part, it takes no more gradients, and is drained.
+            let summary = &mut *part.summary.lock();
+            summary.closed = true;
+            self.world.record(Event::Deposed { part: id, version: summary.version });
+        }
+        self.evict(id);
+    }
+
     fn lease(&self, id: PartId, until: Instant) {
         if let Some(part) = self.held(id).filter(|part| part.summary.lock().lease.replace(until).is_none()) {
             part.work.notify_one();
             self.changed.notify_one();
+        }
+    }
+
+    fn seek_heirs(&self, parts: Vec<PartId>) {
+        if let Some((host, &first)) = self.this.upgrade().zip(parts.first())
+            && self.searches.lock().insert(first)
+        {
+            self.world.spawn(async move {
+                host.clone().ask_claimants(parts).await;
+                host.searches.lock().remove(&first);
+            });
         }
     }
 

@@ -248,6 +248,8 @@ pub enum Refusal {
     Invalid,
     /// It has no deltas from the caller's weights, and has lately sent the whole shard to others. Ask another trainer.
     Rationed,
+    /// As `Moved`, but the ticket is from an earlier life of the host, which may have taken its gradient.
+    Forgotten,
 }
 
 impl Refusal {
@@ -260,6 +262,7 @@ impl Refusal {
             Self::Expired => "expired",
             Self::Invalid => "invalid",
             Self::Rationed => "rationed",
+            Self::Forgotten => "forgotten",
         }
     }
 }
@@ -289,14 +292,15 @@ impl Rpc for CertificatesRefused {
     const REPLY_BYTES_MAX: usize = 0;
 }
 
-/// Asks a host that no longer owns these parts which of their tickets' gradients it took.
+/// Asks a host that no longer owns these parts which of their tickets' gradients it took. For each it says `Duplicate`,
+/// `Moved` or `Forgotten`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WereTaken(
     #[serde(deserialize_with = "at_most::<ITEMS_MAX, _, _>")] pub Vec<(PartId, Version, u64)>,
 );
 
 impl Rpc for WereTaken {
-    type Reply = Vec<bool>;
+    type Reply = Vec<Refusal>;
     const METHOD: u8 = 69;
     const CLASS: Class = Class::Call;
     const PURPOSE: Purpose = Purpose::Calls;
@@ -319,6 +323,19 @@ impl Rpc for Succeeded {
     const PURPOSE: Purpose = Purpose::Custody;
     const BYTES_MAX: usize = MESSAGE_BYTES_MAX - CALL_BYTES_MAX;
     const REPLY_BYTES_MAX: usize = 0;
+}
+
+/// From an owner that may have been deposed, to one that claims a later epoch of its part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskSuccession(pub PartId);
+
+impl Rpc for AskSuccession {
+    type Reply = Option<Succeeded>;
+    const METHOD: u8 = 73;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Custody;
+    const BYTES_MAX: usize = 8;
+    const REPLY_BYTES_MAX: usize = Succeeded::BYTES_MAX;
 }
 
 macro_rules! rpc {
@@ -344,6 +361,7 @@ fn golden() {
     hivemesh_testbed::golden::call::<Backward>();
     hivemesh_testbed::golden::call::<Push>();
     hivemesh_testbed::golden::call::<Succeeded>();
+    hivemesh_testbed::golden::call::<AskSuccession>();
     hivemesh_testbed::golden::call::<WereTaken>();
     hivemesh_testbed::golden::call::<CertificatesRefused>();
 }

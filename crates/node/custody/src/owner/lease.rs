@@ -15,6 +15,8 @@ const RENEWAL_AWAITED: Duration = Duration::from_secs(3);
 const CARETAKER_HEARD_WITHIN: Duration = Duration::from_secs(20);
 /// What a caretaker grants itself at a time: enough for a new leader to poll it twice.
 const CARETAKER_LEASE: Duration = Duration::from_secs(10);
+/// The least and the most time between searches for heirs. The most is well within the time for which one silences a part.
+const HEIRS_SOUGHT_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(20));
 
 #[derive(Default)]
 pub struct Lease {
@@ -24,6 +26,8 @@ pub struct Lease {
     caretaking: Option<Instant>,
     /// When it began to wait for a renewal, after its last sleep.
     woke: Option<Instant>,
+    /// When its parts first may have had heirs, and when it is next to look for those.
+    doubt: Option<(Instant, Instant)>,
 }
 
 /// What this node has lately heard from others.
@@ -72,6 +76,9 @@ impl PartOwner {
         let generation = directory.generation(council);
         let CouncilParts { parts, lease, .. } = &mut *self.council(council);
         let until = lease.until(&connectivity);
+        if lease.is_search_due(&connectivity) {
+            self.context.host.seek_heirs(parts.keys().copied().collect());
+        }
         for (&part, owned) in parts.iter_mut().filter(|(_, owned)| owned.has_loaded()) {
             let until = until.filter(|_| owned.epoch_start.generation == generation);
             if until != std::mem::replace(&mut owned.leased_until, until) {
@@ -102,6 +109,27 @@ impl Lease {
 
     fn awaits_renewal(&self, online_since: Option<Instant>) -> bool {
         online_since.is_some_and(|since| self.granted.is_some_and(|then| !is_since(then, since)))
+    }
+
+    /// Searches grow rarer while the doubt lasts, and begin afresh after a sleep.
+    fn is_search_due(
+        &mut self,
+        &Connectivity { now, online_since, is_sole_voter, .. }: &Connectivity,
+    ) -> bool {
+        let is_old = self.granted.is_some_and(|then| now >= then + MEMBER_DEAD + LEADER_MISSED);
+        let may_have_heirs =
+            !is_sole_voter && online_since.is_some() && (is_old || self.awaits_renewal(online_since));
+        let (least, most) = HEIRS_SOUGHT_EVERY;
+        self.doubt.take_if(|(since, _)| !may_have_heirs || online_since > Some(*since));
+        if !may_have_heirs {
+            return false;
+        }
+        let (since, next) = self.doubt.get_or_insert((now, now + least));
+        let is_due = now >= *next;
+        if is_due {
+            *next = now + (now - *since).min(most);
+        }
+        is_due
     }
 
     fn until(&mut self, connectivity: &Connectivity) -> Option<Instant> {

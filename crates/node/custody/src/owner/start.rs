@@ -80,7 +80,12 @@ impl PartOwner {
             self.council(council).wasted_work.note_loss(self.world().now(), reign);
         }
         self.note_taken_away(council, &old);
-        old.into_keys().for_each(|part| self.context.host.evict(part));
+        for (part, ended) in old {
+            match parts.get(&part).is_some_and(|next| next.rollback > ended.rollback) {
+                true => self.context.host.evict_for_rollback(part),
+                false => self.context.host.evict(part),
+            }
+        }
         let state = &mut *self.council(council);
         state.first_given = state.first_given.or((!parts.is_empty()).then(|| self.world().now()));
         state.parts = parts;

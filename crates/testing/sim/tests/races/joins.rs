@@ -235,11 +235,9 @@ fn a_crowd_that_comes_during_a_blackout_gets_in() {
     assert_eq!(faults.iter().filter(in_the_blackout).filter(|line| line["kind"] == "up").count(), 3);
 }
 
-/// A part answers nobody from when it is told to go back until its new epoch is confirmed.
 /// See `journal/outside-check-of-witnesses.md`.
 #[test]
-#[should_panic(expected = "joins are late during a rollback")]
-fn known_bug_newcomers_reach_every_expert_during_a_rollback() {
+fn newcomers_reach_every_expert_during_a_rollback() {
     crate::harness::play(&["traffic.join_probe_every_s=30", "links.rtt_ms=[900, 1000]"], async |swarm| {
         let missed_by_newcomers = async || {
             let missed = async |after_s| {
