@@ -17,6 +17,7 @@ use crate::config::Layout;
 use crate::directory::Directory;
 use crate::limits::{MEMBER_TICK, SLOW_CALL_TIME};
 use crate::link_rating::LinkRating;
+use crate::other_councils::OtherCouncils;
 use crate::retrieve::Retriever;
 use crate::state_machine::Command;
 use crate::{CustodyConfig, PartHost, SnapshotOrders};
@@ -25,6 +26,7 @@ pub struct Context {
     pub config: CustodyConfig,
     pub layout: Layout,
     pub directory: Directory,
+    pub other_councils: OtherCouncils,
     pub host: Arc<dyn PartHost>,
     /// Only the holder writes checkpoints to it. The others ask whether the disk works.
     pub store: Arc<CheckpointStore>,
@@ -47,6 +49,7 @@ impl Context {
     pub fn new(
         config: CustodyConfig,
         directory: Directory,
+        other_councils: OtherCouncils,
         store: Arc<CheckpointStore>,
         host: Arc<dyn PartHost>,
     ) -> Arc<Self> {
@@ -62,6 +65,7 @@ impl Context {
             founding_chain: Mutex::default(),
             config,
             directory,
+            other_councils,
             host,
             store,
         })

@@ -14,11 +14,12 @@ use crate::directory::Directory;
 use crate::limits::{CHECKPOINT_BYTES_MAX, COPIES_MIN, LEASE, MEMBER_TICK, MEMBERS_MAX};
 use crate::member::{LeftBehind, Member};
 use crate::membership::CouncilMembership;
+use crate::other_councils::OtherCouncils;
 use crate::snapshot_store::SnapshotStore;
 use crate::wire::Notices;
 use crate::{
-    AbandonedCopy, CustodyConfig, CustodyStatus, Gathering, Outage, PartHost, RecoverError, SnapshotOrders,
-    StartError,
+    AbandonedCopy, CustodyConfig, CustodyStatus, Gathering, Outage, PartHost, RecoverError, SnapshotId,
+    SnapshotOrders, Stamps, StartError,
 };
 
 /// Cheap to clone. It runs until the node ends.
@@ -46,8 +47,9 @@ impl Custody {
             CheckpointStore::open(net.world().clone(), checkpoint_bytes, config.disk_bytes_max).await?,
         );
         let snapshots = SnapshotStore::open(net.world().clone(), store.clone()).await?;
-        let directory = Directory::new(net, dht, config.organiser);
-        let member = Member::new(Context::new(config, directory, store, host), snapshots);
+        let directory = Directory::new(net, dht.clone(), config.organiser);
+        let member =
+            Member::new(Context::new(config, directory, OtherCouncils::new(dht), store, host), snapshots);
         let Member { context, memberships, .. } = &*member;
         for membership in memberships.iter() {
             match membership.read_files().await {
@@ -79,6 +81,7 @@ impl Custody {
         }
         context.keep_founding_chain(memberships.iter().find_map(|one| one.first_chain())).await;
         member.run();
+        member.world().spawn(member.clone().share_news_of_councils());
         Ok(Self(member))
     }
 
@@ -255,6 +258,12 @@ impl Custody {
         self.0.owner.is_at_standstill()
     }
 
+    /// Those that have every part of a council on which this node sits.
+    pub fn full_snapshots(&self) -> Vec<(SnapshotId, Option<Stamps>)> {
+        let replicas = self.0.memberships.iter().filter_map(|membership| membership.replica());
+        replicas.flat_map(|replica| replica.full_snapshots()).collect()
+    }
+
     pub fn status(&self) -> CustodyStatus {
         let Member { context, memberships, owner, holder, .. } = &*self.0;
         let (store, world) = (&context.store, context.world());
@@ -350,6 +359,7 @@ impl Custody {
             let Notices { waiting_count, waiting, lost_count, lost, abandoned, unplaced, short, .. } =
                 membership.notices();
             status.unplaced += unplaced;
+            status.cut_off_saves += holder.cut_off_saves(council);
             status.waiting.extend(waiting);
             let mut known_lost = holder.passed_over(council);
             known_lost.extend(lost);
@@ -383,6 +393,19 @@ impl Custody {
                 troubles.push(format!(
                     "{waiting_count} of council {council}'s parts must wait for a peer with a saved copy, however long \
                      it takes; only the organiser's `hivemesh order give-up` goes on without it"
+                ));
+            }
+        }
+        for (council, news) in context.other_councils.news() {
+            if memberships[usize::from(council)].is_active() {
+                continue;
+            }
+            status.lost_count = status.lost_count.saturating_add(news.lost_count);
+            status.lost.extend(news.lost);
+            if news.has_stopped {
+                troubles.push(format!(
+                    "council {council}, which this node doesn't serve, has stopped, so its parts are not being saved; the \
+                     `hivemesh status` of its members says what it waits for"
                 ));
             }
         }

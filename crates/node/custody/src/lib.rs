@@ -15,7 +15,7 @@
 //! | --- | --- |
 //! | the crate's face | `custody`, `archive`, `offline` |
 //! | a node's roles | `member`, over `owner` and `holder`, over `membership`, over `replica`, over `context` |
-//! | disks and peers | `checkpoint_store`, `snapshot_store`, `directory`, `retrieve` |
+//! | disks and peers | `checkpoint_store`, `snapshot_store`, `directory`, `other_councils`, `retrieve` |
 //! | decisions, with no I/O | `scheduler` and `snapshot_planner`, over `state_machine` |
 //! | messages | `wire` |
 //! | what they carry, with no I/O | `witness`, `consensus`, `snapshots`, `receipt`, `lineage`, `checkpoint` |
@@ -47,6 +47,7 @@ mod link_rating;
 mod member;
 mod membership;
 mod offline;
+mod other_councils;
 mod outage;
 mod owner;
 mod receipt;

@@ -22,6 +22,10 @@ pub struct CustodyStatus {
     /// The files that it keeps of saves that, as far as anyone knows, were never confirmed. `disk_bytes` includes them.
     #[serde(default)]
     pub unconfirmed: Vec<String>,
+    /// How many saves it keeps that it signed for, and that a restart went on without. Nobody is known to have confirmed
+    /// them, but they may have been, so its folder is needed until the organiser discards them.
+    #[serde(default)]
+    pub cut_off_saves: usize,
     /// The imported parts that may be on no other disk yet. Only a founder has any.
     pub imports_held: usize,
     /// The councils on which this node sits.

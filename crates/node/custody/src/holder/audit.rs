@@ -27,6 +27,8 @@ pub struct AuditState {
     last: Option<(Instant, u64)>,
     /// The copies here of versions that their parts went on without, as of the last audit.
     abandoned: Vec<(PartId, Version)>,
+    /// How many more there would be if every mark that this node has signed had been confirmed.
+    cut_off: usize,
     /// Those that the last audit was told, for `status`.
     lineages: BTreeMap<PartId, Lineage>,
     /// The saves of earlier generations that this node has reported as lost, until they are discarded.
@@ -76,6 +78,10 @@ impl CopyHolder {
 
     pub fn abandoned(&self, council: u16) -> Vec<(PartId, Version)> {
         self.audit_state(council).abandoned.clone()
+    }
+
+    pub fn cut_off_saves(&self, council: u16) -> usize {
+        self.audit_state(council).cut_off
     }
 
     /// Whether a copy that is listed as abandoned may be a plain ancestor, which a census has left out of the lineage.
@@ -203,7 +209,9 @@ impl CopyHolder {
             let abandoned = context.store.abandoned(&to_report);
             self.report_passed_over(council, &[&remembered[..], &abandoned].concat(), &statuses);
             let unlisted = context.store.unlisted(&statuses);
+            let cut_off = context.store.abandoned(&statuses).len().saturating_sub(abandoned.len());
             let state = &mut *self.audit_state(council);
+            state.cut_off = cut_off;
             let has_reported_all = missing.is_empty()
                 && (&abandoned, &unlisted, &unreadable)
                     == (&audit.abandoned, &state.unlisted, &audit.unreadable);

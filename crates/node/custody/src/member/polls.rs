@@ -88,7 +88,8 @@ impl Member {
         // The node's first council decides how many it serves. Until that has spoken, any other may.
         let preferences = &mut *self.preferences.lock();
         if context.layout.preference(context.id(), council) == 0 || preferences.councils.is_none() {
-            preferences.councils = councils_each.map(|each| each.max(1)).or(preferences.councils);
+            councils_each.inspect(|&each| context.other_councils.note_asked(each.max(1)));
+            preferences.councils = context.other_councils.councils_served(self.world().now());
         }
         // Connections are opened in advance, so that neither an election nor a save has to wait for a handshake.
         let has_parts = !self.owner.parts(council).is_empty();

@@ -1,5 +1,6 @@
 //! How a node's room for parts is offered to its councils, and what it knows of a run that is still gathering.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ use super::{Member, Preferences};
 use crate::Gathering;
 use crate::gathering::ROOM_SLACK;
 use crate::membership::CouncilMembership;
-use crate::wire::Room;
+use crate::other_councils::{CouncilNews, LOST_NAMED_MAX};
+use crate::wire::{Notices, Room};
 
 /// When what is free is too little to share, each council is offered it for this long: three polls.
 const TURN: Duration = Duration::from_secs(6);
@@ -17,6 +19,11 @@ const TURN: Duration = Duration::from_secs(6);
 const PLACING: Duration = Duration::from_secs(30);
 /// How often a node asks the DHT about other councils, until the run has started.
 const GATHERING_SOUGHT_EVERY: Duration = Duration::from_secs(8);
+/// The same for [news](crate::other_councils) of them. 4,000 members then make 200 lookups a second.
+const NEWS_SHARED_EVERY: Duration = Duration::from_secs(20);
+/// A member lends its room to other councils if what is free would hold one in this many of a council's parts. With less, so
+/// many would come that the council's list had no place for them.
+const LENT_FROM_ONE_IN: u64 = 4;
 
 /// What a council that is gathering can count on, times the councils that the node serves. At first each has an
 /// even share. Those that have started take what they need and their slack, and the rest is for those that have not.
@@ -77,6 +84,54 @@ impl Member {
     /// The progress of the council that is furthest from starting.
     pub fn gathering(&self) -> Option<Gathering> {
         Gathering::furthest(self.memberships.iter().filter_map(|membership| membership.gathering()))
+    }
+
+    /// Tells of the councils that this node signs for, and hears of those that it doesn't serve.
+    pub async fn share_news_of_councils(self: Arc<Self>) {
+        let (other_councils, mut was_short) = (&self.context.other_councils, Vec::new());
+        while self.memberships.len() > 1 {
+            self.world().sleep(NEWS_SHARED_EVERY).await;
+            let (mut own, mut short) = (BTreeMap::new(), Vec::new());
+            for membership in self.memberships.iter() {
+                let (council, Some(replica)) = (membership.council, membership.replica()) else { continue };
+                let has_stopped = membership.outage().is_some();
+                let Notices { lost_count, mut lost, unplaced, gathering, .. } = membership.notices();
+                lost.truncate(LOST_NAMED_MAX);
+                short.extend((unplaced > 0 || gathering.is_some()).then_some(council));
+                let lacks_room = short.contains(&council) && was_short.contains(&council);
+                if has_stopped || replica.leads() {
+                    own.insert(council, CouncilNews { lost_count, lost, has_stopped, lacks_room });
+                }
+            }
+            was_short = short;
+            other_councils.announce(own);
+            let unserved = self.memberships.iter().filter(|one| !one.is_active()).map(|one| one.council);
+            other_councils.read(&self.context.directory, &Vec::from_iter(unserved)).await;
+            self.lend_room();
+        }
+    }
+
+    /// A member with much room that its own councils don't need serves as many as it takes to reach one that lacks room.
+    fn lend_room(&self) {
+        let (layout, other_councils, now) =
+            (self.context.layout, &self.context.other_councils, self.world().now());
+        let served = || self.memberships.iter().filter(|one| one.is_active());
+        let is_needed = served().any(|one| one.gathering().is_some() || one.notices().unplaced > 0);
+        let used: u64 = served()
+            .flat_map(|one| self.owner.parts(one.council))
+            .map(|part| layout.memory_bytes_of(part))
+            .sum();
+        let council_bytes: u64 = layout.parts_of(0).map(|part| layout.memory_bytes_of(part)).sum();
+        let short = other_councils.news().into_iter().filter(|(_, news)| news.lacks_room);
+        let nearest = short.map(|(council, _)| layout.preference(self.context.id(), council)).min();
+        let preferences = &mut *self.preferences.lock();
+        let free = preferences.room_bytes.unwrap_or(0).saturating_sub(used);
+        let is_willing =
+            !is_needed && preferences.parts_max.is_none() && free >= council_bytes / LENT_FROM_ONE_IN;
+        if let Some(place) = nearest.filter(|_| is_willing) {
+            other_councils.lend(preferences.councils.unwrap_or(0).max(place + 1), now);
+        }
+        preferences.councils = other_councils.councils_served(now);
     }
 
     /// Asks the DHT about the councils that this node doesn't serve, until all have started.

@@ -159,6 +159,13 @@ impl Replica {
         }
     }
 
+    pub fn full_snapshots(&self) -> Vec<(crate::SnapshotId, Option<crate::Stamps>)> {
+        let state = self.state.lock();
+        let Some((_, CouncilState { catalog, records, .. })) = state.raft.state() else { return Vec::new() };
+        let full = catalog.entries().filter(|entry| entry.parts() >= records.len());
+        full.map(|entry| (entry.header.id, entry.header.stamps)).collect()
+    }
+
     /// As leader it proposes no change of the catalog, for as long as the result is kept.
     #[cfg(test)]
     pub fn change_no_snapshots(&self) -> oneshot::Sender<()> {

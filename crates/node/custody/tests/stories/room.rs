@@ -161,8 +161,7 @@ fn two_members_that_can_save_nothing_stop_training() {
 }
 
 #[test]
-#[should_panic(expected = "its room counts for one council")]
-fn known_bug_a_large_members_room_counts_for_every_council_of_a_large_swarm() {
+fn a_large_members_room_counts_for_every_council_of_a_large_swarm() {
     run(918, async |bed| {
         let mut swarm = Swarm::new(bed, 8);
         (swarm.config.councils, swarm.config.room_bytes) = (2, Some(0));
