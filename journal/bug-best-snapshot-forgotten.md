@@ -16,7 +16,12 @@ We didn't store the best on each member. A newcomer that leads would lack it, an
 **The cost.** At times one more snapshot, and a second pull of all scores at each start.
 
 **A ban.** A banned member's scores went at a restart, and the best snapshot with them. They now stay in the file, off the curve, and keep
-one further snapshot (`the_best_snapshot_outlasts_the_ban_of_its_only_scorer`). They aren't passed on, so a leader and a second replica that both joined after the ban can still let it go.
+one further snapshot (`the_best_snapshot_outlasts_the_ban_of_its_only_scorer`). Members pass the scores that date it on to newcomers, which take them if that very key is banned
+(`members_that_joined_after_its_only_scorer_was_banned_keep_the_best_snapshot`). Any other stranger's key may be made up.
 
-`known_bug_the_best_snapshot_follows_a_run_that_is_down_to_one_trainer` still fails, because its run ends 4% above
-its lowest loss. Its premise seems wrong, but no replacement has been as strict, so it stays.
+**A run that ends a little above its lowest loss** had no best snapshot, or a much worse one, since only those from before the lowest reading counted. Two lone trainers' runs of five
+ended 5 and 8% above it. A later snapshot is now the best if both readings around it are lower than both around the earlier one, and within 15% of the lowest
+(`the_last_snapshot_is_the_best_though_a_run_ends_a_little_above_its_lowest_loss`).
+
+**A lucky reading** of 0.69 bits, where the loss had levelled out near 0.9, pinned the best for good. A reading now counts as no lower than both the next one and where the two before it were heading
+(`one_lucky_reading_does_not_pin_the_best_once_the_loss_has_levelled_out`). A plain median of three would also discount the last sound reading of a model that was ruined while it still learned fast.

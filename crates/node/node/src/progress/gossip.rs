@@ -56,7 +56,7 @@ impl Rpc for PullScores {
     const CLASS: Class = Class::Bulk;
     const PURPOSE: Purpose = Purpose::Dht;
     const BYTES_MAX: usize = 32;
-    const REPLY_BYTES_MAX: usize = INTERVALS_MAX * SCORERS * 512;
+    const REPLY_BYTES_MAX: usize = (INTERVALS_MAX + 1) * SCORERS * 512;
 }
 
 /// The curve that stopped nodes had kept. The scores' dates and their scorers' membership are not checked again.
@@ -88,7 +88,7 @@ pub(crate) struct ScoreGossip {
     dht: Dht,
     pub validation: Validation,
     scores: Mutex<Scores>,
-    /// Those in this node's file whose scorers have been shut out. They may be true, so they still keep a snapshot.
+    /// Those whose scorers have been shut out. They may be true, so they still keep a snapshot.
     outcasts: Mutex<Scores>,
     pub started: Instant,
     has_caught_up: AtomicBool,
@@ -180,7 +180,7 @@ impl ScoreGossip {
 
     /// When the model was last at its best, and the last rollback before that: by scores that two members agree on, and by any.
     pub fn bests(&self, schedule: Schedule) -> [Option<(u64, Option<u64>)>; 2] {
-        self.scores.lock().readings_for_best(self.validation.every_s).map(|readings| {
+        self.readings_for_best().map(|readings| {
             let (until_s, last) = (divergence::best_until_s(&readings)?, readings.last()?.point);
             let rollback = readings.iter().find(|reading| reading.point.unix_s == until_s)?.point.rollback;
             // A run that has ended at its best stays there, though it is no longer scored.
@@ -189,9 +189,14 @@ impl ScoreGossip {
         })
     }
 
+    /// By scores that two members agree on, and by any.
+    pub(super) fn readings_for_best(&self) -> [Vec<divergence::Reading>; 2] {
+        self.scores.lock().readings_for_best(self.validation.every_s).map(super::spikes::without_lucky_lows)
+    }
+
     /// Leaves out the models that two members agree were far worse than an earlier one.
     pub fn without_spikes(&self, ancestry: hivemesh_custody::Ancestry) -> hivemesh_custody::Ancestry {
-        let [readings, _] = self.scores.lock().readings_for_best(self.validation.every_s);
+        let [readings, _] = self.readings_for_best();
         let on_the_way =
             readings.iter().filter(|one| ancestry.includes(one.point.rollback, one.point.unix_s));
         super::spikes::spikes(on_the_way)
@@ -204,18 +209,38 @@ impl ScoreGossip {
         divergence::best_until_s(&by_any)
     }
 
+    /// Enough of those scores to date that best.
+    fn outcasts_best(&self) -> Vec<SignedScore> {
+        let Some(interval) = self.outcasts_best_until_s().map(|until_s| until_s / self.validation.every_s)
+        else {
+            return Vec::new();
+        };
+        let outcasts = self.outcasts.lock();
+        let count = outcasts.since(interval).count() - outcasts.since(interval + 1).count();
+        outcasts.since(interval).take(count).cloned().collect()
+    }
+
     pub fn last_sure_point(&self) -> Option<Point> {
         let members = self.dht.peers().len();
         self.scores.lock().last_sure_point(self.validation.every_s, members, self.net.id())
     }
 
     pub async fn merge(&self, scores: Vec<SignedScore>) {
-        let is_member = |id, shown: Option<&_>| self.net.is_member(id, shown) && !self.net.is_banned(id);
+        let has_banned = AtomicBool::new(false);
+        let is_member = |id, shown: Option<&_>| {
+            let is_banned = self.net.is_banned(id);
+            has_banned.fetch_or(is_banned, Ordering::Relaxed);
+            !is_banned && self.net.is_member(id, shown)
+        };
         // This machine's calendar may be slow.
         let shown = latest_shown(&scores, self.net.id(), self.interval() + 1, is_member);
         let interval = shown.map_or(self.interval(), |shown| shown.min(UNIX_S_MAX / self.validation.every_s));
         for some in scores.chunks(SCORES_PER_TURN) {
             self.scores.lock().merge(some.iter().cloned(), interval, is_member);
+            // Any other stranger's key may be made up.
+            if has_banned.swap(false, Ordering::Relaxed) {
+                self.outcasts.lock().merge(some.iter().cloned(), interval, |id, _| self.net.is_banned(id));
+            }
             self.net.world().give_way().await;
         }
     }
@@ -235,13 +260,15 @@ impl ScoreGossip {
         self.merge(stored).await;
         let curve = self.clone();
         self.net.serve::<PullScores, _, _>(move |_, PullScores { since, digest }| {
+            let outcasts = if since == 0 { curve.outcasts_best() } else { Vec::new() };
             let scores = curve.scores.lock();
             let differs = scores.digest(since) != digest;
-            std::future::ready(scores.since(since).filter(|_| differs).cloned().collect())
+            std::future::ready(scores.since(since).filter(|_| differs).cloned().chain(outcasts).collect())
         });
 
         let gap = Duration::from_secs(self.validation.every_s) / PULLS_PER_INTERVAL;
-        let (mut pulls, mut stored) = (0u64, (self.interval(), self.scores.lock().digest(0)));
+        let digests = || [&self.scores, &self.outcasts].map(|scores| scores.lock().digest(0));
+        let (mut pulls, mut stored) = (0u64, (self.interval(), digests()));
         // A node that has restarted may have nobody to ask, and then has only its own file.
         while !self.has_caught_up() {
             if self.pull(true).await {
@@ -257,7 +284,7 @@ impl ScoreGossip {
             let is_new = self.histories.load(Ordering::Relaxed) < HISTORIES_WANTED;
             pulls += u64::from(self.pull(is_new || pulls.is_multiple_of(WHOLE_PULL_EVERY)).await);
             if stored.0 != self.interval() {
-                let digest = self.scores.lock().digest(0);
+                let digest = digests();
                 if std::mem::replace(&mut stored, (self.interval(), digest)).1 != digest {
                     let mut scores = Vec::from_iter(self.scores.lock().since(0).cloned());
                     scores.extend(self.outcasts.lock().since(0).cloned());

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use hivemesh_custody::{Best, SnapshotId, SnapshotInfo, SnapshotList, SnapshotOrders};
+use hivemesh_custody::{Best, SnapshotId, SnapshotList, SnapshotOrders, Stamps};
 use hivemesh_run::{OrderSet, RunFile};
 
 use super::ScoreGossip;
 use super::sides::ancestry_of_score;
+use super::spikes::better_snapshot;
 use crate::{Guest, Node};
 
 /// A count takes a few seconds. None comes while most experts are away, and the curve's then stands in.
@@ -20,7 +21,8 @@ impl Node {
     /// Takes in the orders, and adds the best model to them. Returns whether this node knows how far the run has come.
     pub(crate) fn steer(&self, curve: Option<&ScoreGossip>, orders: &mut SnapshotOrders) -> bool {
         self.follow_rollback(orders.rollback_number());
-        curve.inspect(|curve| self.orders(|set| add_best(orders, curve, self.run(), set)));
+        let snapshots = self.custody().full_snapshots();
+        curve.inspect(|curve| self.orders(|set| add_best(orders, curve, &snapshots, self.run(), set)));
         // A node's own trainer stops at a pause, and one in Python doesn't.
         let is_for_python = self.run().model.dense_params.is_some();
         self.host().refuse_gradients(is_for_python && self.orders(OrderSet::paused));
@@ -71,18 +73,39 @@ impl Guest {
     pub async fn best_snapshots(&self, list: &SnapshotList) -> [Option<SnapshotId>; 2] {
         let (Some(curve), mut orders) = (&self.curve, SnapshotOrders::default()) else { return [None; 2] };
         curve.pull(true).await;
-        self.orders(|set| add_best(&mut orders, curve, &self.run, set));
-        orders.bests().map(|best| {
-            let led_to_it = |one: &&SnapshotInfo| best.is_some_and(|best| best.came_from(one.id, one.stamps));
-            list.snapshots.iter().filter(|one| one.is_complete()).filter(led_to_it).map(|one| one.id).max()
-        })
+        let complete = list.snapshots.iter().filter(|one| one.is_complete());
+        let snapshots = Vec::from_iter(complete.map(|one| (one.id, one.stamps)));
+        self.orders(|set| add_best(&mut orders, curve, &snapshots, &self.run, set));
+        orders.bests().map(|best| last_before(best?, &snapshots))
     }
 }
 
-fn add_best(orders: &mut SnapshotOrders, curve: &ScoreGossip, run: &RunFile, set: &OrderSet) {
-    let [agreed, lone] = curve.bests(set.schedule(run.schedule)).map(|best| {
-        let (until_s, rollback) = best?;
-        Some(Best { until_s, ancestry: curve.without_spikes(ancestry_of_score(rollback, until_s, set)) })
+type Snapshots = [(SnapshotId, Option<Stamps>)];
+
+fn last_before(best: Best, snapshots: &Snapshots) -> Option<SnapshotId> {
+    snapshots.iter().filter(|&&(id, stamps)| best.came_from(id, stamps)).map(|&(id, _)| id).max()
+}
+
+fn add_best(
+    orders: &mut SnapshotOrders,
+    curve: &ScoreGossip,
+    snapshots: &Snapshots,
+    run: &RunFile,
+    set: &OrderSet,
+) {
+    let schedule = set.schedule(run.schedule);
+    let (bests, readings) = (curve.bests(schedule), curve.readings_for_best());
+    let dated = |(until_s, rollback)| Best {
+        until_s,
+        ancestry: curve.without_spikes(ancestry_of_score(rollback, until_s, set)),
+    };
+    let [agreed, lone] = std::array::from_fn(|kind| {
+        let (best, readings) = (dated(bests[kind]?), &readings[kind]);
+        let has_ended = readings.last().is_some_and(|last| schedule.has_ended(last.point.tokens));
+        let later = snapshots.iter().filter(|(id, _)| id.0 > best.until_s);
+        let later = later.map(|&(id, stamps)| (id.0, stamps.map(|stamps| stamps.rollback)));
+        let before_s = last_before(best, snapshots).map(|id| id.0);
+        Some(better_snapshot(readings, has_ended, before_s, later).map_or(best, dated))
     });
     orders.best_until_s = agreed.map(|best| best.until_s);
     (orders.best_ancestry, orders.lone_best) = (agreed.map(|best| best.ancestry).unwrap_or_default(), lone);

@@ -98,8 +98,7 @@ fn the_curve_and_the_best_snapshot_follow_a_rollback_and_its_undoing() {
 
 /// See `journal/bug-tests-that-passed-by-luck.md`.
 #[test]
-#[should_panic(expected = "best_until_s")]
-fn known_bug_one_lucky_reading_does_not_pin_the_best_once_the_loss_has_levelled_out() {
+fn one_lucky_reading_does_not_pin_the_best_once_the_loss_has_levelled_out() {
     roll_back_and_forth(60);
 }
 
@@ -252,6 +251,39 @@ fn the_best_snapshot_outlasts_the_ban_of_its_only_scorer() {
         for member in &mut swarm.members {
             member.restart().await;
         }
+        assert_eq!(oldest_later(&swarm).await, best, "the best snapshot has gone");
+    });
+}
+
+#[test]
+fn members_that_joined_after_its_only_scorer_was_banned_keep_the_best_snapshot() {
+    run(1, |bed| async move {
+        let mut swarm =
+            Swarm::of_run(&bed, 5, easily_ruined, TrainConfig { step_tokens_max: Some(64) }).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(0.1)).await;
+        swarm.members[4].node.set_training(true);
+        bed.sleep(seconds(70)).await;
+        swarm.order(&swarm.organiser, Order::ScaleRate(10.0)).await;
+        let oldest_later = async |swarm: &Swarm| {
+            bed.sleep(seconds(200)).await;
+            let (machine, guest) = swarm.guest().await;
+            machine.run(guest.archive.snapshots()).await.unwrap().unwrap().snapshots[0].id
+        };
+        let best = oldest_later(&swarm).await;
+        let scorer = swarm.members.remove(4);
+        scorer.machine.kill();
+        swarm.order(&swarm.organiser, Order::Ban(scorer.node.net().id())).await;
+        bed.sleep(seconds(30)).await;
+        for _ in 0..5 {
+            swarm.add().await;
+        }
+        bed.sleep(seconds(60)).await;
+        for member in Vec::from_iter(swarm.members.drain(..4)) {
+            member.machine.run(member.node.leave()).await;
+            member.machine.kill();
+            bed.sleep(seconds(20)).await;
+        }
+        swarm.invite = swarm.invite.with_addresses([swarm.members[0].machine.address()]);
         assert_eq!(oldest_later(&swarm).await, best, "the best snapshot has gone");
     });
 }
