@@ -34,4 +34,5 @@ To take back all would offer `order reclaim` the attempts of harmless blackouts.
 
 **The test.** `a_blackout_leaves_no_abandoned_copies_even_on_those_who_miss_the_restart`, which failed before.
 
-**The cost.** One more sync when a council falls idle. Such a witness is still told to keep its folder when it leaves.
+**The cost.** One more sync when a council falls idle. Such a witness must still keep its folder, since the mark may have been confirmed by disks that have all gone back.
+It was told so with no reason, while `status` listed nothing. Both now say what it keeps, and that `order discard` frees it.

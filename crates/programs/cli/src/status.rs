@@ -234,6 +234,7 @@ impl Status {
             },
         ));
         self.notes.extend(Abandoned::in_words(&self.abandoned));
+        self.notes.extend(self.node.iter().filter_map(|node| crate::words::cut_off_saves(&node.custody)));
         self.corpus_advice = self.node.as_ref().and_then(|node| {
             let corpus = node.corpus.as_ref().filter(|corpus| corpus.replication.is_some())?;
             Some(corpus_in_words(corpus, node.custody.imports_held > 0))

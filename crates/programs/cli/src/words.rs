@@ -52,3 +52,13 @@ pub fn mix(sources: &[SourceShare]) -> String {
     };
     Vec::from_iter(sources.iter().zip(1..).map(describe)).join(", ")
 }
+
+pub fn cut_off_saves(custody: &hivemesh_custody::CustodyStatus) -> Option<String> {
+    (custody.cut_off_saves > 0).then(|| {
+        format!(
+            "A restart cut off {} that this node had signed for. Such a save was most likely never confirmed, but it may have \
+             been, so the folder is needed until the organiser gives `hivemesh order discard --all`.",
+            plural(custody.cut_off_saves, "save")
+        )
+    })
+}

@@ -82,9 +82,9 @@ pub fn leave(args: Args) -> Result<()> {
     let control = Control::find(&args.home)?;
     args.say(HANDING_OVER);
     // Only the node knows how its handover ended. It answers with nothing while that goes on.
-    let needed = loop {
+    let Departure { folder_needed: needed, shortfalls, .. } = loop {
         match control.post::<Option<Departure>>("stop", &()) {
-            Ok(Some(departure)) => break departure.folder_needed,
+            Ok(Some(departure)) => break departure,
             Ok(None) => {}
             Err(error) => {
                 return Err(
@@ -98,8 +98,13 @@ pub fn leave(args: Args) -> Result<()> {
         sleep(TICK);
     }
     let caveat = if needed { format!(" {}", status::KEEP_FOLDER) } else { String::new() };
-    let words = format!("The node has left.{caveat} `hivemesh join` brings it back.");
-    args.print(&json!({ "state": "left", "handed_over": !needed }), &words)
+    let reasons = String::from_iter(shortfalls.iter().map(|words| format!(" {words}")));
+    let words = format!("The node has left.{reasons}{caveat} `hivemesh join` brings it back.");
+    let mut said = json!({ "state": "left", "handed_over": !needed });
+    if !shortfalls.is_empty() {
+        said["shortfalls"] = json!(shortfalls);
+    }
+    args.print(&said, &words)
 }
 
 pub fn limits(LimitsArgs { node: args, limits: flags }: LimitsArgs) -> Result<()> {

@@ -71,7 +71,7 @@ pub async fn ask(
         outcome = super::serve_with(listener, control, include_str!("assets/welcome.html"), router) => {
             outcome.map(|()| Choice::Quit)
         }
-        signal = volunteer::stop_signal() => signal.map(|()| Choice::Quit),
+        signal = volunteer::stop_signal() => signal.map(|_| Choice::Quit),
         Some(choice) = chosen.recv() => Ok(choice),
         () = tokio::time::sleep(RETRY_AFTER), if is_in_run => Ok(Choice::Start(None)),
     }

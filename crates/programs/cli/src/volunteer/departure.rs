@@ -31,7 +31,7 @@ pub struct Departure {
     is_removed: bool,
     /// The node will be paused when it is next started.
     paused: bool,
-    shortfalls: Vec<String>,
+    pub shortfalls: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -75,16 +75,27 @@ impl VolunteerState {
     pub(super) fn must_ask_again(&self) -> bool {
         let is_cap_spent = self.bytes_left() == Some(0) || self.traffic_in_doubt().is_some();
         self.wants_confirmation
-            && (self.leaving || self.removal.is_some())
+            && (self.leaving || self.removal.is_some() || self.settings.paused)
             && self.settings.invite().is_some()
             && self.yielded_to.is_none()
             && !self.has_folder_moved
             && !is_cap_spent
     }
+
+    /// For a resting node whose keeper is about to hear whether its folder is needed. It is, until others confirm again.
+    pub(super) fn doubt_last_handover(&mut self, reason: Rest) {
+        if matches!(self.phase, Phase::Resting(_))
+            && self.settings.invite().is_some()
+            && !self.settings.folder_needed
+        {
+            (self.settings.folder_needed, self.wants_confirmation) = (true, true);
+            self.phase = Phase::HandingOver(reason);
+        }
+    }
 }
 
 impl Volunteer {
-    /// For a signal, after which nobody waits to hear whether the folder is needed.
+    /// For a signal from the system, which won't wait for a resting node to ask the others again.
     pub fn leave(&self) {
         self.state.lock().leaving = true;
     }
@@ -189,6 +200,9 @@ impl Volunteer {
             spawn_blocking(move || volunteer.remove_own_files()).await??;
         }
         let has_left = is_leaving || departure.is_removed;
+        if is_leaving && departure.folder_needed {
+            eprintln!("Keep this node's folder: it may hold the only copy of some of the model or the text.");
+        }
         self.departures.send_replace(Some(departure));
         // Each request that waits is answered on this thread, in the turn in which it stops listening.
         self.departures.closed().await;

@@ -88,7 +88,8 @@ impl Handover<'_> {
             let parts = words::plural(unsaved_parts, "part");
             format!("The last steps of {parts} could not be saved, so the run goes on from the saves before.")
         });
-        kept.into_iter().chain(lost).collect()
+        let cut_off = words::cut_off_saves(&node.custody().status()).filter(|_| needs_folder);
+        kept.into_iter().chain(cut_off).chain(lost).collect()
     }
 }
 

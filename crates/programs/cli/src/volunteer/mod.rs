@@ -252,6 +252,9 @@ impl Volunteer {
         {
             let mut state = self.state.lock();
             (state.yielded_to, state.removal) = (None, None);
+            if paused {
+                state.doubt_last_handover(Rest::Paused);
+            }
         }
         self.change_settings(|settings| settings.paused = paused).await
     }

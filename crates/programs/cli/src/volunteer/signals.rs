@@ -7,10 +7,14 @@ use super::Volunteer;
 /// The first signal to stop starts a handover. It returns on the second.
 pub async fn handle_signals(volunteer: &Volunteer) -> Result<()> {
     let stop = async {
-        stop_signal().await?;
+        let is_pressed = stop_signal().await?;
         eprintln!("Leaving. Press Ctrl-C again to stop at once, and lose only what is not yet saved.");
-        volunteer.leave();
-        stop_signal().await
+        if is_pressed {
+            volunteer.leave_with_verdict().await
+        } else {
+            volunteer.leave()
+        }
+        stop_signal().await.map(drop)
     };
     tokio::select! {
         biased;
@@ -19,24 +23,25 @@ pub async fn handle_signals(volunteer: &Volunteer) -> Result<()> {
     }
 }
 
+/// Returns whether it was Ctrl-C.
 #[cfg(unix)]
-pub async fn stop_signal() -> Result<()> {
+pub async fn stop_signal() -> Result<bool> {
     use tokio::signal::unix::{SignalKind, signal};
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
         biased;
-        pressed = tokio::signal::ctrl_c() => Ok(pressed?),
-        _ = terminate.recv() => Ok(()),
+        pressed = tokio::signal::ctrl_c() => Ok(pressed.map(|()| true)?),
+        _ = terminate.recv() => Ok(false),
     }
 }
 
 #[cfg(windows)]
-pub async fn stop_signal() -> Result<()> {
+pub async fn stop_signal() -> Result<bool> {
     let mut closed = tokio::signal::windows::ctrl_close()?;
     tokio::select! {
         biased;
-        pressed = tokio::signal::ctrl_c() => Ok(pressed?),
-        _ = closed.recv() => Ok(()),
+        pressed = tokio::signal::ctrl_c() => Ok(pressed.map(|()| true)?),
+        _ = closed.recv() => Ok(false),
     }
 }
 

@@ -149,6 +149,20 @@ fn the_last_members_are_told_by_pause_and_by_leave_to_keep_their_folders() {
 }
 
 #[test]
+fn leave_says_that_steps_were_lost() {
+    let workspace = Workspace::new();
+    let mut nodes = workspace.swarm(2);
+    let custody = |status: &Value| status["node"]["custody"].clone();
+    nodes[0].until("it holds saves", |status| {
+        parts(status) > 0 && custody(status)["copies_held"].as_u64() > Some(0)
+    });
+    nodes.pop();
+    nodes[0].until("it has unsaved steps", |status| custody(status)["unsaved_age_s"].as_f64() > Some(15.0));
+    let said = workspace.run("leave --dir founder");
+    assert!(said.contains("could not be saved, so the run goes on from the saves before"), "{said}");
+}
+
+#[test]
 fn a_node_that_rests_before_it_joins_remembers_its_invite_and_its_limits() {
     let workspace = Workspace::new();
     let nodes = workspace.swarm(0);

@@ -55,6 +55,30 @@ fn a_paused_node_that_leaves_says_what_the_others_confirm_now() {
     }
 }
 
+#[cfg(unix)]
+#[test]
+fn pause_and_ctrl_c_say_what_the_others_confirm_now_though_the_node_was_resting() {
+    for (are_others_there, is_pressed) in [(false, false), (true, false), (false, true), (true, true)] {
+        let workspace = Workspace::new();
+        let (mut others, mut paused) = with_a_paused_member(&workspace);
+        others.retain(|_| are_others_there);
+        let is_needed = if is_pressed {
+            assert!(
+                Command::new("kill")
+                    .args(["-INT", &paused.process.id().to_string()])
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+            paused.process.wait().unwrap();
+            paused.log().contains("Keep this node's folder")
+        } else {
+            paused.json("pause")["folder_needed"] == true
+        };
+        assert_eq!(is_needed, !are_others_there, "Ctrl-C: {is_pressed}");
+    }
+}
+
 #[test]
 fn a_removal_that_is_called_off_from_elsewhere_is_not_begun_again_by_its_page() {
     let workspace = Workspace::new();
