@@ -174,3 +174,20 @@ fn a_large_members_room_counts_for_every_council_of_a_large_swarm() {
         assert!(swarm.served().len() == 8, "its room counts for one council");
     });
 }
+
+#[test]
+fn every_member_says_that_a_council_has_stopped_whichever_it_serves() {
+    run(919, async |bed| {
+        let mut swarm = Swarm::new(bed, 8);
+        swarm.config.councils = 2;
+        swarm.grow(200).await;
+        swarm.wait(120).await;
+        let (leader, status) = swarm.leaders().into_iter().find(|(_, status)| status.council == 1).unwrap();
+        let is_witness = |&node: &usize| status.witnesses.contains(&swarm.life(node).net.id());
+        let warned = || swarm.up().into_iter().filter(|&node| swarm.has_trouble(node, "council 1")).count();
+        assert_eq!(warned(), 0);
+        swarm.kill(&Vec::from_iter((0..200).filter(|&node| node != leader).filter(is_witness).take(40)));
+        swarm.wait(120).await;
+        assert_eq!(warned(), 160);
+    });
+}
