@@ -154,6 +154,7 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
         })?;
         let confirmations = guest.replace_key(&signed, &outcasts).await?;
         folder.finish_replacement(next)?;
+        order::anchor_councils(guest, &new, None).await;
 
         let bans = signed.iter().filter(|signed| matches!(signed.order(), Order::Ban(_))).count();
         let void = match args.keep_all_invites {
