@@ -62,6 +62,10 @@ rows were run with it). The history showed the cause: **an expert had a new owne
 There are still four copies, so a crash of random members is as likely to take all of them as it was. But an heir may share an
 address with a kept holder, or all four may be of one crowd, for up to seven saves. That is why holders are no longer kept, and the rows with them are not today's figures.
 
+## More of the link doesn't reach 85 s
+
+We let saves take six tenths of a node's time, where they take one. In `known_bug_full_size_experts_are_saved_within_85_s`, 128 parts stalled either way.
+
 ## Left to do
 
 - **Experts should move far less often.** Each move costs two or three whole checkpoints, and the optimizer's state. We didn't trace why they move.

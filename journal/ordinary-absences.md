@@ -34,6 +34,7 @@ So a part whose heir was the leader is out for about 32 s. The successor gave th
 Counting from the last heartbeat gives 16.2 s, and at most 18.8.
 
 If the leader dies the moment that it serves an inherited part, the two failovers take 20.8 to 23.8 s together, in four seeds. That story allows 20 s, and is expected to fail.
+Giving the old leader only the 7.5 s of any silent member made that 18.6 to 23.2 s, so we didn't keep it.
 
 ## Where a snapshot's copies lie
 
@@ -58,3 +59,4 @@ We chose three. They are on disk at once, and each older snapshot has two more m
 - **Six that are left of eleven need an order after a blackout.** The list keeps [its floor](witnesses.md#the-floor) of ten for six hours, and six of ten can confirm a mark but not restart.
   Dropping the dead sooner would make a swarm that goes to bed depend on its last few, and nothing tells the two apart.
 - **A handover waits for the save that is under way.** On round trips of 0.7 to 0.9 s, twelve handovers took 7.4 to 12.6 s. An owner must know which checkpoint is saved before it sends the next delta.
+  Dropping a batch that had been sent but not yet committed gave 8.2 to 11.8 s, where the story allows 11, so we didn't keep that. A commit under way can't be broken off.

@@ -56,7 +56,9 @@ into incomplete ones.
 - **The code did not shrink.** We expected to lose 500 lines of custody, and it grew by about 230. Names, seals, the clock,
   two snapshots of one date, the kept order and the reading of old catalogs take more than the fence and the marks did.
 - **A bare id is less safe in one case.** If every running disk forgets a snapshot that is still due, the fence used to
-  keep its id from being taken again. Now it is taken again, under another name if the weights differ.
+  keep its id from being taken again. Now it is taken again, under another name if the weights differ. Those disks are just as if the swarm had been
+  off when it fell due, and it must then be taken late. So only whoever saw the first name can tell. The organiser's folder keeps the names that it has ordered, and `order rollback`
+  goes by them (`a_rollback_to_an_id_that_a_restored_swarm_has_taken_again_is_refused`). For other snapshots and for `export`, `known_bug_a_snapshots_bare_id_never_gives_other_weights` still fails.
 
 ## What went wrong on the way
 

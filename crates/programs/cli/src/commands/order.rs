@@ -163,9 +163,7 @@ pub fn main(args: Args) -> Result<()> {
         OrderCommand::Unban { ref peer } => Order::Admit(parse_peer(peer)?),
         OrderCommand::ReplaceKey(_) => unreachable!("it needs no key, and was given above"),
         OrderCommand::Snapshot => {
-            return visit(&folder, &args.target, async |guest| {
-                snapshots::take(guest, folder.organiser()?).await
-            });
+            return visit(&folder, &args.target, async |guest| snapshots::take(guest, &folder).await);
         }
         OrderCommand::Rollback { snapshot, partial } => {
             return visit(&folder, &args.target, async |guest| {

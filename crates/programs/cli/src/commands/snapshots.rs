@@ -3,13 +3,16 @@
 use anyhow::{Context, Result};
 use hivemesh_custody::{SnapshotInfo, SnapshotName};
 use hivemesh_node::Guest;
-use hivemesh_run::Organiser;
 use serde_json::json;
 
 use super::mix;
 use crate::guest::{self, Target};
 use crate::organiser_folder::OrganiserFolder;
-use crate::words;
+use crate::{files, words};
+
+/// In the organiser's folder: the name of each snapshot that it has ordered, one a line. A swarm whose disks have gone back may
+/// take an id again, with other weights.
+const NAMES_FILE: &str = "snapshot-names";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -72,10 +75,19 @@ pub fn list(args: Args) -> Result<()> {
     Ok(())
 }
 
-pub async fn take(guest: &Guest, organiser: &Organiser) -> Result<()> {
-    let SnapshotInfo { id, manifests, copies, .. } = guest.take_snapshot(organiser).await?;
+fn names_ordered(folder: &OrganiserFolder) -> String {
+    std::fs::read_to_string(folder.dir.join(NAMES_FILE)).unwrap_or_default()
+}
+
+pub async fn take(guest: &Guest, folder: &OrganiserFolder) -> Result<()> {
+    let SnapshotInfo { id, manifests, copies, .. } = guest.take_snapshot(folder.organiser()?).await?;
     println!("Snapshot {id} is complete, with each part on at least {copies} peers.");
     println!("Its name is {}", manifests.name(id));
+    let names = format!("{}{}\n", names_ordered(folder), manifests.name(id));
+    // The folder may be one that can't be written.
+    if let Err(error) = files::replace(&folder.dir.join(NAMES_FILE), names.as_bytes()) {
+        tracing::info!("{error:#}");
+    }
     Ok(())
 }
 
@@ -85,6 +97,9 @@ pub async fn roll_back(
     name: SnapshotName,
     partial: bool,
 ) -> Result<()> {
+    let is_meant = |ordered: &SnapshotName| name.hash.is_none() && ordered.id == name.id;
+    let name =
+        names_ordered(folder).lines().filter_map(|line| line.parse().ok()).rfind(is_meant).unwrap_or(name);
     guest.repeat_orders().await;
     mix::date_earlier_additions(guest, folder).await?;
     let mix_before = guest.mix();

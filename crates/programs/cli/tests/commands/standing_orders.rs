@@ -233,3 +233,44 @@ fn most_members_take_no_text_and_no_key_while_those_who_went_on_without_them_are
     workspace.refuses("order --key backup --dir v5 add-data third", "too few members answer");
     workspace.refuses("order --key backup --dir v5 replace-key", "nothing was changed");
 }
+
+#[test]
+fn a_rollback_to_an_id_that_a_restored_swarm_has_taken_again_is_refused() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(2);
+    let (names, order) =
+        (["founder", "v0", "v1"], |words: &str| workspace.run(&format!("order --key run {words}")));
+    let folders = names.map(|name| [workspace.path(name), workspace.path(&format!("{name}.backup"))]);
+    let restart = || {
+        let nodes = names.map(|name| workspace.join(name, ""));
+        until("the council answers", || workspace.output("snapshots --dir founder").status.success());
+        until("they take orders", || workspace.output("order --key run resume").status.success());
+        nodes
+    };
+    order("snapshot");
+    drop(nodes);
+    for pair in &folders {
+        assert!(Command::new("cp").arg("-Rp").args(pair).status().unwrap().success());
+    }
+    let nodes = restart();
+    until("the saved model has learned", || saved_bits_per_byte(&workspace, &nodes[1]) < 5.0);
+    let said = order("snapshot");
+    let name = said.split_whitespace().last().unwrap();
+    let (id, _) = name.split_once('-').unwrap();
+    drop(nodes);
+    for [folder, backup] in &folders {
+        fs::remove_dir_all(folder).unwrap();
+        fs::rename(backup, folder).unwrap();
+    }
+
+    let nodes = restart();
+    // This repeats the orders that the swarm has forgotten.
+    order("mix text:1");
+    until("the id is taken again", || {
+        let is_other = |one: &Value| {
+            one["id"] == id.parse::<u64>().unwrap() && one["complete"] == true && one["name"] != name
+        };
+        nodes[0].json("snapshots").as_array().unwrap().iter().any(is_other)
+    });
+    workspace.refuses(&format!("order --key run rollback {id}"), name);
+}
