@@ -58,7 +58,7 @@ impl Host {
             summary.fair_rows += rows.min(FAIR_ROWS_MAX) * appetite;
         }
         for item in &message.items {
-            if let (Some(part), Some(input)) = (self.part(item.part), item.input.rows()) {
+            if let (Some(part), Some(input)) = (self.held(item.part), item.input.rows()) {
                 part.summary.lock().rows += input.rows(self.spec.expert_width) as f32;
             }
         }
