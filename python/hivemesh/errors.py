@@ -30,7 +30,7 @@ class Duplicate(CallError):
 
 
 class InDoubt(Duplicate):
-    """The gradient was sent before with no answer, and its owner has stopped since. Don't run its batch again."""
+    """The gradient went unanswered, and its owner has stopped since. Don't run its batch again."""
 
 
 class Moved(CallError):
