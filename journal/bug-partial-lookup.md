@@ -32,9 +32,11 @@ Every other read still takes one node's word. But one that brings no news has th
 **Cost.** A first `lookup` dials up to three servers more. On home links 20 of 1,800 timed out, where 3 of 1,300 had; without the connected peer's word it was 78 of 1,200. That word is a new kind of query, and a quiet server no longer waits 250 ms before it checks that it has not slept.
 Among a thousand nodes it must also find them hop by hop, which we did not time. The search goes on after a timeout, and the next try joins it.
 
-**Its limit.** The liar is still believed if it is the only member that a newcomer knows. In an open run one person can be all three servers.
-`known_bug_one_persons_three_keys_hide_no_host_in_an_open_run` shows that. The host's writes and the reader's questions then reach that person alone, and nothing tells the three keys from three members.
-`known_bug_the_only_member_that_a_newcomer_knows_hides_no_host_from_it` shows the other, which has no fix: a founder that nobody has joined says just the same.
+**Its limit.** The liar is still believed if it is the only member that a newcomer knows. That has no fix: a founder that nobody has joined says just the same.
+
+**When all three servers lie,** as one person's keys can in an open run, `lookup` finds nobody. It then asks the part's council who owns it, and that member for its own record (`client/src/inquiry.rs`).
+`one_persons_three_keys_hide_no_host_in_an_open_run` was an expected failure. It still failed while `lookup` answered at its deadline, since a newcomer needs longer to reach the leader and the owner. So a client's lookups of such a part now time out until its first inquiry has ended.
+Later ones don't, or a stopped council would stop them too, and so one of those can still miss a hidden host on slow links. The cost is that a lookup of a part with no host takes a few round trips more, and its whole deadline if the council is silent.
 
 **While the other two are silent.** The next nearest servers answered in their place, with none of their records, and so the liar was believed. Now a read without two witnesses gives no answer if two of the key's servers have fallen silent
 within 12 s, which is the time that writers need to find others, unless a successor calls its listing complete. `a_lying_server_hides_no_host_while_the_keys_other_servers_are_overdue` failed before, and its twin, which asks through one newcomer after another, passed before too.

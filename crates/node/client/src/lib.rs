@@ -11,6 +11,7 @@ mod find_owner;
 mod forward;
 mod hedge;
 mod impostors;
+mod inquiry;
 mod lookup;
 mod message;
 mod owner_cache;
@@ -85,6 +86,7 @@ struct Shared {
     /// The calls whose gradients have been sent.
     gradients_sent: Mutex<RecentNumbers>,
     watching: OnceLock<Task>,
+    councils: OnceLock<inquiry::Councils>,
     hedging: Semaphore,
     /// Slow to make and quick to copy.
     no_routes: OnceLock<Routes>,
@@ -102,6 +104,7 @@ impl Client {
             next_number: AtomicU64::new(0),
             gradients_sent: Mutex::default(),
             watching: OnceLock::new(),
+            councils: OnceLock::new(),
             hedging: Semaphore::new(hedge::HEDGING_MAX),
             no_routes: OnceLock::new(),
             trust: Mutex::new(TrustStore::new(OrganiserKeys::new(organiser, &net))),

@@ -47,9 +47,10 @@ impl Client {
         let mut read = pin!(async {
             tokio::select! {
                 biased;
-                confirmed = dht.get_confirmed(key, deadline) => confirmed,
+                confirmed = dht.get_confirmed(key, deadline) => confirmed.or(Err(CallError::Timeout))?,
                 never = hurry => never,
-            }
+            };
+            if self.cached_claims(part).is_empty() { self.inquire(part, key, deadline).await } else { Ok(()) }
         });
         // A claim often arrives well before the read is complete, and its host is asked at once.
         let (mut asked, mut checks, mut verdicts) =
@@ -65,7 +66,7 @@ impl Client {
             }
             tokio::select! {
                 biased;
-                records = &mut read => is_read = records.map(|_| true).or(Err(CallError::Timeout))?,
+                outcome = &mut read => is_read = outcome.map(|()| true)?,
                 Some((host, verdict)) = checks.next() => verdicts.extend([(host, verdict)]),
                 () = news => {}
             }

@@ -150,6 +150,14 @@ impl Dht {
         self.read(key, deadline, || self.inner.confirm_detached(key)).await
     }
 
+    /// Asks a writer itself for its record, which no server can then hide. The record is listed here afterwards.
+    pub async fn ask_writer(&self, key: Key, writer: PeerId, deadline: Instant) {
+        if self.inner.net.contact_of(writer).is_none() {
+            self.find_peer(writer, deadline).await;
+        }
+        self.inner.read_from(writer, key, 0, wire::ReadPriority::Awaited).await;
+    }
+
     async fn read<F: Future<Output = bool>>(
         &self,
         key: Key,

@@ -67,8 +67,13 @@ pub async fn connect(
     }
     let client = Client::start(net.clone(), dht.clone(), Arc::new(run.model.clone()), invite.organiser());
     let archive =
-        Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser())
-            .sharing(seen_saves(&client));
+        Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser());
+    let councils = archive.clone();
+    client.set_councils(move |part| {
+        let councils = councils.clone();
+        async move { councils.owner(part).await }
+    });
+    let archive = archive.sharing(seen_saves(&client));
     let curve = run.validation().map(|validation| ScoreGossip::new(net.clone(), dht.clone(), validation));
     let _following_orders = Arc::new(net.world().spawn_owned(orders.clone().keep_fetching()));
     Ok(Guest {
