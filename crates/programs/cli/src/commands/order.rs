@@ -22,6 +22,9 @@ use crate::words;
 /// Time for a lookup of several slow round trips.
 const MEMBER_SEARCH: Duration = Duration::from_secs(15);
 
+const EARLIER_KEY: &str = "an earlier key, as after a restore from backups, and obey that again; void it with \
+                           `order replace-key --force`, and then repeat the orders that you have given since";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that `init` made
@@ -266,11 +269,17 @@ pub(super) fn visit<T>(
     act: impl AsyncFnOnce(&Guest) -> Result<T>,
 ) -> Result<T> {
     let organiser = folder.organiser()?;
+    let number = standing::number_of_key(folder, organiser.id());
     visit_as(organiser, folder, target, async |guest| {
+        ensure!(number <= Some(guest.orders(|book| book.key().0)), "the members have gone back to {EARLIER_KEY}");
         ensure!(guest.orders(|book| book.key().1) == organiser.id(), OrderError::NotOrganiser);
         act(guest).await
     })
     .map_err(|error| match error.downcast_ref() {
+        // They tell a key that they refuse nothing more.
+        Some(JoinError::Refused(_, DialError::Uninvited)) if number.is_some() => anyhow!(
+            "the members don't know this key. If it has been replaced, use the new one. If not, they have gone back to {EARLIER_KEY}"
+        ),
         Some(JoinError::Refused(_, DialError::Uninvited)) => OrderError::NotOrganiser.into(),
         _ => error,
     })

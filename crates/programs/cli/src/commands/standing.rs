@@ -4,7 +4,7 @@
 //! have been off when those were given.
 
 use anyhow::{Result, ensure};
-use hivemesh_ids::FoundingId;
+use hivemesh_ids::{FoundingId, PeerId};
 use hivemesh_node::{Guest, OrderError};
 use hivemesh_run::{Order, OrderSet, SignedOrder};
 use hivemesh_world::format::Format;
@@ -15,9 +15,20 @@ use crate::organiser_folder::OrganiserFolder;
 const FILE: &str = "standing-orders";
 const FORMAT: Format<(Option<FoundingId>, Vec<SignedOrder>)> = Format::new("standing orders", 1);
 
+fn read(folder: &OrganiserFolder) -> Option<(Option<FoundingId>, Vec<SignedOrder>)> {
+    FORMAT.decode(&std::fs::read(folder.dir.join(FILE)).unwrap_or_default()).ok()
+}
+
+/// The number of the folder's key, if it has seen that replace another.
+pub fn number_of_key(folder: &OrganiserFolder, key: PeerId) -> Option<u8> {
+    read(folder)?.1.iter().find_map(|signed| match signed.order() {
+        Order::ReplaceKey(replacement) if replacement.key == key => Some(replacement.number),
+        _ => None,
+    })
+}
+
 fn on_record(guest: &Guest, folder: &OrganiserFolder) -> Vec<SignedOrder> {
-    let record = FORMAT.decode(&std::fs::read(folder.dir.join(FILE)).unwrap_or_default()).ok();
-    record.filter(|(founding, _)| *founding == guest.net.founding()).unwrap_or_default().1
+    read(folder).filter(|(founding, _)| *founding == guest.net.founding()).unwrap_or_default().1
 }
 
 /// For when a command has succeeded.

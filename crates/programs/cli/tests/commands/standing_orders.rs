@@ -274,3 +274,23 @@ fn a_rollback_to_an_id_that_a_restored_swarm_has_taken_again_is_refused() {
     });
     workspace.refuses(&format!("order --key run rollback {id}"), name);
 }
+
+#[test]
+fn a_key_that_restored_members_have_forgotten_is_not_called_replaced() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(2);
+    nodes.iter().for_each(|node| has_peers(node, 2));
+    workspace.run("order --key run snapshot");
+    copy_keys(&workspace, "old");
+    workspace.run("order --key run replace-key");
+    drop(nodes);
+    let nodes = ["founder", "v0", "v1"].map(|name| {
+        fs::remove_file(workspace.path(name).join("store/orders")).unwrap();
+        workspace.join(name, "")
+    });
+    nodes.iter().for_each(|node| has_peers(node, 2));
+    workspace.refuses("order --key run pause", "gone back to an earlier key");
+    workspace.run("order --key run replace-key --force");
+    workspace.run("order --key run pause");
+    workspace.refuses("order --key old resume", "has been replaced");
+}
