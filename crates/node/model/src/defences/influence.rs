@@ -4,12 +4,14 @@
 //! A member may contribute only a few times what the median member offers, in norm and in tokens. That allowance
 //! shrinks to nothing as its gradients keep pointing against everybody else's. If two members alone keep opposing
 //! each other, there is no telling which of them lies, so neither counts. A lone member can't be judged at all.
+//! Where members bring their own data, honest ones oppose each other too, so only sizes are bounded.
 //! `journal/bounded-influence.md` has the runs behind the numbers.
 
 use std::collections::BTreeMap;
 
 use hivemesh_ids::PeerId;
 
+use crate::ModelSpec;
 use crate::kernels::matrix::{add_scaled, dot, scale};
 
 /// The fastest home links carry under twice the median's tokens. A fifth of the members, all at this bound,
@@ -59,6 +61,7 @@ const Z_SCORE_MIN: f32 = 3.0;
 /// Time is counted in periods. One ends when half of the active members have been heard from.
 #[derive(Default)]
 pub(crate) struct Influence {
+    ignores_directions: bool,
     members: BTreeMap<PeerId, Contributor>,
     /// A decaying sum of directions, to which each member adds one of length 1 in a period.
     /// While there are too few members for that, it is only the last gradient's direction.
@@ -123,8 +126,17 @@ pub(crate) struct Counted {
 }
 
 impl Influence {
-    pub fn weigh(&mut self, id: PeerId, contribution: Contribution) -> Counted {
+    /// In a run for Python each trainer has data of its own. Near an optimum the gradients add up to zero, so a minority's
+    /// must oppose the rest.
+    pub fn of(spec: &ModelSpec) -> Self {
+        Self { ignores_directions: spec.dense_params.is_some(), ..Self::default() }
+    }
+
+    pub fn weigh(&mut self, id: PeerId, mut contribution: Contribution) -> Counted {
         const NOTHING: Counted = Counted { weight: 0.0, tokens: 0.0 };
+        if self.ignores_directions {
+            contribution.direction = &[];
+        }
         let has_room = self.members.len() < MEMBERS_MAX || self.members.contains_key(&id);
         if !(has_room && contribution.norm.is_normal() && contribution.tokens.is_normal()) {
             return NOTHING;
