@@ -31,12 +31,17 @@ their seed and is no promise.
 
 ## A host that lies only in backward calls
 
-We know of it from reading. A trainer bounds the size of an input's gradient, and spot checks compare only forward calls. So a false one of the usual size is used, and nobody is named
-(`known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used`).
+We know of it from reading. A trainer bounds the size of an input's gradient, and spot checks compared only forward calls. So a false one of the usual size was used, and nobody was named.
+
+**The fix.** When a spot check draws an expert, it also repeats one of the trainer's backward calls on the save. In `a_host_that_reverses_only_its_input_gradients_is_named` the liar is out after about ten minutes.
+Its answers differed by 2.0. Of 31 honest ones the median differed by 0.02 and the worst by 0.74, eleven steps from its save. So only an answer within two steps of a save can have its host accused.
+
+**The cost.** An expert's check fetches its save twice.
+
+**Still open.** The gradients are used until then (`known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used`). A host that also overstates their staleness is never met near a save, and so is not named.
 
 We tried a check that needs no weights. An expert's output grows with the square of its input, so for each row the input times its gradient is twice the output times its gradient. We had trainers drop an answer whose rows
 go against that. In a simulated swarm's training it dropped 4 of 347,000 true answers, and would have dropped all but 4 of their reverses. But a host knows the input too. When each answer was reversed in every direction but the input's, all but 4 passed,
 and they opposed the true ones with a mean cosine of -0.89. The check also keeps a second copy of every row that is sent, so we didn't keep it. Without the weights, that one number a row is all that a trainer knows of the answer.
-Checking backward calls against the save could name such a host. That was not built.
 
 The Python client makes no checks of either kind. Its callers are shown what a lying owner serves, which is in the known issues.

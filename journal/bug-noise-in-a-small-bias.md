@@ -1,9 +1,15 @@
-# Holders take noise of 30 times its size in a bias that is still small
+# Holders took noise of 30 times its size in a bias that was still small
 
-**How it showed.** A reading of the project's records found it in [seed 55000275](two-thousand-seeds-of-rc3.md). The head's bias begins at zero, so the holders' bound goes by its steps and not by its size.
+**Found by** a reading of the project's records, in [seed 55000275](two-thousand-seeds-of-rc3.md).
 
-**What we tried.** We measured how much room a bound by size would have. There is none. With a first step at a fiftieth of the rate, and two more at the full rate on random gradients, an honest owner's bias grows from 0.0017 to 0.29,
-which is 176 times, and is noise (`an_honest_owners_next_two_steps_can_turn_a_small_bias_into_noise_of_30_times_its_size`). A liar can save those very bytes, and a holder sees no gradients, so it must take both or neither.
+**The cause.** The head's bias begins at zero, so it has no size to go by. Holders let it move as far as eight turnarounds could take it, which is noise of 8 in every logit.
 
-**Still open.** `known_bug_noise_of_30_times_its_size_is_refused_in_the_heads_bias_while_that_is_small` moves it by 1.5 in two turnarounds, and `noise_is_refused_in_the_heads_bias_after_its_first_steps` has it that
-honest steps can go as far as 2. So we left the bound as it is. A ban and a rollback undo the harm.
+**The fix.** In one save it may move by 1, or by four times its size, and as much again for each two minutes. An honest bias grows faster than that at first, so its owner saves it by way of its doublings, as it does a young expert.
+
+**Tests.** `noise_of_30_times_its_size_is_refused_in_the_heads_bias_while_that_is_small`, which moves it from 0.05 to 1.5, and `the_heads_bias_is_saved_by_way_of_its_doublings_however_fast_it_grows`.
+`noise_is_refused_in_the_heads_bias_after_its_first_steps` had it that a first save may move it by 2. It now has 0.9, and refuses 1.1 where it refused 6.
+
+**The cost.** Up to four more saves of that shard when a run begins.
+
+**What is left.** Noise of under 1 passes however small the bias is, or of under 2 from an owner that claims two minutes. No bound by size alone can refuse that. With a first step at a fiftieth of the rate and two more at the full rate, an honest bias grows from 0.0017 to 0.29, and is noise
+(`an_honest_owners_next_two_steps_can_turn_a_small_bias_into_noise_of_30_times_its_size`). An owner that goes on from save to save is [the patient owner](bug-needs-recomputing.md).

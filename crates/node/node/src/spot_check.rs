@@ -1,7 +1,7 @@
 //! Now and then a trainer compares one of its own calls with the part's save, to see that the owner serves what it
 //! saves. The call is an ordinary one and the save comes from another holder, so the owner can't tell when.
 //!
-//! Parts are drawn at random, but those that the trainer has a reason to doubt are checked at once. The save is what
+//! Parts are drawn at random, and an expert has a backward call checked as well as a forward one. But those that the trainer has a reason to doubt are checked at once. The save is what
 //! tells a lying host from the honest heir of a large expert.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,6 +14,7 @@ use hivemesh_custody::{Archive, PartState};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::{Bits, Quantized, Served};
 use hivemesh_train::Trainer;
+use hivemesh_world::history::Op;
 use hivemesh_world::{Offence, Suspicion};
 use rand::Rng as _;
 use rand::seq::IteratorRandom as _;
@@ -66,7 +67,7 @@ impl SpotCheck {
                     // It takes two accusers of one offence, so a shard's is the same however it came to be checked.
                     let is_expert = self.client.spec().is_expert(part);
                     let offence = if is_expert { Offence::FalseAnswers } else { Offence::FalseSave };
-                    let is_accused = self.check(part, offence).await.is_some();
+                    let is_accused = self.check(part, Op::Forward, offence).await.is_some();
                     let pause = match is_expert && !is_accused {
                         true => self.pause_for(part).min(DOUBT_AGAIN_AFTER),
                         false => DOUBT_AGAIN_AFTER,
@@ -75,7 +76,10 @@ impl SpotCheck {
                 }
                 world.sleep(doubted.map_or(CHECK_EVERY, |part| self.pause_for(part)) / DOUBT_SPEEDUP).await;
             }
-            self.check(drawn, Offence::FalseSave).await;
+            self.check(drawn, Op::Forward, Offence::FalseSave).await;
+            if self.client.spec().is_expert(drawn) {
+                self.check(drawn, Op::Backward, Offence::FalseAnswers).await;
+            }
         }
     }
 
@@ -93,13 +97,17 @@ impl SpotCheck {
     }
 
     /// `Some` if it has accused the owner.
-    async fn check(&self, part: PartId, offence: Offence) -> Option<()> {
-        let first = self.find_mismatch(part, VecDeque::new()).await?;
+    async fn check(&self, part: PartId, op: Op, offence: Offence) -> Option<()> {
+        let first = self.find_mismatch(part, op, VecDeque::new()).await?;
         let mut second = self.look_again(part, &first, None).await?;
         for _ in 2..LOOKS_MAX {
             if second.may_be_swung {
                 second = self.look_again(part, &second, Some(second.call_interval(&first))).await?;
             }
+        }
+        // A backward call of the trainer's own making would teach the expert, so an honest one may never be met near its save.
+        if second.may_be_swung && op == Op::Backward {
+            return None;
         }
         let evidence = format!(
             "what it served differed from what it had saved by {:.2} and then {:.2}, where unrelated weights give 1",
@@ -117,10 +125,9 @@ impl SpotCheck {
         call_every: Option<Duration>,
     ) -> Option<SaveMismatch> {
         let until = self.client.world().now() + SECOND_LOOK_AFTER;
-        let (mut samples, own) =
-            tokio::join!(biased; self.keep_answers(part, until), self.call_often(part, before, call_every));
+        let (mut samples, own) = tokio::join!(biased; self.keep_answers(part, before.op, until), self.call_often(part, before, call_every));
         samples.extend(own);
-        self.find_mismatch(part, samples).await.filter(|found| found.confirms(before))
+        self.find_mismatch(part, before.op, samples).await.filter(|found| found.confirms(before))
     }
 
     /// Training may call an expert too seldom to meet a version that is near a save.
@@ -131,7 +138,8 @@ impl SpotCheck {
         every: Option<Duration>,
     ) -> Vec<CallSample> {
         let (world, spec) = (self.client.world(), self.client.spec());
-        let (Some(every), Some(Served::Expert { input, .. })) = (every, &before.answer) else {
+        let (Some(every), Some(Served::Expert { input, gradient: None, .. })) = (every, &before.answer)
+        else {
             return Vec::new();
         };
         let rows = &input.dequantize(spec.expert_width).unwrap_or_default();
@@ -142,18 +150,25 @@ impl SpotCheck {
             Some(CallSample {
                 host: ticket.host,
                 version,
-                answer: Served::Expert { input: input.clone(), output },
+                answer: Served::Expert { input: input.clone(), gradient: None, output },
             })
         };
         let turns = (0..).take_while(|&turn| every * turn < SECOND_LOOK_AFTER);
         join_all(Vec::from_iter(turns.map(call))).await.into_iter().flatten().collect()
     }
 
-    async fn keep_answers(&self, part: PartId, until: Instant) -> VecDeque<CallSample> {
+    async fn sample(&self, part: PartId, op: Op) -> Option<CallSample> {
+        match op {
+            Op::Forward => self.client.sample(part).await,
+            Op::Backward => self.client.sample_backward(part).await,
+        }
+    }
+
+    async fn keep_answers(&self, part: PartId, op: Op, until: Instant) -> VecDeque<CallSample> {
         let (world, spec) = (self.client.world(), self.client.spec());
         let mut samples = VecDeque::<CallSample>::new();
         while spec.is_expert(part)
-            && let Some(sample) = world.before(until, self.client.sample(part)).await
+            && let Some(sample) = world.before(until, self.sample(part, op)).await
         {
             if let Some(sample) =
                 sample.filter(|new| samples.back().is_none_or(|old| old.version != new.version))
@@ -168,9 +183,14 @@ impl SpotCheck {
     }
 
     /// Of the next call and the `earlier` ones, it compares that which is nearest to the save.
-    async fn find_mismatch(&self, part: PartId, earlier: VecDeque<CallSample>) -> Option<SaveMismatch> {
+    async fn find_mismatch(
+        &self,
+        part: PartId,
+        op: Op,
+        earlier: VecDeque<CallSample>,
+    ) -> Option<SaveMismatch> {
         let (world, spec) = (self.client.world(), self.client.spec().clone());
-        let latest = world.within(SAMPLE_PATIENCE, self.client.sample(part)).await??;
+        let latest = world.within(SAMPLE_PATIENCE, self.sample(part, op)).await??;
         let (owner, epoch) = (latest.host, latest.version);
         let looked = (world.now(), latest.version.step);
         let save = self.archive.fetch_avoiding(part, spec.checkpoint_bytes(part), Some(owner)).await;
@@ -197,6 +217,7 @@ impl SpotCheck {
         world.meter().observe("served_disagreement_percent", 100.0 * f64::from(disagreement));
         is_mismatch.then_some(SaveMismatch {
             owner,
+            op,
             served,
             saved,
             disagreement,
@@ -209,6 +230,7 @@ impl SpotCheck {
 
 struct SaveMismatch {
     owner: PeerId,
+    op: Op,
     served: Version,
     saved: Version,
     disagreement: f32,

@@ -3,7 +3,7 @@
 
 use hivemesh_ids::PartId;
 
-use crate::architecture::expert::Expert;
+use crate::architecture::expert::{Expert, GradientFactors};
 use crate::architecture::layout::Weight;
 use crate::codecs::checkpoint::{Checkpoint, CheckpointError};
 use crate::kernels::matrix::{dot, root_mean_square};
@@ -30,6 +30,9 @@ const ROUNDING: f32 = 0.03;
 const GROWTH_MAX: f32 = 4.0;
 /// Weights that begin near zero have no size to go by, so they may always move as far as in this many turnarounds.
 const GROWTH_FREE_FOR: f64 = 8.0;
+/// For the head's bias that would be noise of 8 in every logit. It may move by this much, which is more than one step, and
+/// is saved by way of its doublings.
+const BIAS_GROWTH_FREE: f32 = 1.0;
 /// From this age, in turnarounds, a part's past says how fast it ages.
 const PACE_KNOWN_FROM: f64 = 8.0;
 /// The pace, in turnarounds a second, that is assumed of a younger one: that of nodes on one fast network.
@@ -54,17 +57,26 @@ const DRIFT_STEPS_MAX: u64 = 128;
 const EXPERT_STEPS_NEAR: u64 = 2;
 const ROWS_COMPARED_MAX: usize = 8;
 
-/// What an owner answered to one forward call. Only an expert's first rows are compared, so see [`Served::trimmed`].
+/// What an owner answered to one call. Only an expert's first rows are compared, so see [`Served::trimmed`].
 pub enum Served {
-    Expert { input: Quantized, output: Quantized },
-    Shard { weights: Quantized },
+    /// A backward call has the `gradient` that was sent, and its `output` is that of the input.
+    Expert {
+        input: Quantized,
+        gradient: Option<Quantized>,
+        output: Quantized,
+    },
+    Shard {
+        weights: Quantized,
+    },
 }
 
 impl Served {
     /// As many of an expert's rows as are compared: the loudest, and a run of others that begins by the secret `draw`. An
     /// owner that knew which they are could answer the rest with noise.
     pub fn trimmed(&self, spec: &ModelSpec, draw: u32) -> Option<Self> {
-        let (Self::Expert { input, output }, width) = (self, spec.expert_width) else { return None };
+        let (Self::Expert { input, gradient, output }, width) = (self, spec.expert_width) else {
+            return None;
+        };
         let (input, output) = (input.dequantize(width).ok()?, output.dequantize(width).ok()?);
         let sizes = Vec::from_iter(output.chunks(width).map(root_mean_square));
         let loudest = (0..sizes.len()).max_by(|&one, &other| sizes[one].total_cmp(&sizes[other]))?;
@@ -74,25 +86,35 @@ impl Served {
             let kept: Option<Vec<_>> = kept.clone().map(|row| rows.chunks(width).nth(row)).collect();
             Some(Quantized::new(&kept?.concat(), width, Bits::Eight))
         };
-        Some(Self::Expert { input: trim(&input)?, output: trim(&output)? })
+        let gradient = match gradient {
+            Some(gradient) => Some(trim(&gradient.dequantize(width).ok()?)?),
+            None => None,
+        };
+        Some(Self::Expert { input: trim(&input)?, gradient, output: trim(&output)? })
     }
 }
 
-/// The least size that an expert has had since it last doubled. Until it doubles again it is within [`GROWTH_MAX`], or
+/// The least size that a part has had since it last doubled. Until it doubles again it is within [`GROWTH_MAX`], or
 /// nearly, of every checkpoint that it has had meanwhile.
-pub struct SizeMark(f32);
+pub struct SizeMark {
+    size: f32,
+    /// No size counts as less.
+    floor: f32,
+}
 
 impl SizeMark {
-    /// `None` for a shard, whose matrices differ too much in size to be measured together.
+    /// Only experts and the head's bias grow fast enough to need one.
     pub fn of(part: &TrainablePart) -> Option<Self> {
-        part.is_expert().then(|| Self(root_mean_square(&part.weights())))
+        let floor =
+            if part.is_expert() { 0.0 } else { part.is_head_bias().then_some(BIAS_GROWTH_FREE / 8.0)? };
+        Some(Self { size: root_mean_square(&part.weights()).max(floor), floor })
     }
 
     /// If so, it counts from here.
     pub fn has_doubled(&mut self, part: &TrainablePart) -> bool {
-        let size = root_mean_square(&part.weights());
-        let has_doubled = size > 2.0 * self.0;
-        self.0 = if has_doubled { size } else { self.0.min(size) };
+        let size = root_mean_square(&part.weights()).max(self.floor);
+        let has_doubled = size > 2.0 * self.size;
+        self.size = if has_doubled { size } else { self.size.min(size) };
         has_doubled
     }
 }
@@ -142,9 +164,12 @@ impl ModelSpec {
         let (whole, growth) = (root_mean_square(weights), rate_scale * (1.0 + elapsed_s / LENIENCE_S as f32));
         paths.zip(free).zip(self.blocks(part)).map(move |(((own, path), (_, free)), block)| {
             let size = root_mean_square(&weights[own.clone()]);
-            let share = if matches!(block.weight, Weight::HeadBias) { BIAS_STEP_SHARE } else { 1.0 };
+            let (share, free) = match block.weight {
+                Weight::HeadBias => (BIAS_STEP_SHARE, free.min(BIAS_GROWTH_FREE)),
+                _ => (1.0, free),
+            };
             let path = share * path + (1.0 - share) * ROUNDING * size;
-            (own, path.min(growth * (share * free).max(GROWTH_MAX * whole.max(size))))
+            (own, path.min(growth * free.max(GROWTH_MAX * whole.max(size))))
         })
     }
 
@@ -197,14 +222,26 @@ impl ModelSpec {
     fn side_by_side(&self, part: PartId, weights: Vec<f32>, answer: &Served) -> Option<(Vec<f32>, Vec<f32>)> {
         let (expected, mut served) = match answer {
             Served::Shard { weights: served } => (weights, served.dequantize_row(self.shard_len(part)).ok()?),
-            Served::Expert { input, output } => {
-                let mut rows = input.dequantize(self.expert_width).ok()?;
-                rows.truncate(ROWS_COMPARED_MAX * self.expert_width);
-                (Expert::new(self, &weights).forward(&rows), output.dequantize(self.expert_width).ok()?)
+            Served::Expert { input, gradient, output } => {
+                (self.true_answer(&weights, input, gradient)?, output.dequantize(self.expert_width).ok()?)
             }
         };
         served.resize(expected.len(), 0.0);
         Some((expected, served))
+    }
+
+    /// What an expert with these weights answers to the rows that are compared.
+    fn true_answer(
+        &self,
+        weights: &[f32],
+        input: &Quantized,
+        gradient: &Option<Quantized>,
+    ) -> Option<Vec<f32>> {
+        let (expert, mut x) = (Expert::new(self, weights), input.dequantize(self.expert_width).ok()?);
+        x.truncate(ROWS_COMPARED_MAX * self.expert_width);
+        let Some(gradient) = gradient else { return Some(expert.forward(&x)) };
+        let dy = gradient.dequantize(self.expert_width).ok()?;
+        Some(expert.backward(&x, dy.get(..x.len())?, &[], &mut GradientFactors::default()))
     }
 
     /// Whether gradients could have made an answer differ so from a `checkpoint` that is `steps` away. A trainer can
@@ -225,11 +262,9 @@ impl ModelSpec {
                 squares(&weights, &served) <= reach.max(NEGLIGIBLE * dot(&initial, &initial))
             }
             Served::Expert { .. } if steps > EXPERT_STEPS_NEAR => true,
-            Served::Expert { input, output } => {
-                let mut rows = input.dequantize(self.expert_width).ok()?;
-                rows.truncate(ROWS_COMPARED_MAX * self.expert_width);
-                let [expected, usual] =
-                    [&weights, &initial].map(|weights| Expert::new(self, weights).forward(&rows));
+            Served::Expert { input, gradient, output } => {
+                let answer = |weights| self.true_answer(weights, input, gradient);
+                let (expected, usual) = (answer(&weights)?, answer(&initial)?);
                 let mut served = output.dequantize(self.expert_width).ok()?;
                 served.resize(expected.len(), 0.0);
                 squares(&expected, &served) <= NEGLIGIBLE * dot(&usual, &usual)
@@ -409,14 +444,40 @@ mod tests {
             (saved.age.turnarounds, saved.age.seconds) = (2.0, 4.0);
             spec.movement(part, None, &saved.encode(), 4.0, 1.0).unwrap()
         };
-        // No two turnarounds' steps go further than 2, and a tenth of that makes noise of 6.
-        assert!(moved_by(2.0) <= 0.9 && moved_by(6.0) > 1.0);
+        assert!(moved_by(0.9) <= 0.9 && moved_by(1.1) > 1.0);
     }
 
-    /// It begins at zero, so it has no size to go by. See `journal/two-thousand-seeds-of-rc3.md`.
+    /// Every gradient points the same way, which moves it as fast as anything can.
     #[test]
-    #[should_panic(expected = "noise passes")]
-    fn known_bug_noise_of_30_times_its_size_is_refused_in_the_heads_bias_while_that_is_small() {
+    fn the_heads_bias_is_saved_by_way_of_its_doublings_however_fast_it_grows() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let part =
+            spec.shard_parts().find(|&part| TrainablePart::initial(&spec, part).is_head_bias()).unwrap();
+        let gradient = Vec::from_iter((0..spec.shard_len(part)).map(|at| 1e3 * (at as f32).powi(2).sin()));
+        for (staleness, rate_scale) in [(0.0, 1.0), (4.0, 1.0), (0.0, 0.02), (0.0, 10.0)] {
+            let mut bias = TrainablePart::initial(&spec, part);
+            let (mut mark, mut base) = (SizeMark::of(&bias).unwrap(), bias.checkpoint());
+            for _ in 0..60 {
+                bias.add_gradient(&gradient, 100_000);
+                bias.step(StepTiming {
+                    elapsed: Duration::from_secs(1),
+                    planned: None,
+                    rate_scale,
+                    staleness,
+                });
+                let movement =
+                    spec.movement(part, Some(&base), &bias.checkpoint(), 60.0, rate_scale.max(1.0));
+                assert!(movement.clone().unwrap() <= 0.9, "{movement:?} at {staleness} and {rate_scale}");
+                if mark.has_doubled(&bias) {
+                    base = bias.checkpoint();
+                }
+            }
+        }
+    }
+
+    /// It begins at zero, so it has no size to go by. See `journal/bug-noise-in-a-small-bias.md`.
+    #[test]
+    fn noise_of_30_times_its_size_is_refused_in_the_heads_bias_while_that_is_small() {
         let spec = ModelSpec::tiny();
         let is_bias = |&part: &PartId| matches!(spec.blocks(part)[0].weight, Weight::HeadBias);
         let part = spec.shard_parts().find(is_bias).unwrap();
@@ -467,7 +528,11 @@ mod tests {
             expert.step(StepTiming { elapsed, planned: None, rate_scale: 1.0, staleness: 2.0 });
         }
         let quantize = |rows: &[f32]| Quantized::new(rows, spec.expert_width, Bits::Eight);
-        let answer = Served::Expert { input: quantize(&input), output: quantize(&expert.forward(&input)) };
+        let answer = Served::Expert {
+            input: quantize(&input),
+            gradient: None,
+            output: quantize(&expert.forward(&input)),
+        };
         let is_excused = spec.disagreement(PART, &saved, &answer, true).unwrap() <= 0.5
             || spec.is_drift(PART, &saved, &answer, 20).unwrap();
         assert!(is_excused, "an honest owner is accused");
@@ -488,8 +553,11 @@ mod tests {
                 expert.step(StepTiming { elapsed, planned: None, rate_scale: 1.0, staleness: 2.0 });
             }
             let quantize = |rows: &[f32]| Quantized::new(rows, spec.expert_width, Bits::Eight);
-            let answer =
-                Served::Expert { input: quantize(&input), output: quantize(&expert.forward(&input)) };
+            let answer = Served::Expert {
+                input: quantize(&input),
+                gradient: None,
+                output: quantize(&expert.forward(&input)),
+            };
             let disagreement = spec.disagreement(PART, &saved, &answer, true).unwrap();
             assert!(disagreement <= 0.5, "{disagreement}");
             saved = expert.checkpoint();
@@ -510,7 +578,8 @@ mod tests {
             {
                 *value = size.copysign((at as f32).powi(2).cos());
             }
-            let answer = Served::Expert { input: quantize(&input), output: quantize(&output) };
+            let answer =
+                Served::Expert { input: quantize(&input), gradient: None, output: quantize(&output) };
             let checks = || (0..64).map(|draw| answer.trimmed(&spec, draw).unwrap());
             let is_false = |one: &Served| spec.disagreement(PART, &saved, one, true).unwrap() > 0.5;
             checks().filter(is_false).count()
@@ -529,7 +598,11 @@ mod tests {
         let quantize = |rows: &[f32]| Quantized::new(rows, spec.expert_width, Bits::Eight);
         let input = rows(&spec, 999);
         let disagreement = |saved: &[u8], owner: &TrainablePart| {
-            let answer = Served::Expert { input: quantize(&input), output: quantize(&owner.forward(&input)) };
+            let answer = Served::Expert {
+                input: quantize(&input),
+                gradient: None,
+                output: quantize(&owner.forward(&input)),
+            };
             spec.disagreement(PART, saved, &answer, true)
         };
         assert!(disagreement(&saved, &expert).unwrap() < 0.2);
@@ -539,7 +612,12 @@ mod tests {
         let saved_output = TrainablePart::restore(&spec, PART, &young).unwrap().forward(&input);
         let [shrunk, loud] = [0.1, 10.0].map(|factor| {
             let output = quantize(&Vec::from_iter(saved_output.iter().map(|y| factor * y)));
-            spec.disagreement(PART, &young, &Served::Expert { input: quantize(&input), output }, false)
+            spec.disagreement(
+                PART,
+                &young,
+                &Served::Expert { input: quantize(&input), gradient: None, output },
+                false,
+            )
         });
         assert!(shrunk.is_none() && loud.unwrap() > 0.5);
     }

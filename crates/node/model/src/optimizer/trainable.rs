@@ -8,6 +8,7 @@ use hivemesh_ids::{Fingerprint, PartId, PeerId};
 
 use crate::architecture::balance;
 use crate::architecture::expert::{Expert, GradientFactors};
+use crate::architecture::layout::Weight;
 use crate::codecs::checkpoint::{Checkpoint, CheckpointError};
 use crate::codecs::delta;
 use crate::codecs::resolution::Resolution;
@@ -87,7 +88,7 @@ impl TrainablePart {
             gradient_rows: 0.0,
             time_per_row: Duration::ZERO,
             outliers: OutlierWeights::default(),
-            influence: Influence::default(),
+            influence: Influence::of(spec),
             resolution: Resolution::of(spec, served.part, &weights),
             follower: None,
             served,
@@ -105,6 +106,10 @@ impl TrainablePart {
 
     pub fn is_expert(&self) -> bool {
         self.spec.is_expert(self.served.part)
+    }
+
+    pub(crate) fn is_head_bias(&self) -> bool {
+        matches!(self.spec.blocks(self.served.part)[0].weight, Weight::HeadBias)
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
