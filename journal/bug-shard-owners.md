@@ -138,3 +138,12 @@ It costs up to three more minutes before such an owner is accused.
 
 **A swing with no liar.** Before the second look took the answer nearest to the save, `an_honest_swarm_keeps_its_shards_owners_through_the_highest_rate_and_a_pause` failed on one seed. At ten times the rate,
 two honest trainers named an honest owner for false saves, and its shard moved. Its saves were 18 s apart, and its expert moved fast. With that look the story passes on six seeds, though they are not the same draws. Someone else ran it on twelve more, and it passed on all.
+
+## Four more rules, of which one was kept
+
+| rule | result |
+| --- | --- |
+| **Doubt an answer that has a save's version and another hash.** | Kept, since it can't wrong an honest owner (`a_newcomer_doubts_a_shard_of_which_a_seventh_is_false_under_the_version_of_its_save`). A liar escapes it by naming a later version, as in the expected failure. |
+| While no save can be had, doubt an answer that has turned against the last one. | It stopped the slow turn. But at ten times the rate an honest shard's cosine with its save fell to -0.03, and it learned no more: `honest_shards_are_trained_while_the_members_are_too_few_to_save` failed. |
+| A newcomer takes no save that the owner's answer is far from. | It no longer trained on a false save, and never began beside false answers. |
+| Every client refuses a shard that has jumped from its copy, so that no caller computes with a version's second set of weights. | In `known_bug_a_lying_owner_cannot_serve_other_weights_than_its_version_names` six forks were still seen, and 25 when the liar only scaled the weights by 0.8. Trainers no longer saw the lie, so `trainers_that_a_shards_owner_has_framed_find_it_out` failed. |

@@ -391,7 +391,7 @@ impl CatchUp {
             return None;
         };
         world.meter().count("shard_saves_fetched", "", 1);
-        shard.copy.lock().set_reference(&weights, version, self.exchange.draw());
+        shard.copy.lock().set_save_as_reference(&weights, version, self.exchange.draw());
         Some((version, weights))
     }
 

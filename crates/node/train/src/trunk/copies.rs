@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hivemesh_client::{Answer, CachedShard, Ticket};
-use hivemesh_ids::Version;
+use hivemesh_ids::{Fingerprint, Version};
 use hivemesh_model::Quantized;
 use hivemesh_protocol::provenance::Served;
 
@@ -31,6 +31,8 @@ pub struct ShardCopy {
     initial_size: f32,
     /// The initial weights, and then a save or another trainer's copy.
     reference: Reference,
+    /// The version and the hash of the last save that was fetched.
+    saved: Option<(Version, Fingerprint)>,
     /// Nothing says yet where the shard has got to, as for a newcomer or after a rollback.
     is_unknown: bool,
     /// Since when the answers have been far enough from the reference to want a newer one.
@@ -70,6 +72,7 @@ impl ShardCopy {
             is_in_doubt: false,
             initial_size: weights.sample_beside(&weights.sample(0), 0).0,
             reference: Reference::new(&weights, Version::default(), draw),
+            saved: None,
             is_unknown: true,
             moved_since: None,
             rests_on_owner: false,
@@ -125,6 +128,11 @@ impl ShardCopy {
             && self.reference.distance(&self.held.weights, self.initial_size) > self.reference.distance_max;
     }
 
+    pub fn set_save_as_reference(&mut self, weights: &Quantized, version: Version, draw: usize) {
+        self.set_reference(weights, version, draw);
+        self.saved = Some((version, weights.fingerprint()));
+    }
+
     /// For a first answer whose save can't be had. They are compared later.
     pub fn believe_for_now(&mut self, weights: &Quantized, draw: usize, now: Instant) {
         self.set_reference(weights, Version::default(), draw);
@@ -172,7 +180,10 @@ impl ShardCopy {
         };
         let distance = self.reference.distance(&answer.output, self.initial_size);
         self.moved_since = self.moved_since.or((distance > DISTANCE_MOVED).then_some(now));
-        let is_doubted = has_jumped || distance > self.reference.distance_max;
+        // However slight the difference, one version with two hashes is a lie.
+        let belies_save =
+            self.saved.is_some_and(|(version, hash)| version == answer.version && hash != answer.weights);
+        let is_doubted = belies_save || has_jumped || distance > self.reference.distance_max;
         self.is_in_doubt |= is_doubted;
         self.is_unknown &= is_doubted;
         is_doubted

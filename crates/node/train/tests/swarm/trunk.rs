@@ -337,7 +337,7 @@ fn a_newcomer_trains_though_only_one_trainer_has_an_absent_shard() {
 /// Its gradients would be false, and honest owners would accuse it.
 #[test]
 fn a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save() {
-    a_newcomer_doubts_a_shard_whose_save_has_negated(|_, _| true);
+    a_newcomer_doubts_a_shard_whose_save_has_negated(|_, _| true, 0);
 }
 
 /// As when its owner keeps sending this trainer old weights, and saves what the others teach it.
@@ -361,16 +361,23 @@ fn a_trainer_doubts_a_shard_that_stands_still_while_its_saves_move_away() {
     });
 }
 
+fn is_in_a_seventh(part: PartId, at: usize) -> bool {
+    part == largest_shard(&small_spec()) && at.is_multiple_of(7)
+}
+
+#[test]
+fn a_newcomer_doubts_a_shard_of_which_a_seventh_is_false_under_the_version_of_its_save() {
+    a_newcomer_doubts_a_shard_whose_save_has_negated(is_in_a_seventh, 0);
+}
+
 /// Honest steps between two saves can move a shard as far. See `journal/bug-shard-owners.md`.
 #[test]
 #[should_panic(expected = "it trains on weights that are unlike the save")]
 fn known_bug_a_newcomer_doubts_a_shard_of_which_a_seventh_is_false() {
-    a_newcomer_doubts_a_shard_whose_save_has_negated(|part, at| {
-        part == largest_shard(&small_spec()) && at % 7 == 0
-    });
+    a_newcomer_doubts_a_shard_whose_save_has_negated(is_in_a_seventh, 10);
 }
 
-fn a_newcomer_doubts_a_shard_whose_save_has_negated(is_negated: fn(PartId, usize) -> bool) {
+fn a_newcomer_doubts_a_shard_whose_save_has_negated(is_negated: fn(PartId, usize) -> bool, steps_ago: u64) {
     hivemesh_testbed::run(13, |bed| async move {
         let swarm = Swarm::start(&bed, small_spec(), HOSTS, 2).await;
         let _trainer = train_briefly(&bed, &swarm.members[HOSTS]).await;
@@ -385,7 +392,8 @@ fn a_newcomer_doubts_a_shard_whose_save_has_negated(is_negated: fn(PartId, usize
                     .enumerate()
                     .map(|(at, &value)| if is_negated(part, at) { -value } else { value }),
             );
-            saved.insert(part, (state.version, Quantized::new(&opposite, served.width(), served.bits())));
+            let version = Version { step: state.version.step.saturating_sub(steps_ago), ..state.version };
+            saved.insert(part, (version, Quantized::new(&opposite, served.width(), served.bits())));
         }
         let saves = SavedParts(Arc::new(move |part| Box::pin(std::future::ready(saved.get(&part).cloned()))));
         let (client, text) = (swarm.members[HOSTS + 1].client.clone(), Arc::new(bytes::Bytes::from(TEXT)));
