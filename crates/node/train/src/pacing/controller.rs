@@ -16,7 +16,8 @@ use std::time::Duration;
 use hivemesh_ids::PeerId;
 use hivemesh_ids::stand_in::scaled;
 
-use super::overload::{HostRecords, HostRows, MissedShares, Resource};
+use super::overload::{HostRecords, HostRows, MissedShares, Resource, cut_off_share};
+use crate::round::ROUND_QUORUM;
 
 /// Calls come in bursts, and on a fuller link they overflow the router's queue.
 const LINK_USED_MAX: f64 = 0.8;
@@ -27,6 +28,9 @@ const SHARE_RANGE: (f64, f64) = (0.08, 0.6);
 const OTHERS_EMA_RATE: f64 = 0.06;
 /// The share of the rows that may be missed. Rounds cut off about 3% however idle the hosts are.
 const MISSED_SHARE_AIM: f64 = 0.05;
+/// A round may cut off a tenth of its rows however idle the hosts are, and no slowing down mends that. But it is also the
+/// first sign of a full link, so it counts down to this load.
+const LOAD_FOR_CUT_OFFS_MIN: f64 = 0.5;
 /// Over a step, the load's logarithm moves by this many times the distance from that aim.
 const GAIN: f64 = 4.0;
 /// The load also grows with time, or a trainer that had made its steps rare would take as long to recover.
@@ -109,7 +113,11 @@ impl Controller {
 
     /// For a forward round, which is this fraction of a step's.
     pub fn note_round(&mut self, rows: &BTreeMap<PeerId, HostRows>, steps: f64) {
-        let missed = self.hosts.note_round(rows);
+        let mut missed = self.hosts.note_round(rows);
+        if self.load < LOAD_FOR_CUT_OFFS_MIN {
+            let late = &mut missed[Resource::HostLinks as usize];
+            *late -= late.min(cut_off_share(rows)).min(1.0 - ROUND_QUORUM);
+        }
         self.note_missed(missed, steps);
     }
 
@@ -168,6 +176,8 @@ fn is_capped(cores: f32) -> bool {
 mod tests {
     use std::collections::VecDeque;
 
+    use rand::{Rng as _, SeedableRng as _};
+
     use super::*;
 
     #[test]
@@ -195,6 +205,28 @@ mod tests {
         assert!(budget.link_share() < 0.3 * before && budget.link_share() > 0.0);
         (0..16).for_each(|_| budget.note_missed([0.0; 4], 1.0));
         assert_eq!(budget.link_share(), before);
+    }
+
+    /// A step has eight rounds and takes ten seconds. Each round cuts off other hosts, whatever the load.
+    #[test]
+    fn the_tenth_that_any_round_may_cut_off_halves_the_rate_and_only_more_winds_it_down() {
+        let load_after_an_hour = |cut_off: u32| {
+            let (mut controller, mut rng) = (Controller::default(), hivemesh_world::Rng::seed_from_u64(1));
+            for _ in 0..360 {
+                for _ in 0..8 {
+                    let mut round = BTreeMap::<_, HostRows>::new();
+                    for host in 0..200 {
+                        let result = (rng.random_range(0..100) >= cut_off).then_some(Ok(()));
+                        round.entry(PeerId([host; 32])).or_default().count(8, &result);
+                    }
+                    controller.note_round(&round, 1.0 / 8.0);
+                }
+                (0..10).for_each(|_| controller.note_others(0.3));
+            }
+            controller.load
+        };
+        let [tenth, fifth] = [10, 20].map(load_after_an_hour);
+        assert!((0.45..0.6).contains(&tenth) && fifth < 0.2, "the load is {tenth} and {fifth}");
     }
 
     fn after(rate: &mut Controller, seconds: u32, lag: Duration, stalled_share: f64, cores: f32) -> f64 {

@@ -49,11 +49,14 @@ pub type MissedShares = [f32; Resource::ALL.len()];
 pub struct HostRows {
     sent: usize,
     missed: [usize; Resource::ALL.len()],
+    /// Of those, the ones that the round didn't wait for.
+    cut_off: usize,
 }
 
 impl HostRows {
     pub fn count<T>(&mut self, rows: usize, result: &Option<Result<T, CallError>>) {
         self.sent += rows;
+        self.cut_off += if result.is_none() { rows } else { 0 };
         Resource::lacking(result).inspect(|&resource| self.missed[resource as usize] += rows);
     }
 
@@ -69,6 +72,12 @@ impl HostRows {
     fn missed_share(self, resource: Resource) -> f32 {
         self.missed[resource as usize] as f32 / self.sent.max(1) as f32
     }
+}
+
+/// The share of its rows that a round didn't wait for.
+pub fn cut_off_share(round: &BTreeMap<PeerId, HostRows>) -> f32 {
+    let sum = |count: fn(&HostRows) -> usize| round.values().map(count).sum::<usize>() as f32;
+    sum(|rows| rows.cut_off) / sum(|rows| rows.sent).max(1.0)
 }
 
 /// For each host, an EMA of the share of its rows that it has missed.
