@@ -15,5 +15,8 @@
 **One host's experts.** If all the experts in use are on one host of several, the median is zero. So no count is less than the rows that the client has taught those experts itself
 (`a_python_model_that_uses_only_one_hosts_experts_is_counted_by_its_trainer`).
 
-**What is left.** A member that doesn't train those experts still counts zero by itself, and one of several trainers only its own rows. To them, one host that reports rows while all others report none looks the same whether it has been trained or lies.
+After a restart that count stood still until the trainer had taught as many rows again. It now adds its rows to the curve's last count, up to what the owners claim (`a_restarted_trainer_of_one_hosts_experts_counts_on_from_the_curve`).
+
+**What is left.** A member that doesn't train those experts still counts zero by itself (`known_bug_a_python_model_that_uses_only_one_hosts_experts_is_counted`), and trainers that run at the same time don't add their rows up.
+To them, one host that reports rows while all others report none looks the same whether it has been trained or lies. So no rule on owners' reports can mend it. Trainers would have to report their own rows to every host, which was not built.
 We tried letting a host believe its own experts' rows. But it may have inherited them from a liar, and `an_owners_false_count_of_rows_does_not_spread_to_its_heirs_other_experts` failed.

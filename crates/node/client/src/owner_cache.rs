@@ -466,8 +466,10 @@ impl OwnerCache {
             ExpertRows::Reported(rows) => entry.rows_taught.min(rows.into()),
             _ => 0.0,
         };
-        let least: f64 = experts.iter().zip(&rows).map(first_hand).sum();
-        let rows = self.row_count.update(&rows, tokens_before as f64 * rows_per_token);
+        let (taught, before) =
+            (experts.iter().zip(&rows).map(first_hand).sum(), tokens_before as f64 * rows_per_token);
+        let least = self.row_count.least(&rows, taught, before);
+        let rows = self.row_count.update(&rows, before);
         // Just after a blackout, the few experts that run have only a part of the rows.
         let rows = rows.filter(|_| !(self.awaits_survey && self.lacks_experts(spec)));
         self.swarm_tokens = rows.map(|rows| (rows.max(least) / rows_per_token) as u64);
@@ -664,6 +666,21 @@ mod tests {
             owners.swarm_tokens
         };
         assert_eq!([400.0, 1e9].map(|claimed| count(claimed, 400.0)), [Some(100); 2]);
+    }
+
+    #[test]
+    fn a_restarted_trainer_of_one_hosts_experts_counts_on_from_the_curve() {
+        let count = |claimed| {
+            let Bench { spec, mut owners, .. } = Bench::new([0, 0], 0.0);
+            let spec = ModelSpec { dense_params: Some(1), top_k: 2, ..spec };
+            (owners.parts[0].rows_learned, owners.tokens_before) = (Some(4000.0), 1000);
+            owners.count_tokens(&spec);
+            owners.parts[0].rows_learned = Some(claimed);
+            owners.note_taught(PartId(0), 400.0);
+            owners.count_tokens(&spec);
+            owners.swarm_tokens
+        };
+        assert_eq!([4400.0, 1e9, 4200.0].map(count), [1100, 1100, 1050].map(Some));
     }
 
     /// See `journal/bug-counts-too-low.md`.

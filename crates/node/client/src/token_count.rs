@@ -84,9 +84,18 @@ pub struct RowCount {
     outdated: Vec<bool>,
     /// The host of each expert that runs.
     pub hosts: Vec<Option<PeerId>>,
+    /// The rows that others, or this client's earlier lives, are known to have taught.
+    taught_by_others: f64,
 }
 
 impl RowCount {
+    /// The rows that are sure, whatever the median expert says: those counted `before`, and what this client has `taught` since.
+    pub fn least(&mut self, experts: &[ExpertRows], taught: f64, before: f64) -> f64 {
+        self.taught_by_others = self.taught_by_others.max(before - taught);
+        let claimed: f64 = experts.iter().filter_map(known_rows).map(f64::from).sum();
+        claimed.min(self.taught_by_others + taught)
+    }
+
     pub fn update(&mut self, experts: &[ExpertRows], before: f64) -> Option<f64> {
         let total = total_rows(experts, before)?;
         // A trainer that has just come has heard nothing that is older than the curve's count.
