@@ -33,11 +33,16 @@ One that was waited for in vain is left alone for two minutes. Past those bounds
 - **Waiting for 8 s, while new steps went on.** The narrow downlink learned from 65%, since the load never fell.
 - **Waiting for a shard's pull if the last step had missed it too.** The longest time in which a shard had no gradient from some trainer was 128 s with it and 129 s without, and 166 and 149 s among 200. We took it out.
 
+## The first 50 s among hundreds
+
+The worst host seemed to learn from three fifths of its rows. A trace of every call showed that steps had gone without 480 rows of 110,000. A step takes 15 to 30 s, and the rows of those under way at the end had counted as sent but not as learned.
+`every_host_among_hundreds_learns_from_three_quarters_of_its_rows` now lets those steps finish, and checks that hosts were told of the rows that gates chose. The worst host learns from 90%.
+
 ## Still open
 
-- **A host of 0.5 Mbps that doesn't know it** (`known_bug_a_slow_hosts_experts_learn_from_their_rows_from_the_start`). In the first minute, on four seeds, such hosts learned from 38 to 80% of their rows.
-  They estimate their uplinks at 2.5 to 10 times the truth even after a minute, so their replies are lost however long a step waits.
-- **The first 50 s among hundreds** (`known_bug_every_host_among_hundreds_learns_from_three_quarters_of_its_rows`). In the one run that we traced, no wait was in vain. A step takes 15 to 30 s, and
-  the rows of those that are under way at the end count as sent but not as learned. We take that for most of the shortfall, but didn't measure it.
+- **A slow host's first minute** (`known_bug_a_slow_hosts_experts_learn_from_their_rows_from_the_start`). Hosts of 0.5 Mbps now [find their speed](bug-rows-learned-counted-discarded-rows.md#slow-trainers-trained-in-fits), and the others are sent three to seven times as many rows in that minute, on three seeds of four.
+  But the slow hosts' own experts learned from 40 to 88%. Most of the rest are gradients that were refused while those experts were handed over, which takes seconds on such a link. In the worst case two trainers had waited for the host in vain, and then went without it.
+  A trainer could ask the heir for a new ticket and send the gradient again. That needs the call's input to be kept, and the heir to count the staleness across the handover. It was not built.
 - **A shard without one trainer's gradients** (`known_bug_each_trainers_gradients_keep_reaching_every_shard_beside_a_narrow_downlink`). The narrow link is full of others' calls, so its own trainer has the least share, 8%.
   By our arithmetic that is a step in three minutes, and more would take its experts' rows.
+  A trace bore that out: it took two steps in 130 s, and the second had tickets for only half of the shards. Capping the spacing of steps at 45 s left the longest gap at 127 s, and so did waiting for every pull as well. We kept neither.

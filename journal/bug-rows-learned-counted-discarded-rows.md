@@ -22,6 +22,18 @@ With three slow trainers of five, one host's experts learned from 58% of their r
 
 **The cost.** The fast trainers there take a fifth as many steps, or fewer. Half of the hosts together can slow a trainer by up to 32 times.
 
-**What is left.** On four seeds the worst host learned from 78, 85, 65 and 57%. In the last, the slow hosts still had experts. Links of 0.5 Mbps train in fits, so the median member's rate swings faster than a trainer follows it.
+Slowing for any discards failed: after a partition, a swarm of equals fell to 43% of its rate. An earlier attempt had hosts say only whether a member is over three medians. On four seeds that gave 77, 33, 88 and 62%.
 
-Slowing for any discards failed: after a partition, a swarm of equals fell to 43% of its rate. The four seeds were run with that rule. An earlier attempt had hosts say only whether a member is over three medians. That gave 77, 33, 88 and 62%.
+## Slow trainers trained in fits
+
+**How it showed.** On other seeds the worst host still learned from 57 to 79% of its rows.
+
+**The cause.** We had blamed the bound on influence. A trace of every call showed that it discarded a tenth at most. The rest were the slow trainers' own calls, which timed out on all six attempts.
+Their uplinks of 0.5 Mbps were estimated at 5 Mbps for the whole run. Bursts overflow such a link without keeping it full, so it seldom looked saturated.
+Its losses also got its peers choked, and the estimate falls no lower than 5 Mbps on the evidence of choked peers.
+
+**The fix.** The estimate also falls when packets are lost, half of them have queued for longer than it explains, and no peer has been spared. Without that last condition, two holders with narrow downlinks lowered a sound uplink.
+
+**Test.** `experts_learn_from_most_of_their_rows_though_slow_trainers_train_in_fits`. On the four seeds the worst host now learns from 92 to 100%.
+
+**The cost.** A node whose only peers all have narrow downlinks may take its own uplink for slow, until it next has more to send.

@@ -14,6 +14,8 @@ use crate::{Outcome, Swarm, logging};
 
 /// Most swarms have formed by then, and no leader has yet believed complaints of a flooded owner.
 const FORMING_USUAL_MAX: Duration = Duration::from_secs(100);
+/// A step of `loom` takes 15 to 30 s.
+const STEPS_END_WITHIN: Duration = Duration::from_secs(45);
 
 pub struct StandIn {
     toy: Scenario,
@@ -40,6 +42,23 @@ impl StandIn {
 
     pub fn run(&self) -> Outcome {
         self.run_with(None)
+    }
+
+    /// Each host's rows, sent and learned from, and all that gates chose. They are counted once the steps that were under
+    /// way at the scenario's end have finished, since those have sent rows that they have yet to teach.
+    pub fn rows_at_rest(&self) -> (Vec<(u64, u64)>, u64) {
+        let simulate = async |bed| {
+            let swarm = Swarm::new(&bed, &Plan::new(&self.toy), Default::default());
+            train(&swarm, None, &mut Vec::new()).await.expect("the swarm forms");
+            swarm.set_working(false);
+            bed.sleep(STEPS_END_WITHIN).await;
+            let rows = swarm.rows_sent_and_learned();
+            let chosen = rows.keys().filter_map(|&host| swarm.node(host));
+            let chosen = chosen.flat_map(|node| node.client().visits_by_part()).sum();
+            (rows.into_values().collect(), chosen)
+        };
+        let run = || hivemesh_testbed::run(self.toy.seed, simulate);
+        stand_in::with_costs(&self.toy.model_spec(), &self.costs, self.scale, run)
     }
 
     /// `patience` is for the swarm to form: see [`Swarm::form_or_go_on`].
@@ -87,6 +106,16 @@ async fn with_links_lent<T>(swarm: &Swarm, forming: impl Future<Output = T>) -> 
 
 /// Nothing is scored, since a toy's loss says nothing of the model's.
 async fn play(swarm: &Swarm, patience: Option<Duration>, allowances: &mut Vec<String>) -> Result<(), String> {
+    train(swarm, patience, allowances).await?;
+    swarm.log().callable(swarm.reachability_sweep().await);
+    Ok(())
+}
+
+async fn train(
+    swarm: &Swarm,
+    patience: Option<Duration>,
+    allowances: &mut Vec<String>,
+) -> Result<(), String> {
     let (bed, mut nemesis) = (swarm.bed(), Nemesis::new(swarm.plan()));
     let formed = with_links_lent(swarm, swarm.form_or_go_on(patience, &mut nemesis, allowances)).await;
     swarm.begin();
@@ -101,7 +130,6 @@ async fn play(swarm: &Swarm, patience: Option<Duration>, allowances: &mut Vec<St
         bed.sleep_until(zero + elapsed).await;
         swarm.lives().for_each(|life| life.sample());
     }
-    swarm.log().callable(swarm.reachability_sweep().await);
     Ok(())
 }
 

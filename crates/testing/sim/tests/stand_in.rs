@@ -209,11 +209,15 @@ fn run_with_fast_processors(sets: &[&str]) -> Outcome {
 }
 
 /// With the published measurements of `loom`.
-fn run_as_measured(sets: &[&str]) -> Outcome {
+fn as_measured(sets: &[&str]) -> StandIn {
     let bench: serde_json::Value =
         serde_json::from_str(include_str!("../../../../docs/results/stand-in-bench.json")).unwrap();
     let costs = serde_json::from_value(bench["costs"].clone()).unwrap();
-    StandIn::new(&scenario(sets).unwrap(), &costs).unwrap().run()
+    StandIn::new(&scenario(sets).unwrap(), &costs).unwrap()
+}
+
+fn run_as_measured(sets: &[&str]) -> Outcome {
+    as_measured(sets).run()
 }
 
 /// Nobody relays here (journal/bug-slow-relays.md).
@@ -242,9 +246,11 @@ fn known_bug_each_trainers_gradients_keep_reaching_every_shard_beside_a_narrow_d
 const HUNDREDS: [&str; 4] = ["train_s=50", "swarm.nodes=320", "model.ballast=16", "swarm.disk_mb=1500"];
 
 #[test]
-#[should_panic(expected = "the worst host learned from")]
-fn known_bug_every_host_among_hundreds_learns_from_three_quarters_of_its_rows() {
-    let least = figures(&run_as_measured(&HUNDREDS)).least_learned_share.unwrap();
+fn every_host_among_hundreds_learns_from_three_quarters_of_its_rows() {
+    let (rows, chosen) = as_measured(&HUNDREDS).rows_at_rest();
+    let told: u64 = rows.iter().map(|&(sent, _)| sent).sum();
+    assert!(100 * told >= 99 * chosen, "hosts were told of only {told} rows, and gates chose {chosen}");
+    let least = rows.iter().map(|&(sent, learned)| learned as f64 / sent as f64).fold(1.0, f64::min);
     assert!(least >= 0.75, "the worst host learned from {least} of its rows");
 }
 

@@ -57,7 +57,7 @@ fn slow_hosts_give_up_the_experts_that_they_cannot_serve() {
     assert_eq!(rows.iter().filter(|&&(sent, _)| sent > 100_000).count(), 3, "{rows:?}");
 }
 
-/// No link is measured before training fills it. See `journal/bug-slow-hosts-experts.md`.
+/// Their experts refuse gradients while they are handed over. See `journal/bug-neglected-hosts.md`.
 #[test]
 #[should_panic(expected = "learn from too few of their rows")]
 fn known_bug_a_slow_hosts_experts_learn_from_their_rows_from_the_start() {
@@ -84,8 +84,7 @@ fn experts_learn_from_most_of_their_rows_though_most_trainers_are_slow() {
 
 /// See `journal/bug-rows-learned-counted-discarded-rows.md`.
 #[test]
-#[should_panic(expected = "learn from too few of their rows")]
-fn known_bug_experts_learn_from_most_of_their_rows_though_slow_trainers_train_in_fits() {
+fn experts_learn_from_most_of_their_rows_though_slow_trainers_train_in_fits() {
     for seed in ["seed=5", "seed=6", "seed=7"] {
         rows_by_host(SLOW, &[THREE_OF_FIVE_SLOW, seed], 150);
     }
