@@ -274,6 +274,11 @@ impl OwnerCache {
         Some((host, discount.discounted(bias, fair_rows)))
     }
 
+    /// With no discount.
+    pub fn published_bias(&self, part: PartId) -> f32 {
+        self.parts[part.0 as usize].bias
+    }
+
     pub fn hosts_answering(&self) -> usize {
         self.hosts.values().filter(|entry| entry.answers).count()
     }

@@ -1,5 +1,6 @@
 //! What only a researcher's own program asks for.
 
+use hivemesh_model::Routes;
 use hivemesh_protocol::CALL_DEADLINE;
 use hivemesh_protocol::programs::{AgreeOnStart, AgreedStart, StartMark};
 
@@ -10,6 +11,15 @@ impl Client {
     /// back, and give it input gradients of the weights that gave the outputs.
     pub fn for_program(&self) -> Self {
         Self { is_program: true, ..self.clone() }
+    }
+
+    /// [`Self::routes`] by the biases that hosts publish and save, whatever this client's own training has discounted.
+    pub fn published_routes(&self) -> Routes {
+        let mut routes = self.shared.no_routes.get_or_init(|| Routes::empty(self.spec())).clone();
+        for (part, _) in self.available_experts() {
+            routes.set(part, Some(self.shared.owners.lock().published_bias(part)));
+        }
+        routes
     }
 
     /// Asks the owner from which the first shard was `pulled`.

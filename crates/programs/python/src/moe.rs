@@ -70,7 +70,7 @@ impl ForwardCalls {
         }
 
         let (chosen, calls) = py.detach(|| {
-            let routes = client.routes();
+            let routes = if is_training { client.routes() } else { client.published_routes() };
             let mut chosen = BTreeMap::<PartId, Vec<usize>>::new();
             for (token, scores) in scores.chunks(gate_width).enumerate() {
                 for (rank, expert) in routes.top_k(layer, scores).into_iter().enumerate() {
