@@ -366,8 +366,6 @@ impl Volunteer {
         state.yielded_to = node.net().duplicate().filter(|other| other.has_yielded);
         state.recent_use.note(online, node.net().world().process_time(), change);
         node.set_profile(state.usage.profile(&state.settings.name, wall));
-        if state.phase == Phase::Running {
-            node.set_allowance(state.allowance());
-        }
+        node.set_allowance(state.allowance());
     }
 }

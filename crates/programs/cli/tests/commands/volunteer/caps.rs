@@ -1,5 +1,7 @@
 //! Limits hold in every state: with output that is blocked, at rest, and on a disk that takes nothing.
 
+use std::process::Stdio;
+
 use super::*;
 
 fn month_bytes(status: &Value) -> u64 {
@@ -117,4 +119,23 @@ fn a_node_that_is_given_a_nearly_spent_cap_hands_over_with_what_is_left() {
     nodes[3].until("it rests", |status| status["state"] == "resting");
     let status = nodes[3].json("status");
     assert!(status["folder_needed"] == false && month_bytes(&status) < cap, "{status}");
+}
+
+#[test]
+fn a_limit_that_is_lowered_during_a_handover_holds() {
+    let workspace = Workspace::new();
+    let mut nodes = workspace.swarm(4);
+    nodes[4].until("it hosts", |status| parts(status) > 0);
+    // With the others gone, its handover takes minutes.
+    let last = nodes.pop().unwrap();
+    drop(nodes);
+    let mut pause =
+        workspace.command("pause --dir v3").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    last.until("it hands over", |status| status["state"] == "handing_over");
+    let uplink = |status: &Value| status["node"]["uplink_bytes_per_s"].as_u64();
+    assert!(uplink(&last.json("status")) > Some(62_500));
+    last.json("limits --upload-mbps 0.5");
+    last.until("the limit holds, or it rests", |status| uplink(status) <= Some(62_500));
+    assert_eq!(last.json("status")["state"], "handing_over");
+    pause.kill().and_then(|()| pause.wait()).unwrap();
 }
