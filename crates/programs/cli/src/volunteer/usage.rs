@@ -51,6 +51,8 @@ struct UsageFile {
     bytes_expected: u64,
     /// This month's traffic is more than `totals` says, and the volunteer has not set a limit since.
     is_count_lost: bool,
+    /// Only this machine's calendar says in which period the count was lost.
+    is_loss_undated: bool,
     /// How far this machine's calendar was ahead of the swarm's, when they were last compared.
     clock_ahead_s: i64,
     /// The true date is no earlier than this: the swarm's last word, and the time for which the program has run since.
@@ -115,7 +117,7 @@ impl UsageTracker {
             let _ = std::fs::copy(&path, path.with_extension("json.unreadable"));
             let mut traffic = Traffic::default();
             traffic.count(OffsetDateTime::now_utc(), calendar, 0);
-            UsageFile { traffic, is_count_lost: true, ..UsageFile::default() }
+            UsageFile { traffic, is_count_lost: true, is_loss_undated: true, ..UsageFile::default() }
         });
         file.traffic.bytes += std::mem::take(&mut file.bytes_expected);
         Self {
@@ -175,6 +177,10 @@ impl UsageTracker {
             swarm_s.and_then(|date_s| OffsetDateTime::from_unix_timestamp(date_s.try_into().ok()?).ok());
         match swarm {
             Some(swarm) => {
+                // The power cut that spoiled the ledger may have reset the calendar too.
+                if std::mem::take(&mut self.file.is_loss_undated) && self.file.is_count_lost {
+                    self.file.traffic.count(swarm, self.calendar, 0);
+                }
                 self.file.clock_ahead_s = (wall - swarm).whole_seconds();
                 (self.file.sure_date_s, self.sure_at) = (Some(swarm.unix_timestamp()), Some(now));
             }
@@ -386,6 +392,22 @@ mod tests {
         usage.save();
         usage.unwritten().unwrap().write().unwrap();
         assert_eq!(UsageTracker::open(path, calendar).traffic().bytes, 31);
+    }
+
+    #[test]
+    fn a_lost_count_stays_lost_for_the_month_that_the_swarm_first_names() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, calendar) = (folder.path().join("ledger"), Calendar { billing_day: 1, day_begins_s: 0 });
+        std::fs::write(&path, "").unwrap();
+        let mut usage = UsageTracker::open(path, calendar);
+        let is_lost_after = [400, 400, 440].map(|days| {
+            let wall = OffsetDateTime::now_utc() + time::Duration::days(days);
+            usage.watch_clock(Instant::now(), wall, true);
+            usage.note_date(Instant::now(), wall, Some(wall.unix_timestamp() as u64));
+            usage.record((wall, calendar), Duration::ZERO, &Readings::default(), 0);
+            usage.is_count_lost()
+        });
+        assert_eq!(is_lost_after, [true, true, false]);
     }
 
     #[test]
