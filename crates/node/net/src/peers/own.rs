@@ -15,7 +15,7 @@ use crate::{Certificate, Contact, Identity, NetConfig, PublicAddress};
 
 /// More than the contacts that an outranked incarnation can sign before it hears that it is.
 const OUTRANKING_LEAD: u64 = 1000;
-/// A newer contact that is heard of sooner than this after a start is probably of an ended incarnation whose wall
+/// A newer contact that is heard of sooner than this after the first peer's greeting is probably of an ended incarnation whose wall
 /// clock was ahead, unless its date is of this incarnation's own time.
 const STARTUP_TIME: Duration = Duration::from_secs(10);
 /// Long enough for the organiser to see it.
@@ -43,6 +43,7 @@ pub struct OwnContact {
     contact: Contact,
     incarnations: Incarnations,
     started: Instant,
+    first_greeted: Option<Instant>,
     first_sequence: u64,
     duplicate: Option<(Duplicate, Instant)>,
 }
@@ -68,6 +69,7 @@ impl OwnContact {
             contact: Contact::new(&config.identity, sequence, incarnations, candidates),
             incarnations,
             started: now,
+            first_greeted: None,
             first_sequence: sequence,
             duplicate: None,
         }
@@ -86,13 +88,18 @@ impl OwnContact {
         has_changed
     }
 
+    pub fn note_greeting(&mut self, now: Instant) {
+        self.first_greeted.get_or_insert(now);
+    }
+
     /// `other` is authentic, has this node's key and is newer than this node's contact.
     pub fn contest(&mut self, now: Instant, other: &Contact) -> Contest {
         let duplicate = Duplicate { address: other.address(), has_yielded: other.outranks(&self.contact) };
         let uptime = now - self.started;
         let since_start =
             self.first_sequence..=self.first_sequence + uptime.as_millis() as u64 + OUTRANKING_LEAD;
-        let is_elsewhere = (uptime > STARTUP_TIME || since_start.contains(&other.sequence()))
+        let has_settled = self.first_greeted.is_some_and(|greeted| now - greeted > STARTUP_TIME);
+        let is_elsewhere = (has_settled || since_start.contains(&other.sequence()))
             && other.address() != self.contact.address()
             && !other.addresses().any(|address| self.contact.is_at(address));
         if duplicate.has_yielded || is_elsewhere {

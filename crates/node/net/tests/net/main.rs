@@ -15,6 +15,7 @@ mod narrow;
 mod nat;
 mod pacing;
 mod priorities;
+mod restarts;
 mod routes;
 mod sleep;
 mod strangers;
