@@ -10,7 +10,7 @@
 //! | `told-to-leave` | nothing; it is there from when the node is told to leave, until it is next started |
 //! | `ledger.json` | what the node has contributed and used |
 //! | `control.json` | where the running node's page listens, and its token |
-//! | `node.log` | what a node in the background has printed since it started |
+//! | `node.log` | what a node in the background has printed since it started, or since this last reached 10 MB |
 //! | `store/` | the node's own disk: saves, council logs and corpus |
 
 use std::fs::File;
@@ -272,6 +272,10 @@ impl Home {
 
     pub fn log(&self) -> PathBuf {
         self.dir.join("node.log")
+    }
+
+    pub fn is_removed(&self) -> bool {
+        !self.dir.join(MARK).exists()
     }
 
     pub fn store(&self) -> PathBuf {

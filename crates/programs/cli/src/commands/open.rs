@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -19,6 +20,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 const RESTART_AFTER_S: [u64; 5] = [1, 2, 4, 8, 16];
 /// A crash after so long begins a new row.
 const STEADY_AFTER: Duration = Duration::from_secs(600);
+/// About three weeks of a node's reports.
+const LOG_BYTES_MAX: u64 = 10_000_000;
+const LOG_CHECKED_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -73,7 +77,9 @@ fn find_or_start(home: &Home) -> Result<Control> {
 
 fn start(home: &Home) -> Result<Child> {
     drop(home.lock()?);
-    let log = File::create(home.log()).map_err(|error| files::unwritable(&home.log(), error))?;
+    // Lines are appended, so that they begin at the top again once the watcher has emptied the file.
+    let log = File::create(home.log()).and_then(|_| File::options().append(true).open(home.log()));
+    let log = log.map_err(|error| files::unwritable(&home.log(), error))?;
     files::make_private(&home.log());
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("watch").arg("--dir").arg(&home.dir);
@@ -84,6 +90,8 @@ fn start(home: &Home) -> Result<Child> {
 /// The parent of a node in the background, which does nothing but start it again if it crashes.
 pub fn watch(home: &Home) -> Result<()> {
     let (program, mut crashes) = (std::env::current_exe()?, 0);
+    let log = home.log();
+    std::thread::spawn(move || keep_short(&log));
     loop {
         let began = Instant::now();
         let end = Command::new(&program).arg("background").arg("--dir").arg(&home.dir).status();
@@ -98,8 +106,17 @@ pub fn watch(home: &Home) -> Result<()> {
         // The log may be on a full disk, which must not end this process.
         let _ = writeln!(std::io::stderr(), "The node has crashed ({end}), and starts again in {pause_s} s.");
         sleep(Duration::from_secs(pause_s));
-        if !home.log().exists() {
+        if home.is_removed() {
             return Ok(());
+        }
+    }
+}
+
+fn keep_short(log: &Path) -> ! {
+    loop {
+        sleep(LOG_CHECKED_EVERY);
+        if log.metadata().is_ok_and(|log| log.len() > LOG_BYTES_MAX) {
+            let _or_next_time = File::options().write(true).truncate(true).open(log);
         }
     }
 }

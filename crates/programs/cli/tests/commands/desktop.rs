@@ -200,6 +200,24 @@ fn a_node_in_the_background_comes_back_from_a_crash_but_not_from_leaving() {
 }
 
 #[test]
+fn a_background_nodes_log_is_bounded_and_may_be_deleted() {
+    let workspace = Workspace::new();
+    workspace.init("--data text");
+    drop(workspace.join("pc", "--key run --found --host-only"));
+    let (desktop, log) = (Desktop::new(&workspace), workspace.path("pc/node.log"));
+    desktop.double_click();
+    File::options().write(true).open(&log).unwrap().set_len(10_000_001).unwrap();
+    until("the log is short again", || log.metadata().unwrap().len() < 100_000);
+
+    fs::remove_file(&log).unwrap();
+    let first = desktop.processes("background");
+    desktop.signal("KILL");
+    until("it runs again", || {
+        desktop.processes("background") != first && workspace.output("status --dir pc").status.success()
+    });
+}
+
+#[test]
 fn starting_the_program_during_a_handover_starts_the_node_again_after_it() {
     let workspace = Workspace::new();
     let nodes = workspace.swarm(2);
