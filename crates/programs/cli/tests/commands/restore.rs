@@ -145,3 +145,27 @@ fn an_export_that_cant_get_the_held_out_text_keeps_the_earlier_ones() {
     workspace.run("export model --from-folders founder v0 v1 --partial");
     assert_eq!(fs::read(&held_out).unwrap(), text);
 }
+
+#[test]
+fn an_early_backup_replaces_no_later_export() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("--data text");
+    drop(workspace.join("founder", "--key run --found --host-only"));
+    for (path, bytes) in files_under(&workspace.path("founder")) {
+        let copy = workspace.path("backup").join(path.strip_prefix(workspace.path("founder")).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).and_then(|()| fs::write(copy, bytes)).unwrap();
+    }
+    let _founder = workspace.join("founder", "--key run");
+    until("it goes on", || workspace.output("order recover --dir founder").status.success());
+    let nodes = ["v0", "v1", "v2"].map(|name| workspace.join(name, &format!("{invite} --port 0")));
+    until("something is saved", || {
+        workspace.output("export model --dir v0").status.success()
+            && !versions(&workspace, "model").is_empty()
+    });
+    drop(nodes);
+
+    let exported = versions(&workspace, "model");
+    workspace.refuses("export model --from-folders backup", "has later saves");
+    assert_eq!(versions(&workspace, "model"), exported);
+    assert_eq!(workspace.json("export early --from-folders backup")["saved"], 0);
+}

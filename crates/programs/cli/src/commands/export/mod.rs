@@ -184,7 +184,7 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
     writer.sync()?;
     fetched?;
     ensure!(source.is_unchanged().await?, RolledBack);
-    outcome.check_loses_no_save(&writer, spec)?;
+    outcome.check_loses_no_save(&writer, spec, !args.from_folders.is_empty())?;
     let attachments = Attachments::fetch(source).await;
     if attachments.lacks_tokenizer {
         ensure!(
@@ -292,14 +292,22 @@ async fn fetch_into(
 }
 
 impl Outcome {
-    /// The folder's export may have the last copies of the saves that can't be had.
-    fn check_loses_no_save(&self, writer: &ExportWriter, spec: &ModelSpec) -> Result<()> {
-        if self.older.is_empty() && self.missed.is_empty() {
-            return Ok(());
-        }
-        let behind = writer.behind_the_folder().context("a partial export needs another folder")?;
+    /// The folder's export may have the last copies of the saves that can't be had. Nodes' folders may be a backup from
+    /// before it, and can't show that themselves.
+    fn check_loses_no_save(
+        &self,
+        writer: &ExportWriter,
+        spec: &ModelSpec,
+        is_from_folders: bool,
+    ) -> Result<()> {
+        let is_partial = !self.older.is_empty() || !self.missed.is_empty();
+        let behind = match writer.behind_the_folder() {
+            behind if is_partial => behind.context("a partial export needs another folder")?,
+            // An export whose parts have other names is another model's.
+            behind => behind.unwrap_or_default(),
+        };
         let mut lost = Vec::from_iter(behind.into_iter().map(|part| spec.part_name(part)));
-        lost.retain(|name| self.older.contains(name) || self.missed.contains(name));
+        lost.retain(|name| is_from_folders || self.older.contains(name) || self.missed.contains(name));
         ensure!(
             lost.is_empty(),
             "{} has later saves of {} than can be had now, which may be their last copies; name another folder",
