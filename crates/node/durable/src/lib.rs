@@ -13,7 +13,7 @@ pub fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 /// Makes the names in a folder survive a power cut, as far as its file system lets a program ask for that.
 ///
-/// Windows can't open a folder, and journals names by itself. Some shared folders, such as VirtualBox's and older SMB
+/// On Windows it does nothing: see [`sync_name`]. Some shared folders, such as VirtualBox's and older SMB
 /// mounts, have no such call. Their files' contents are still synced, and their names are left to the server.
 pub fn sync_folder(folder: &Path) -> io::Result<()> {
     if !cfg!(unix) {
@@ -27,8 +27,15 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
     }
 }
 
-/// Syncs the folder that holds `file`.
+/// Makes the name of `file` survive a power cut.
+///
+/// NTFS writes its journal of names lazily, unless the file is flushed under its new name.
 pub fn sync_name(file: &Path) -> io::Result<()> {
+    if cfg!(windows)
+        && let Ok(renamed) = File::options().write(true).open(file)
+    {
+        renamed.sync_all()?;
+    }
     file.parent().map_or(Ok(()), sync_folder)
 }
 
