@@ -22,9 +22,22 @@ pub fn unwritable(path: &Path, error: io::Error) -> anyhow::Error {
 
 /// Leaves the old file or the new one, whole, and readable only by its owner. A link stays, and leads to it.
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    replace_with(&tempfile::Builder::new(), path, bytes)
+}
+
+/// The same for a file with no secret in it. It may be read as any new file may.
+pub fn replace_public(path: &Path, bytes: &[u8]) -> Result<()> {
+    #[cfg_attr(windows, allow(unused_mut))]
+    let mut drafts = tempfile::Builder::new();
+    #[cfg(unix)]
+    drafts.permissions(std::os::unix::fs::PermissionsExt::from_mode(0o666));
+    replace_with(&drafts, path, bytes)
+}
+
+fn replace_with(drafts: &tempfile::Builder, path: &Path, bytes: &[u8]) -> Result<()> {
     let path = &fs::canonicalize(path).ok().filter(|_| path.is_symlink()).unwrap_or(path.into());
     let write = || {
-        let mut draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        let mut draft = drafts.tempfile_in(path.parent().unwrap_or(path))?;
         draft.write_all(bytes)?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;

@@ -102,3 +102,27 @@ fn a_run_in_which_nobody_trains_says_so() {
     let founder = workspace.join("founder", "--key run --found --host-only");
     founder.until("it warns", |status| status["troubles"].to_string().contains("the run is idle"));
 }
+
+#[cfg(unix)]
+#[test]
+fn the_monitor_outlasts_files_that_it_cant_write_and_others_may_read_them() {
+    let workspace = Workspace::new();
+    let _nodes = workspace.swarm(2);
+    let log = File::create(workspace.path("monitor.log")).unwrap();
+    let mut command = workspace.command("monitor logs --dir founder");
+    let process = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+    let (monitor, csv) = (
+        Node { workspace: &workspace, name: "monitor".into(), process },
+        workspace.path("logs/progress.csv"),
+    );
+    let rows = || fs::read_to_string(&csv).unwrap_or_default().lines().count();
+    until("it has a row", || rows() > 1);
+    let permissions = |name| fs::metadata(workspace.path(name)).unwrap().permissions();
+    let (before, modes) = (rows(), ["logs/progress.csv", "monitor.log"].map(permissions));
+
+    until("the file is out of the way", || fs::remove_file(&csv).and_then(|()| fs::create_dir(&csv)).is_ok());
+    until("it has tried", || monitor.log().contains("progress.csv"));
+    fs::remove_dir(&csv).unwrap();
+    until("it has caught up", || rows() > before);
+    assert_eq!(modes[0], modes[1]);
+}

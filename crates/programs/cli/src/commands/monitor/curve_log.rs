@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -103,7 +103,7 @@ fn write_rows(path: &Path, rows: &[Row]) -> Result<()> {
         );
         text += &format!("{unix_s},{tokens},{}\n", fields.join(","));
     }
-    files::replace(path, text.as_bytes())
+    files::replace_public(path, text.as_bytes())
 }
 
 pub struct CurveLog {
@@ -111,6 +111,8 @@ pub struct CurveLog {
     events: PathBuf,
     standing: Vec<Row>,
     undone: Vec<Row>,
+    /// What the event files have. They are ahead of `standing` if that couldn't be written.
+    plotted: Vec<Row>,
     sides: BTreeMap<u64, u64>,
 }
 
@@ -130,6 +132,13 @@ fn next_event_file(dir: &Path) -> PathBuf {
     dir.join(format!("{}{unix_s}{}", EVENTS_NAME.0, EVENTS_NAME.1))
 }
 
+/// TensorBoard reads nothing after half a record.
+fn append_whole(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let mut file = OpenOptions::new().create(true).write(true).truncate(false).open(path)?;
+    let end = file.seek(SeekFrom::End(0))?;
+    file.write_all(bytes).or_else(|error| file.set_len(end).and(Err(error)))
+}
+
 impl CurveLog {
     pub fn open(dir: &Path) -> Result<Self> {
         fs::create_dir_all(dir).map_err(|error| files::unwritable(dir, error))?;
@@ -141,7 +150,7 @@ impl CurveLog {
         };
         let (standing, undone) = (read_rows(&dir.join(STANDING_FILE))?, read_rows(&dir.join(UNDONE_FILE))?);
         write_rows(&dir.join(STANDING_FILE), &standing)?;
-        Ok(Self { dir: dir.into(), events, standing, undone, sides })
+        Ok(Self { dir: dir.into(), events, plotted: standing.clone(), standing, undone, sides })
     }
 
     /// A point is written as soon as it is seen, and again if late scores change it. `sources` are their names.
@@ -164,7 +173,7 @@ impl CurveLog {
             rows.insert(point.unix_s, Row::new(*point, figures.as_ref(), before));
         }
         if sides != self.sides {
-            files::replace(&self.dir.join(SIDES_FILE), &serde_json::to_vec(&sides)?)?;
+            files::replace_public(&self.dir.join(SIDES_FILE), &serde_json::to_vec(&sides)?)?;
             self.sides = sides;
         }
         let named = BTreeMap::from_iter(history.iter().map(|(point, _)| (point.unix_s, point.rollback)));
@@ -186,8 +195,8 @@ impl CurveLog {
         if undone != self.undone {
             write_rows(&self.dir.join(UNDONE_FILE), &[&undone[..], &revived].concat())?;
         }
+        self.append_events(&standing, sources)?;
         if standing != self.standing {
-            self.append_events(&standing, sources)?;
             write_rows(&self.dir.join(STANDING_FILE), &standing)?;
         }
         if !revived.is_empty() {
@@ -198,21 +207,25 @@ impl CurveLog {
     }
 
     fn append_events(&mut self, standing: &[Row], sources: &[String]) -> Result<()> {
-        let mut same = standing.iter().zip(&self.standing).take_while(|(new, old)| new == old).count();
+        let mut same = standing.iter().zip(&self.plotted).take_while(|(new, old)| new == old).count();
         let Some(first) =
-            standing.get(same).into_iter().chain(self.standing.get(same)).min_by_key(|row| row.tokens)
+            standing.get(same).into_iter().chain(self.plotted.get(same)).min_by_key(|row| row.tokens)
         else {
             return Ok(());
         };
         // TensorBoard's fast loader forgets a point only for another at or below its step, so the curve is written anew.
         let is_gone = |row: &Row| standing.binary_search_by_key(&row.unix_s, |one| one.unix_s).is_err();
         let outdated =
-            if self.standing[same..].iter().any(is_gone) { event_files(&self.dir) } else { BTreeMap::new() };
+            if self.plotted[same..].iter().any(is_gone) { event_files(&self.dir) } else { BTreeMap::new() };
         if !outdated.is_empty() {
             self.events = next_event_file(&self.dir);
         }
-        let mut events = if self.events.exists() { Vec::new() } else { tensorboard::header(first.unix_s) };
-        if same < self.standing.len() {
+        let mut events = if self.events.metadata().is_ok_and(|file| file.len() > 0) {
+            Vec::new()
+        } else {
+            tensorboard::header(first.unix_s)
+        };
+        if same < self.plotted.len() {
             // Its Python loader takes the first restart that it reads for the start.
             events.extend(tensorboard::restart(first.unix_s, first.tokens).repeat(2));
         }
@@ -232,9 +245,8 @@ impl CurveLog {
             let scalars = values.iter().filter_map(|(&column, &value)| Some((tag(column)?, value)));
             events.extend(tensorboard::scalars(*unix_s, *tokens, scalars));
         }
-        let file = OpenOptions::new().create(true).append(true).open(&self.events);
-        file.and_then(|mut file| file.write_all(&events))
-            .map_err(|error| files::unwritable(&self.events, error))?;
+        append_whole(&self.events, &events).map_err(|error| files::unwritable(&self.events, error))?;
+        self.plotted = standing.into();
         outdated
             .values()
             .try_for_each(|path| fs::remove_file(path).map_err(|error| files::unwritable(path, error)))

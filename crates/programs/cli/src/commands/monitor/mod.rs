@@ -4,6 +4,7 @@ mod alarms;
 mod curve_log;
 mod webhook;
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -59,6 +60,7 @@ async fn follow(guest: &mut Guest, invite: &Invite, args: &Args, mut webhook: Op
         webhook.greet(&guest.run.name).await?;
     }
     let (mut alarms, mut said, mut names) = (Alarms::new(validation), Progress::default(), Vec::new());
+    let mut is_behind = false;
     loop {
         let progress = ask_for_progress(guest, said.curve.is_empty()).await;
         if let Some(progress) = &progress {
@@ -68,7 +70,16 @@ async fn follow(guest: &mut Guest, invite: &Invite, args: &Args, mut webhook: Op
             {
                 names = source_names(guest).await.unwrap_or_default();
             }
-            log.update(&history, guest.orders(hivemesh_node::ancestry), &names)?;
+            // The alarms must outlast a full disk, or a spreadsheet that has the file open.
+            match log.update(&history, guest.orders(hivemesh_node::ancestry), &names) {
+                Err(error) if args.once => return Err(error),
+                Err(error) if !is_behind => {
+                    is_behind = true;
+                    let _if_it_can =
+                        writeln!(std::io::stderr(), "Warning: {error:#}. The monitor will try again.");
+                }
+                written => is_behind = written.is_err(),
+            }
             say_news(&said, progress);
             said = progress.clone();
         }
