@@ -195,8 +195,9 @@ impl Home {
     }
 
     /// So that a node in the background which crashes during its handover is not started again.
-    pub fn note_leaving(&self) {
-        let _ = File::create(self.dir.join(LEAVING));
+    pub fn note_leaving(&self, is_leaving: bool) {
+        let path = self.dir.join(LEAVING);
+        let _ = if is_leaving { File::create(path).map(drop) } else { std::fs::remove_file(path) };
     }
 
     pub fn was_leaving(&self) -> bool {

@@ -103,7 +103,7 @@ impl Volunteer {
     /// A node that was last told to keep its folder only says so again.
     pub async fn leave_with_verdict(&self) {
         let (home, lock) = (self.home.clone(), self.lock.clone());
-        let note = spawn_blocking(move || lock.is_in_place().then(|| home.note_leaving()));
+        let note = spawn_blocking(move || lock.is_in_place().then(|| home.note_leaving(true)));
         let _unless_the_disk_hangs = timeout(4 * TICK, note).await;
         let state = &mut *self.state.lock();
         if !std::mem::replace(&mut state.leaving, true) {
@@ -113,15 +113,22 @@ impl Volunteer {
 
     /// The node hands over, and removes its files unless they are needed. Then it rests as if paused, but only until it is
     /// resumed or restarted.
-    pub fn begin_removal(&self) {
+    pub fn begin_removal(self: &Arc<Self>) {
         let state = &mut *self.state.lock();
+        self.note_removal();
         if state.removal.is_none() {
             (state.removal, state.wants_confirmation) = (Some(Removal { even_if_needed: false }), true);
         }
     }
 
-    pub fn cancel_removal(&self) {
+    pub fn cancel_removal(self: &Arc<Self>) {
         self.state.lock().removal = None;
+        self.note_removal();
+    }
+
+    fn note_removal(self: &Arc<Self>) {
+        let volunteer = self.clone();
+        spawn_blocking(move || volunteer.write_records());
     }
 
     /// Removes a paused node's files without asking the swarm.

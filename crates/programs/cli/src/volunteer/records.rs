@@ -51,7 +51,7 @@ impl Volunteer {
         let _ = timeout(DISK_AWAITED, spawn_blocking(move || volunteer.write_records())).await;
     }
 
-    fn write_records(&self) {
+    pub(super) fn write_records(&self) {
         let _one_at_a_time = self.folder_in_use.lock();
         let is_in_place = self.lock.is_in_place();
         let (settings, ledger) = {
@@ -60,6 +60,13 @@ impl Volunteer {
             let Revisions { wanted, saved, .. } = state.revisions;
             ((wanted > saved).then(|| (wanted, state.settings.clone())), state.usage.unwritten())
         };
+        let is_going = {
+            let state = self.state.lock();
+            state.leaving || state.removal.is_some()
+        };
+        if is_in_place && is_going != self.home.was_leaving() {
+            self.home.note_leaving(is_going);
+        }
         // Whatever is at the folder's old path now is not this node's.
         let write = |job: &dyn Fn() -> Result<()>| match is_in_place {
             true => job().map_err(|error| error.to_string()),

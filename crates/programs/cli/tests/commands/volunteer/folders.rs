@@ -79,6 +79,19 @@ fn pause_and_ctrl_c_say_what_the_others_confirm_now_though_the_node_was_resting(
     }
 }
 
+/// The watcher of a node in the background goes by that file.
+#[test]
+fn a_node_is_not_to_be_started_again_from_the_start_of_its_removal_until_that_is_called_off() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(0);
+    let mut browser = Browser::showing(&nodes[0]);
+    browser.eval("$('#leave').click(); $('#remove').click()");
+    browser.until("$('#anyway') != null");
+    assert!(workspace.path("founder/told-to-leave").exists());
+    nodes[0].json("resume");
+    assert!(!workspace.path("founder/told-to-leave").exists());
+}
+
 #[test]
 fn a_removal_that_is_called_off_from_elsewhere_is_not_begun_again_by_its_page() {
     let workspace = Workspace::new();
