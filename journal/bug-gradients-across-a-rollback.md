@@ -14,3 +14,10 @@ and it has pulled every shard since. Pausing instead would have left it to hear 
 **The cost.** No training while parts go back, for two minutes at most.
 
 **What is left.** After those two minutes a trainer goes on, or one absent part or lying host would stop the run. Hosts [hold Python back](bug-python-during-a-rollback.md).
+
+## Restored biases
+
+**Found by** a simulated story, in which the loss after a rollback was 1.76 bits a byte, and the snapshot's 1.73. We have not repeated that run, but found this cause of such a difference.
+
+The forward calls of dropped steps still counted toward the routing biases, so each restored expert took a step by a ruined gate's choices. A host now counts no demand while it holds programs back
+(`steps_that_are_dropped_in_a_rollback_move_no_restored_bias`). So biases stand still until 10 s after the last host has gone back, and for as long when a node starts in a run that has had a rollback.

@@ -37,7 +37,9 @@ impl Host {
     /// Counts the message's rows and fair rows toward each expert's next bias. Only trainers send fair rows, so
     /// probes and storms don't move the biases.
     pub(crate) fn count_demand(&self, message: &Forward) {
-        if message.fair_rows.is_empty() || self.is_paused.load(Ordering::Relaxed) {
+        // While parts go back, a gate may choose by weights that are being thrown away.
+        let is_going_back = || self.expert_tickets.lock().is_going_back;
+        if message.fair_rows.is_empty() || self.is_paused.load(Ordering::Relaxed) || is_going_back() {
             return;
         }
         let appetite = self.load_notice().appetite();

@@ -95,7 +95,7 @@ pub struct TicketTable {
     highest: BTreeMap<PartId, Version>,
     /// Programs can spend no ticket during either.
     pub is_paused: bool,
-    is_going_back: bool,
+    pub is_going_back: bool,
 }
 
 impl TicketTable {
