@@ -16,3 +16,20 @@
 (`a_fast_clock_takes_no_point_off_the_curve_in_a_swarm_of_two`).
 
 **What is left.** A guest has no scores of its own, so its curve of such a swarm can still lack points.
+
+## Most clocks were fast, and then right
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** The organiser started three nodes on a computer that was two hours fast. Once most clocks were right, every curve stood at the last fast point. A ruined run wasn't stopped, and one that ended took no last snapshot.
+
+**Cause.** Two members' word was enough for a later date, and those scores then sorted last.
+
+**Fix** (`progress/scores/ahead.rs`). A later interval is set aside if its count is below that of the present one, which a slow clock doesn't see. It is kept, and returns if the calendar jumps past it, since the clocks may
+only have gone back for a while. If its date draws near in the usual way, it is dropped.
+
+**Tests.** `the_curve_follows_the_run_once_the_clocks_are_right_and_when_their_date_comes`, `scores_that_are_dated_ahead_give_way_to_the_present_unless_that_was_wrong`.
+
+**Cost.** The curve loses its points from the fast time.
+
+**What is left.** A member that is off or asleep as that date passes brings those points back, which can hide earlier ones, though not the latest. Until then, a guest whose own clock is still fast, and `export --from-folders`, see them too.

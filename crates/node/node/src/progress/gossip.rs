@@ -243,6 +243,7 @@ impl ScoreGossip {
             }
             self.net.world().give_way().await;
         }
+        self.scores.lock().set_date(self.interval());
     }
 
     pub async fn gossip(self: Arc<Self>) {
@@ -286,7 +287,7 @@ impl ScoreGossip {
             if stored.0 != self.interval() {
                 let digest = digests();
                 if std::mem::replace(&mut stored, (self.interval(), digest)).1 != digest {
-                    let mut scores = Vec::from_iter(self.scores.lock().since(0).cloned());
+                    let mut scores = self.scores.lock().to_store();
                     scores.extend(self.outcasts.lock().since(0).cloned());
                     FILE.write_or_warn(world, &scores).await;
                 }

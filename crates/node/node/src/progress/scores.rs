@@ -3,6 +3,8 @@
 //! Time is cut into intervals, and each interval's scorers are the members nearest to its key. Sets of scores merge
 //! in any order, so they can spread by gossip, and a point is the median of its scores, so one liar can't move it.
 
+mod ahead;
+
 use std::collections::BTreeMap;
 
 use hivemesh_dht::Key;
@@ -162,22 +164,34 @@ pub fn latest_shown(
     Some(if first.scorer == own { first } else { latest_but(Some(first.scorer))? }.score.interval)
 }
 
-/// By interval, and then by the scorer's distance from it. With them is the member that holds them, if it scores.
+/// By interval, and then by the scorer's distance from it.
+type ByInterval = BTreeMap<u64, BTreeMap<u64, SignedScore>>;
+
 #[derive(Default)]
-pub struct Scores(BTreeMap<u64, BTreeMap<u64, SignedScore>>, Option<PeerId>);
+pub struct Scores {
+    by_interval: ByInterval,
+    /// Those that [`Self::set_date`] has set aside.
+    ahead: ByInterval,
+    /// The member that holds them, if it scores.
+    holder: Option<PeerId>,
+}
 
 impl Scores {
     pub fn held_by(member: PeerId) -> Self {
-        Self(BTreeMap::new(), Some(member))
+        Self { holder: Some(member), ..Self::default() }
     }
 
     /// Whether the score is of an earlier time than it says, as when its scorer's clock is fast and too few others run to
     /// correct that. The holder had counted more an interval before, and its count has risen since.
     fn is_misdated(&self, score: &Score) -> bool {
-        let earlier =
-            self.0.range(..=score.interval).rev().take(RECENT_INTERVALS).flat_map(|(_, all)| all.values());
+        let earlier = self
+            .by_interval
+            .range(..=score.interval)
+            .rev()
+            .take(RECENT_INTERVALS)
+            .flat_map(|(_, all)| all.values());
         let mut own =
-            earlier.filter(|one| Some(one.scorer) == self.1 && one.score.rollback == score.rollback);
+            earlier.filter(|one| Some(one.scorer) == self.holder && one.score.rollback == score.rollback);
         own.next().zip(own.next()).is_some_and(|(last, before)| {
             score.tokens < before.score.tokens && before.score.tokens < last.score.tokens
         })
@@ -194,7 +208,7 @@ impl Scores {
         for signed in scores {
             let SignedScore { score, scorer, certificate, signature } = &signed;
             let distance = distance(score.interval, *scorer);
-            let as_near = self.0.get(&score.interval).map(|known| known.range(..=distance));
+            let as_near = self.by_interval.get(&score.interval).map(|known| known.range(..=distance));
             let is_wanted = as_near.is_none_or(|mut as_near| {
                 as_near.clone().count() < SCORERS && as_near.all(|(&other, _)| other != distance)
             });
@@ -208,14 +222,14 @@ impl Scores {
             if !is_member(*scorer, certificate.as_ref()) {
                 continue;
             }
-            let known = self.0.entry(score.interval).or_default();
+            let known = self.by_interval.entry(score.interval).or_default();
             known.insert(distance, signed);
             if known.len() > SCORERS {
                 known.pop_last();
             }
             news = true;
         }
-        while self.0.len() > INTERVALS_MAX {
+        while self.by_interval.len() > INTERVALS_MAX {
             self.thin();
         }
         news
@@ -226,11 +240,11 @@ impl Scores {
     fn thin(&mut self) {
         let tokens =
             |scores: &BTreeMap<u64, SignedScore>| median(scores.values().map(|signed| signed.score.tokens));
-        let older = self.0.iter().take(self.0.len() - RECENT_INTERVALS);
+        let older = self.by_interval.iter().take(self.by_interval.len() - RECENT_INTERVALS);
         let older = Vec::from_iter(older.filter_map(|(&interval, scores)| Some((interval, tokens(scores)?))));
         let worth = |three: &&[(u64, u64)]| {
             let gap_tokens = three[0].1.abs_diff(three[1].1).saturating_add(three[1].1.abs_diff(three[2].1));
-            (self.0[&three[1].0].len().min(QUORUM), gap_tokens, three[2].0 - three[0].0)
+            (self.by_interval[&three[1].0].len().min(QUORUM), gap_tokens, three[2].0 - three[0].0)
         };
         let dates = |readings: Vec<Reading>| {
             [best(readings.iter()).map(|best| best.point.unix_s), best_until_s(&readings)]
@@ -239,16 +253,16 @@ impl Scores {
         if let Some(three) =
             older.windows(3).filter(|three| !needed.contains(&Some(three[1].0))).min_by_key(worth)
         {
-            self.0.remove(&three[1].0);
+            self.by_interval.remove(&three[1].0);
         }
     }
 
     pub fn last_interval(&self) -> u64 {
-        self.0.keys().next_back().copied().unwrap_or(0)
+        self.by_interval.keys().next_back().copied().unwrap_or(0)
     }
 
     pub fn since(&self, interval: u64) -> impl Iterator<Item = &SignedScore> {
-        self.0.range(interval..).flat_map(|(_, scores)| scores.values())
+        self.by_interval.range(interval..).flat_map(|(_, scores)| scores.values())
     }
 
     /// Equal for sets that have the same scorers' scores since that interval.
@@ -267,10 +281,12 @@ impl Scores {
             scores.values().filter_map(|signed| signed.score.loss).collect()
         };
         // A guest knows few members, however many there are.
-        let was_full = self.0.values().rev().take(RECENT_INTERVALS).any(|scores| scores.len() == SCORERS);
+        let was_full =
+            self.by_interval.values().rev().take(RECENT_INTERVALS).any(|scores| scores.len() == SCORERS);
         let quorum = if members >= SCORERS || was_full { QUORUM } else { 1 };
         // A large swarm may yet have only a trainer or two.
-        let loss_quorum = quorum.min(self.0.values().map(|scores| losses(scores).len()).max().unwrap_or(0));
+        let loss_quorum =
+            quorum.min(self.by_interval.values().map(|scores| losses(scores).len()).max().unwrap_or(0));
         let point = |(&interval, scores): (&u64, &BTreeMap<u64, SignedScore>)| {
             let mut scores =
                 Vec::from_iter(of_one_side(scores.values()).into_iter().map(|signed| &signed.score));
@@ -279,7 +295,7 @@ impl Scores {
             }
             point_of(interval * every_s, &scores, loss_quorum).filter(|_| scores.len() >= quorum)
         };
-        self.0.iter().filter_map(point).collect()
+        self.by_interval.iter().filter_map(point).collect()
     }
 
     /// The losses that no one other member can have made up, nor two where enough score, oldest first. None is further
@@ -295,7 +311,7 @@ impl Scores {
         let has_many = |scores: &BTreeMap<u64, SignedScore>| {
             scores.values().filter(|signed| signed.score.loss.is_some()).count() > WITNESSES_AMONG_MANY
         };
-        let are_many = self.0.values().rev().take(DIVERGED_READINGS).any(has_many);
+        let are_many = self.by_interval.values().rev().take(DIVERGED_READINGS).any(has_many);
         let witnesses = if are_many { WITNESSES_AMONG_MANY } else { 2 };
         self.readings_by(every_s, witnesses, Some(own), baseline, left_out)
     }
@@ -340,19 +356,19 @@ impl Scores {
                 ),
             })
         };
-        self.0.iter().filter_map(reading).collect()
+        self.by_interval.iter().filter_map(reading).collect()
     }
 
     /// `None` for an interval that an earlier release scored.
     pub fn figures(&self, interval: u64) -> Option<Figures> {
-        let details = self.0.get(&interval)?.values().flat_map(|signed| &signed.score.details);
+        let details = self.by_interval.get(&interval)?.values().flat_map(|signed| &signed.score.details);
         Figures::median_of(&Vec::from_iter(details.map(|details| &details.figures)))
     }
 
     /// The last point whose count no one other member can have raised. In a small swarm one score makes a point.
     pub fn last_sure_point(&self, every_s: u64, members: usize, own: PeerId) -> Option<Point> {
         self.points(every_s, members).into_iter().rfind(|point| {
-            let scores = of_one_side(self.0[&(point.unix_s / every_s)].values());
+            let scores = of_one_side(self.by_interval[&(point.unix_s / every_s)].values());
             scores.len() > 1 || scores.iter().any(|signed| signed.scorer == own)
         })
     }
@@ -467,6 +483,24 @@ mod tests {
         scores.merge((101..=103).map(|key| score(key, 6, u64::MAX, 0.1)), NOW, is_member);
         let floor = scores.last_sure_point(10, 100, PeerId([0; 32])).map(|point| point.tokens);
         assert_eq!(floor, Some(100), "one person has set the count");
+    }
+
+    #[test]
+    fn scores_that_are_dated_ahead_give_way_to_the_present_unless_that_was_wrong() {
+        let curve_after = |dates: &[u64], present_tokens| {
+            let mut scores = Scores::default();
+            for (interval, tokens) in [(900, 100), (901, 200), (5, present_tokens)] {
+                scores.merge([1, 2].map(|scorer| score(scorer, interval, tokens, 2.0)), NOW, |_, _| true);
+            }
+            scores.merge([score(3, 6, u64::MAX, 2.0)], NOW, |_, _| true);
+            dates.iter().for_each(|&date| scores.set_date(date));
+            let points = scores.points(1, 2).into_iter().map(|point| point.unix_s);
+            (Vec::from_iter(points.filter(|&unix_s| unix_s != 6)), scores.to_store().len())
+        };
+        assert_eq!(curve_after(&[6], 300), (vec![5], 7));
+        assert_eq!(curve_after(&[6, 898, 950], 300), (vec![5], 3));
+        assert_eq!(curve_after(&[6, 950], 300), (vec![5, 900, 901], 7), "the clock had gone back");
+        assert_eq!(curve_after(&[6], 50), (vec![5, 900, 901], 7), "this clock is slow");
     }
 
     #[test]
