@@ -249,7 +249,9 @@ impl Scores {
         let dates = |readings: Vec<Reading>| {
             [best(readings.iter()).map(|best| best.point.unix_s), best_until_s(&readings)]
         };
-        let needed = self.readings_for_best(1).map(dates).concat();
+        let readings = self.readings_for_best(1);
+        let steadied = readings.clone().map(super::spikes::without_lucky_lows);
+        let needed = [readings, steadied].map(|both| both.map(dates).concat()).concat();
         if let Some(three) =
             older.windows(3).filter(|three| !needed.contains(&Some(three[1].0))).min_by_key(worth)
         {
