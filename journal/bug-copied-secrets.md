@@ -12,7 +12,11 @@ Both successors bear the same signature, so only a record that the swarm agrees 
 
 ## A personal invite
 
-It is the member's key, so its delegate, or anyone who has seen it, can act as that member. An invite could instead certify, once, a key that the node makes. That needs the same agreed record, of which use was the first,
-and a delegate could always be first. We have not built it.
+It is the member's key, so its delegate, or anyone who has seen it, can act as that member.
+
+**An attempt that failed.** In a prototype the invite certified a key that the node made, and each peer took only the first such key that it met. The peer that had met the member refused the thief. But one that met the thief first
+took it, and then refused the member. So one invite became two members, each shut out of part of the swarm. We undid it.
+
+A record in a council would make peers agree, but not on the right key: a delegate, or whoever reads the argument, has the invite before the member's node has sent a packet. And a member that has lost its folder, and uses its invite again as the guide allows, shows just what a thief would.
 
 No program can keep an argument out of the list of processes, since the system lists it before the program's first instruction (`known_bug_an_invite_that_is_given_as_an_argument_is_never_public`).

@@ -23,5 +23,5 @@ If the old key has recovered a council in a partition of which `replace-key` hea
 
 **What is left.** Until the ban, a newcomer that hears the founder first follows it
 (`known_bug_a_founder_cannot_mislead_a_newcomer_once_its_council_has_grown`). With only the founder's word, it sees just what it would if the council had never grown.
-A council that too few members confirm gets no anchor, and the command says so. So does none when a later order finishes a replacement that was cut off, until it is repeated.
+A council that too few members confirm gets no anchor, and the command says so. A replacement that was cut off, and that a later order finishes, has none until it is repeated.
 A replaced key can pose as a generation that has ended, to a newcomer that has yet to meet the present one.
