@@ -9,4 +9,5 @@ rows lacked their empty last cells. The same bytes were read rightly as `.tsv`.
 
 **Test.** `a_table_named_txt_may_have_long_rows_a_title_or_trimmed_rows`.
 
-**Cost.** A page that has a heading, a blank line and then mostly a table with a `text` column is read as that table.
+**Cost.** The tester of this fix found that a page with a sample of CSV then passed for a table. So only a table of tabs may have a narrow title
+or trimmed rows: `sound_files_that_resemble_broken_ones_are_read`.

@@ -109,10 +109,18 @@ impl DataFile {
         (self.path.parent().map(Into::into), words)
     }
 
-    /// The words of each name in its path, with a blank for a split's.
+    /// The words of each name in its path, with a blank for a split's, and without the hash that Hugging Face adds.
     fn pattern(&self, root: &Path) -> Vec<Vec<Option<String>>> {
+        let is_hash = |piece: &&str| piece.len() >= 8 && piece.bytes().all(|byte| byte.is_ascii_hexdigit());
         let unless_split = |word| Split::among(std::slice::from_ref(&word)).is_none().then_some(word);
-        self.names_upward(root).map(|name| words_of(&name).into_iter().map(unless_split).collect()).collect()
+        let words = |name: Cow<str>| {
+            name.split(['-', '.'])
+                .filter(|piece| !is_hash(piece))
+                .flat_map(words_of)
+                .map(unless_split)
+                .collect()
+        };
+        self.names_upward(root).map(words).collect()
     }
 
     fn has_word_for_scoring(&self, root: &Path) -> bool {

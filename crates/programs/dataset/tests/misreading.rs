@@ -304,6 +304,7 @@ fn a_row_that_a_line_break_has_cut_in_two_gives_no_other_column() {
     for (name, table) in [
         ("a.csv", "by,text,mail\na,owl,x\nb,first\rsecond,y\n"),
         ("a.csv", "by,text,mail\r\na,owl,x\r\nb,first\rsecond,y\r\n"),
+        ("a.tsv", "by\ttext\tlabel\na\towl\t0\nb\tfirst\nsecond\t1\n"),
         ("a.tsv", "id\ttext\tmail\n1\towl\tx\n2\tfirst\nsecond\ty\n3\then\tz\n"),
     ] {
         let error = read(name, table.as_bytes()).unwrap_err();
@@ -329,6 +330,10 @@ fn a_test_split_is_left_out_whatever_the_folders_above_it_are_named() {
     let (owl, hen): (&[u8], &[u8]) = (b"{\"text\": \"owl\"}\n", b"{\"text\": \"hen\"}\n");
     for (train, test) in [
         ("training_data/wiki.train.txt", "training_data/wiki.valid.txt"),
+        (
+            "training_data/train-00000-of-00001-3fa9c01be7.jsonl",
+            "training_data/test-00000-of-00001-d41d8cd98f.jsonl",
+        ),
         ("training/wiki_train/0.jsonl", "training/wiki_test/1.jsonl"),
     ] {
         let text =
@@ -361,4 +366,27 @@ fn a_bad_line_counts_for_all_the_rows_that_it_hides() {
         read("a.jsonl", format!("{sound}{{\"text\": \"he{row}\n").as_bytes()),
         Ok("owl¶".repeat(rows))
     );
+}
+
+#[test]
+fn sound_files_that_resemble_broken_ones_are_read() {
+    let page = format!(
+        "# Format\n\nid,text,label\n1,owl,a\n\n{}",
+        "The owl,it is said,sees\nThe hen, too\n".repeat(9)
+    );
+    assert_eq!(read("a.md", page.as_bytes()), Ok(page));
+    let unrated = "text,rating,reply\nowl,5,a\nhen,N/A\nfox,N/A\nelk,4,b\n";
+    assert_eq!(read("a.csv", unrated.as_bytes()).as_deref(), Ok("owl¶hen¶fox¶elk¶"));
+    assert_eq!(read("a.csv", b"id,text,by\n1,owl,a\n2,\"hen\"").as_deref(), Ok("owl¶hen¶"));
+    for footer in ["Total,4500", "2027-01-09"] {
+        let table = format!("id,n,text\n{}{footer}", "1,2,owl\n".repeat(40));
+        assert_eq!(read("a.csv", table.as_bytes()), Ok("owl¶".repeat(40)));
+    }
+    for bad in [
+        format!("{{\"n\": NaN, \"words\": [{}]}}", ["{\"text\": \"a\"}"; 40].join(",")),
+        format!("{:?}", [1; 50]),
+    ] {
+        let rows = format!("{}{bad}\n", "{\"text\": \"owl\"}\n".repeat(1000));
+        assert_eq!(read("a.jsonl", rows.as_bytes()), Ok("owl¶".repeat(1000)));
+    }
 }

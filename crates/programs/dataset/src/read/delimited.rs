@@ -47,6 +47,7 @@ pub(super) fn read(
     let (mut rows, mut habits) = (Rows::new(reader, header.separator), header.habits_below(start, column));
     let (mut short_rows, ends_rows_with_lf) =
         (ShortRows::default(), ends_rows_with_lf(start, header.separator));
+    let mut was_short = false;
     while let Some(row) = rows.next()? {
         chunker.note_position(file)?;
         let width = header.names.len();
@@ -66,13 +67,21 @@ pub(super) fn read(
             habits.note(&row, rows.has_escaped_quote);
             habits.check_swallowed_none(&rows.written)?;
             header.is_named_in_data |= row.iter().any(|cell| is_named(cell, column));
+            let follows_short_row = std::mem::replace(&mut was_short, row.len() < width);
             if row.len() < width {
-                if rows.follows_bare_cr && ends_rows_with_lf {
+                if rows.follows_bare_cr && ends_rows_with_lf
+                    || follows_short_row && habits.is_out_of_step(&row, index)
+                {
                     chunker.skip(Problem::BrokenRow)?;
                     continue;
                 }
                 let is_data = habits.has_a_rows_number(&row);
-                if is_data && !rows.has_line_break() && short_rows.is_first() {
+                if is_data
+                    && row.len() == index + 1
+                    && !is_number(&row[index])
+                    && rows.may_be_cut_off()
+                    && short_rows.is_first()
+                {
                     return Err(Problem::damaged("it ends in the middle of a row"));
                 }
                 short_rows.are_data |= is_data;
@@ -82,8 +91,6 @@ pub(super) fn read(
                     chunker.row(None)?;
                 } else if row.len() <= index || habits.may_have_spilt(&row, index) {
                     chunker.skip(Problem::Ragged { expected: width, found: row.len() })?;
-                } else if row.len() < width && habits.has_words_for_a_number(&row) {
-                    chunker.skip(Problem::BrokenRow)?;
                 } else {
                     chunker.row_unless_bad(
                         str::from_utf8(&row[index]).map(Some).map_err(|_| Problem::NotUtf8),
@@ -156,13 +163,15 @@ pub(super) fn begins_as_table(start: &[u8], column: &str) -> bool {
         // A spreadsheet pads a title to its table's width, and draws no rule under the header as Markdown does.
         let is_rule =
             |row: &Row| row.concat().contains(&b'-') && row.concat().iter().all(|byte| b"-: ".contains(byte));
-        let has_heading =
-            top.iter().any(|row| row.len() != names.len()) && !follows_gap(start, separator, place);
+        // Prose has commas, so only a table of tabs may have a narrow title, or leave out its rows' empty last cells.
+        let has_tabs = separator == b'\t';
+        let has_heading = top.iter().any(|row| row.len() != names.len())
+            && !(has_tabs && follows_gap(start, separator, place));
         if has_heading || below.first().is_some_and(is_rule) {
             return false;
         }
-        // Some writers leave out a row's empty last cells.
-        let fitting = below.iter().filter(|row| (2..=names.len()).contains(&row.len())).count();
+        let widths = if has_tabs { 2 } else { names.len() }..=names.len();
+        let fitting = below.iter().filter(|row| widths.contains(&row.len())).count();
         let is_a_sentence = names.iter().any(|name| name.starts_with(b" "));
         let has_long_row = below.len() <= 1 && start.len() as u64 >= START_BYTES;
         // The last row may be cut off.
@@ -311,8 +320,8 @@ impl<R: BufRead> Rows<R> {
         }
     }
 
-    fn has_line_break(&self) -> bool {
-        matches!(self.written.last(), Some(b'\r' | b'\n'))
+    fn may_be_cut_off(&self) -> bool {
+        !matches!(self.written.last(), Some(b'\r' | b'\n' | b'"'))
     }
 
     fn next(&mut self) -> Result<Option<Row>, Problem> {

@@ -53,10 +53,11 @@ impl Habits {
         row.iter().zip(&self.numeric).any(|(cell, &numeric)| numeric && is_number(cell))
     }
 
-    /// As the second half has, of a row that a line break has cut in two.
-    pub fn has_words_for_a_number(&self, row: &Row) -> bool {
-        let is_words = |cell: &[u8]| !cell.trim_ascii().is_empty() && !is_number(cell);
-        self.has_rows && row.iter().zip(&self.numeric).any(|(cell, &numeric)| numeric && is_words(cell))
+    /// Whether it has words for an id, or a number for its text, as the second half of a row may.
+    pub fn is_out_of_step(&self, row: &Row, index: usize) -> bool {
+        let lacks_id = self.numeric[0] && filled(&row[..1]) > 0 && !is_number(&row[0]);
+        let lacks_text = !self.numeric[index] && row.get(index).is_some_and(|text| is_number(text));
+        self.has_rows && (lacks_id || lacks_text)
     }
 
     /// In a table without quoting, two stray quotes make one cell of all the rows between them. A few may be ragged.

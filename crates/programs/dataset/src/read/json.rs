@@ -58,7 +58,7 @@ fn lines(file: &File, mut reader: impl BufRead, column: &str, chunker: &mut Chun
         match text {
             Err(problem) if is_cut_off(&line) => return Err(problem),
             Err(problem @ (Problem::NotJson(_) | Problem::NotUtf8)) => {
-                chunker.skip_several(problem, rows_in(&line, column))?;
+                chunker.skip_several(problem, rows_in(&line))?;
             }
             text => chunker.row_unless_bad(text)?,
         }
@@ -66,10 +66,10 @@ fn lines(file: &File, mut reader: impl BufRead, column: &str, chunker: &mut Chun
 }
 
 /// A line that can't be parsed may be many rows, such as an array, or ones with other line breaks.
-fn rows_in(line: &[u8], column: &str) -> u64 {
-    let elements = serde_json::from_slice::<Vec<&RawValue>>(line).map(|rows| rows.len());
-    let keys = || memchr::memmem::find_iter(line, &format!("\"{column}\":")).count();
-    elements.unwrap_or_else(|_| keys()).max(1) as u64
+fn rows_in(line: &[u8]) -> u64 {
+    let values = serde_json::Deserializer::from_slice(line).into_iter::<&RawValue>().map_while(Result::ok);
+    let elements = values.flat_map(|value| serde_json::from_str(value.get()).unwrap_or(vec![value]));
+    elements.filter(|element| element.get().starts_with(['{', '"'])).count().max(1) as u64
 }
 
 /// A file that ends in the middle of a row has lost an unknown number of others.
