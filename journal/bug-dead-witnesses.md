@@ -51,3 +51,6 @@ Each row has two worlds that look alike to those who run. Only in the first may 
 | Parts of which a census finds nothing, after the founder died at once | Nothing was saved. | The founder saved with members who are all off, and whom these never met. The second `order give-up --all` is the organiser's word that it didn't. |
 
 The minute is now skipped if every majority has a witness that has signed since it started, over a minute ago, since the other world is then ruled out: `nobody_is_awaited_if_those_who_never_restarted_would_know_of_any_later_save`.
+
+We also ran the code without two of these waits. With no minute, work was saved within 85 s, but `three_old_disks_undo_no_save_although_those_who_lag_have_never_restarted` lost a save. A census that took
+knowing nothing for "never saved" passed its test too, but would do the same in the other world. `a_second_order_restarts_a_run_whose_founder_died_before_anything_was_saved` plays that story to its end.

@@ -16,3 +16,15 @@ would have left, and it promises nothing more until the file has been written af
 the time, and a census or a review heard nothing of its log. So after `order recover` a part went on from an older copy, although that voter knew of the last save.
 The node now answers from the stopped replica's state. `a_census_waits_for_a_save_that_only_a_voter_with_a_full_disk_remembers` failed before on three seeds of five.
 Someone else read that change and found no fault, but tried no new story.
+
+## A witness with a full disk was said to be away
+
+**Found by** the tester of the operator's tools, on real processes.
+
+**How it showed.** Five members restarted, and one's disk had filled. Every `status`, its own too, said that it must return, and offered `give-up --all`.
+
+**Cause.** A witness that can't write can't promise, and the outage didn't tell it from an absent one.
+
+**Fix.** The outage names it as running, and says that freeing space is enough if it is. The restart still waits: a promise that is only in memory would be forgotten at the next crash.
+
+**Test.** `a_witness_with_a_full_disk_is_not_said_to_be_away`.

@@ -12,4 +12,5 @@ save (`holder/successors.rs`), since the liars are two.
 So two can't erase a save by their word: `two_replicas_together_cannot_erase_a_councils_parts` failed before. A copy stays longer while one of three holders is away.
 
 **What is left.** Members still follow the two, who can name themselves owners, and save over parts whatever holders' checks let through: `known_bug_two_replicas_together_cannot_take_over_their_council`.
-To stop that, each change of signers would need the witnesses' signatures, and every member would have to follow the list of witnesses. We didn't try it.
+We had members refuse a certificate that drops most of the signers while their own leader works. That stopped the test's takeover, but the two only had to wait until no leader had polled for 8 s, so we undid it.
+The witnesses' signatures on each change would not do either, since they sign whatever mark two replicas have. Every statement would need a third signature, which a council of three can't spare.

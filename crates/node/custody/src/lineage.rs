@@ -25,6 +25,17 @@ impl Lineage {
         Self { earlier: Vec::new(), since: Version { generation, ..Version::default() } }
     }
 
+    /// No checkpoint has this version. A lineage has it once `order recover` has gone on from that generation.
+    pub fn end_of(generation: u32) -> Version {
+        Version { generation, epoch: u32::MAX, step: 0 }
+    }
+
+    /// Whether nothing but restarts has ended that generation's eras, as far as is still known.
+    pub fn goes_on_from(&self, generation: u32) -> bool {
+        generation == self.since.generation
+            || self.earlier.iter().any(|&(_, last)| last == Self::end_of(generation))
+    }
+
     pub fn includes(&self, version: Version) -> bool {
         version >= self.since || self.earlier.iter().any(|&(first, last)| (first..=last).contains(&version))
     }
@@ -44,7 +55,10 @@ impl Lineage {
     /// What the part went on from instead of an abandoned version. That is `None` for the initial weights, and the default
     /// version if it is no longer known.
     pub fn last_before(&self, version: Version) -> Option<Version> {
-        self.earlier.iter().map(|&(_, last)| last).rfind(|&last| last < version)
+        self.earlier
+            .iter()
+            .map(|&(_, last)| last)
+            .rfind(|&last| last < version && last != Self::end_of(last.generation))
     }
 
     /// Whether this version, made when `last_save` was the last, is one that the part went on without at this very `restart`.

@@ -26,6 +26,8 @@ pub struct Outage {
     /// The first few of those who could help by returning, and how many they are.
     pub absent: Vec<PeerId>,
     pub absent_count: usize,
+    /// So many of those run, but can't write to their disks. They come first.
+    pub unwritable_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,15 +53,22 @@ impl Outage {
             needed: 0,
             absent: Vec::new(),
             absent_count: 0,
+            unwritable_count: 0,
         }
     }
 
-    pub(crate) fn lacking(self, lacks: Lack, needed: usize, absent: impl Iterator<Item = PeerId>) -> Self {
-        let mut absent: Vec<_> = absent.collect();
-        absent.sort();
-        let absent_count = absent.len();
+    pub(crate) fn lacking(
+        self,
+        lacks: Lack,
+        needed: usize,
+        (mut unwritable, mut away): (Vec<PeerId>, Vec<PeerId>),
+    ) -> Self {
+        unwritable.sort();
+        away.sort();
+        let mut absent = [&unwritable[..], &away].concat();
+        let (absent_count, unwritable_count) = (absent.len(), unwritable.len());
         absent.truncate(NAMED_MAX);
-        Self { lacks, needed, absent, absent_count, ..self }
+        Self { lacks, needed, absent, absent_count, unwritable_count, ..self }
     }
 
     /// The account of the signer with the latest state, and of those the one that hears the most.
@@ -72,23 +81,36 @@ impl Outage {
 
 impl fmt::Display for Outage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { council, witnesses, needed, absent, absent_count, .. } = self;
+        let Self { council, witnesses, needed, absent, absent_count, unwritable_count, .. } = self;
         write!(f, "council {council} does not answer, so its parts are not being saved: ")?;
-        let mut names: Vec<_> = absent.iter().map(|peer| format!("{peer:.8}")).collect();
+        let name = |(place, peer)| match place < *unwritable_count {
+            true => format!("{peer:.8} (which runs, but can't write to its disk)"),
+            false => format!("{peer:.8}"),
+        };
+        let mut names: Vec<_> = absent.iter().enumerate().map(name).collect();
         names.extend(
             (*absent_count > absent.len()).then(|| format!("and {} others", absent_count - absent.len())),
         );
         let out_of = if names.is_empty() { String::new() } else { format!(", out of {}", names.join(", ")) };
+        let must = if *unwritable_count == 0 {
+            "return"
+        } else if unwritable_count < absent_count {
+            "return or get room to write"
+        } else {
+            "get room to write"
+        };
         let give_up = "if that can't be, only the organiser's `hivemesh order give-up --all` goes on, and it may pass over saves";
         match self.lacks {
             _ if *needed == 0 => {
                 write!(f, "enough of its {witnesses} witnesses are here, and it is restarting")
             }
             Lack::Witnesses => {
-                let here = witnesses.saturating_sub(*absent_count);
+                let here = witnesses.saturating_sub(absent_count.saturating_sub(*unwritable_count));
+                let more = if *unwritable_count == 0 { " more" } else { "" };
+                let then = if needed <= unwritable_count { "freeing space there is enough" } else { give_up };
                 write!(
                     f,
-                    "{here} of its {witnesses} witnesses are here, and {needed} more must return{out_of}; {give_up}"
+                    "{here} of its {witnesses} witnesses are here, and {needed}{more} must {must}{out_of}; {then}"
                 )
             }
             Lack::Log => write!(
@@ -99,9 +121,14 @@ impl fmt::Display for Outage {
                 f,
                 "its only voter has restarted, and goes on after `hivemesh order recover` on that node"
             ),
+            Lack::Signer if absent.is_empty() => write!(
+                f,
+                "no signer can restart it, as after an `order recover` that was cut off; it goes on with \
+                 `hivemesh order recover {council}`, which loses no save"
+            ),
             Lack::Signer => write!(
                 f,
-                "it lacks a second signer, who must return{out_of}; or the organiser can stand in with \
+                "it lacks a second signer, who must {must}{out_of}; or the organiser can stand in with \
                  `hivemesh order recover {council}`, which loses no save"
             ),
         }

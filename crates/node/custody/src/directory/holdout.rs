@@ -23,6 +23,9 @@ const CONTESTED_FOR: Duration = Duration::from_secs(40);
 /// A member that meets a later generation this soon after its start first asks whether the others refuse that. No order is called
 /// for sooner, so this keeps nobody from a census.
 const DOUBTS_AFTER_START: Duration = Duration::from_secs(20);
+/// A rollback waits this long at most for a look round, in which so many peers are asked.
+const SUCCESSOR_SOUGHT: Duration = Duration::from_secs(2);
+const PEERS_ASKED: usize = 32;
 const ADDRESS_SOUGHT: Duration = Duration::from_secs(3);
 
 /// How one council has been working, as one member has seen it.
@@ -165,6 +168,17 @@ impl Directory {
         if 2 * join_all(signers.iter().map(later_chain)).await.iter().flatten().count() > signers.len() {
             self.known.lock().refusals.remove(&council);
         }
+    }
+
+    /// Asks some peers who leads, so that a leader which has just met its successor's members knows that. Its own `members` would
+    /// have said so already.
+    pub async fn look_for_successor(&self, council: u16, members: &[PeerId]) {
+        let is_other = |&peer: &PeerId| {
+            !members.contains(&peer) && !self.net.is_silent(peer) && self.net.member_behind(peer) == peer
+        };
+        let peers = self.net.peers().into_iter().filter(is_other).take(PEERS_ASKED);
+        let ask = join_all(peers.map(|peer| self.ask_for_leader(peer, council, false)));
+        self.world().within(SUCCESSOR_SOUGHT, ask).await;
     }
 
     /// Whether an earlier generation still works, and refuses the one that this node follows.

@@ -130,11 +130,21 @@ impl Member {
 
     /// Only a replica that leads plans anything.
     async fn keep_planning_snapshots(self: Arc<Self>) {
+        let (directory, mut looked_for) = (&self.context.directory, BTreeMap::new());
         loop {
             self.world().sleep(SNAPSHOTS_PLANNED_EVERY).await;
             let (orders, signed) = (*self.context.orders.lock(), self.context.signed_rollback.lock().clone());
             for replica in self.memberships.iter().filter_map(|membership| membership.replica()) {
                 replica.watch_saves();
+                // A new order may have come from a generation that has been founded in this one's place.
+                let (council, number) = (replica.council, orders.rollback_number());
+                if replica.kept_order().map_or(0, |kept| kept.number) < number
+                    && let Some(members) = replica.live_members()
+                    && looked_for.insert(council, number) != Some(number)
+                {
+                    directory.look_for_successor(council, &members).await;
+                }
+                replica.note_holding_out(directory.refused(council).is_some());
                 replica.tend_snapshots(&self.context.config, orders, &signed);
             }
         }

@@ -346,7 +346,12 @@ impl CouncilMembership {
         ordered: Option<u32>,
     ) -> (Outage, Option<Vec<(PeerId, u64)>>) {
         let (council, directory, me) = (self.council, &self.context.directory, self.context.id());
-        let away = |peers: Vec<PeerId>| peers.into_iter().filter(|&peer| !canvass.is_able(peer));
+        let away = |peers: Vec<PeerId>| {
+            peers
+                .into_iter()
+                .filter(|&peer| !canvass.is_able(peer))
+                .partition(|&peer| canvass.has_disk_trouble(peer))
+        };
         let signers_away = || away(directory.signers(council, &[]));
         let Some(point) =
             point.filter(|point| point.offered.place.generation >= directory.generation(council))
@@ -403,7 +408,9 @@ impl CouncilMembership {
                     Lack::Log
                 };
             (outage.lacking(lack, 1, signers_away()), None)
-        } else if can_sign && electorate.lack_to_restart(is_free) == 0 {
+        } else if electorate.lack_to_restart(is_free) > 0 {
+            (outage.lacking(Lack::Signer, 1, Default::default()), None)
+        } else if can_sign {
             (outage, Some(voters))
         } else {
             (outage.lacking(Lack::Signer, 1, signers_away()), None)

@@ -186,6 +186,7 @@ impl CouncilMembership {
             let leader = self.leader.lock();
             (leader.offered, leader.is_leaving)
         };
+        let can_write = self.has_read_files() && self.context.store.is_writable();
         Stance {
             promised,
             mark,
@@ -201,7 +202,8 @@ impl CouncilMembership {
             // Nobody gives way to a candidate that has had its turn.
             is_standing: self.is_standing()
                 && offered.is_none_or(|when| self.world().since(when) >= TURN_ENDS_AFTER),
-            life: (self.has_read_files() && self.context.store.is_writable()).then_some(self.context.life),
+            life: can_write.then_some(self.context.life),
+            has_disk_trouble: !can_write,
         }
     }
 

@@ -102,7 +102,10 @@ impl PartOwner {
             && given_back < ended.saved_taken
             && !next.has_loaded()
             && ended.epoch_start < next.epoch_start
-            && (ended.epoch_start.generation, ended.rollback) == (next.epoch_start.generation, next.rollback)
+            && ended.rollback == next.rollback
+            // Another generation may have passed over the saves that this epoch has made.
+            && (ended.epoch_start.generation == next.epoch_start.generation
+                || ended.saved.as_ref().map(|saved| saved.checkpoint.label.digest) == next.task.origin())
             && ended.descends_from(&next.task)
     }
 

@@ -24,6 +24,7 @@ use crate::consensus::{Configuration, RaftNode};
 use crate::limits::{COPIES_MIN, MEMBERS_MAX, POLL_EVERY, SEARCH_EVERY, SLOW_CALL_TIME, TICK};
 use crate::receipt::Voucher;
 use crate::scheduler::{Scheduler, SearchResults};
+use crate::snapshots::Change;
 use crate::state_machine::{Command, CouncilState, Effect, PartRecord, SignedCommand};
 use crate::wire::{FirstCouncil, Search};
 
@@ -52,6 +53,8 @@ pub struct LeaderState {
     witnesses_planned: Option<oneshot::Receiver<()>>,
     /// Since when the voters have been counted, for a change of configuration that would give up a vote.
     pub roll_call: Option<Instant>,
+    /// Its council refuses a later generation.
+    holds_out: bool,
     identity: Identity,
     pub(super) polling: Polling,
     ticks: u64,
@@ -83,8 +86,16 @@ impl LeaderState {
         relayed: Option<SignedCommand>,
         own: Vec<Command>,
     ) -> oneshot::Receiver<()> {
+        let keep_undone = |command: &Command| match command {
+            Command::Snapshots(Change::RollBack { part, .. }) if self.holds_out => {
+                Some(Command::KeepUndone { part: *part })
+            }
+            _ => None,
+        };
+        let kept = Vec::from_iter(own.iter().filter_map(keep_undone));
         let own = own
             .into_iter()
+            .chain(kept)
             .map(|command| command.signed(self.leader_certificate.chain.scope, &self.identity));
         let commands: Vec<SignedCommand> = relayed.into_iter().chain(own).collect();
         let (sender, receiver) = oneshot::channel();
@@ -146,6 +157,7 @@ impl Replica {
                 marking: self.begin_marking(),
                 witnesses_planned: None,
                 roll_call: None,
+                holds_out: false,
                 identity: self.directory.net.identity().clone(),
                 polling: Polling::default(),
                 snapshots: Snapshots::default(),
@@ -209,6 +221,15 @@ impl Replica {
                 self.world().record(Event::Lost { part, lost, resumed });
             }
         }
+    }
+
+    /// `None` unless it leads.
+    pub fn live_members(&self) -> Option<Vec<PeerId>> {
+        Some(self.state.lock().leader_state.as_ref()?.scheduler.live_members())
+    }
+
+    pub fn note_holding_out(&self, holds_out: bool) {
+        self.state.lock().leader_state.iter_mut().for_each(|leader_state| leader_state.holds_out = holds_out);
     }
 
     /// The organiser's order to start without enough room. It does nothing unless this replica leads.
@@ -371,11 +392,20 @@ impl Replica {
         let still = leader_state.scheduler.parts_to_search(council_state);
         let parts_to_search = parts_to_search.iter().filter(|sought| still.contains(sought));
         let is_from_a_member = |voucher: &Voucher| voucher.is_from_a_member(&self.directory.net);
-        let ordered = leader_state.snapshots.orders.rollback_number();
+        let orders = leader_state.snapshots.orders;
+        let (rollback, ordered) = (orders.rollback, orders.rollback_number());
         let commands = parts_to_search.flat_map(|sought @ (part, record)| {
             let resume = results.resume(sought, council_state, ordered, is_from_a_member);
             let given_up = record.saved_version().filter(|_| record.given_up && resume.is_some());
-            resume.into_iter().chain(given_up.map(|save| Command::KeepGivenUp { part: *part, save }))
+            let is_passed =
+                |&rollback: &_| resume.is_some() && !results.can_roll_back(*part, rollback, council_state);
+            let passed = rollback
+                .filter(is_passed)
+                .map(|one| Command::PassRollback { part: *part, number: one.number });
+            resume
+                .into_iter()
+                .chain(given_up.map(|save| Command::KeepGivenUp { part: *part, save }))
+                .chain(passed)
         });
         let findings = results.findings(council_state, self.directory.net.id());
         Some(leader_state.submit(findings.into_iter().chain(commands).collect()))

@@ -11,6 +11,7 @@ use hivemesh_ids::{PartId, PeerId};
 use crate::checkpoint::{Copies, Digest, IMPORTED, Label};
 use crate::limits::COPIES_OF_SHARD;
 use crate::receipt::Voucher;
+use crate::snapshots::Rollback;
 use crate::state_machine::{Command, CouncilState, PartRecord};
 use crate::wire::{DiskInventory, FirstCouncil};
 
@@ -85,6 +86,19 @@ impl SearchResults {
                 >= 2
     }
 
+    /// Whether the part could be rolled back now. Until the council has the snapshot's manifest, any snapshot's copy may be the one.
+    pub fn can_roll_back(&self, part: PartId, rollback: Rollback, council_state: &CouncilState) -> bool {
+        let council = council_state.authority.chain.scope.council;
+        let manifest = council_state.catalog.find(rollback.snapshot, rollback.hash_for(council));
+        let is_its_copy = |(label, evidence): (&Label, &CopyEvidence)| {
+            !evidence.snapshot_holders.is_empty()
+                && manifest
+                    .map_or(label.rollback < rollback.number, |one| one.labels.get(&part) == Some(label))
+        };
+        manifest.is_some_and(|manifest| manifest.is_unsaved(part))
+            || self.parts.get(&part).into_iter().flatten().any(is_its_copy)
+    }
+
     /// How a part should go on, or `None` if it is to wait. `record` is from before the search began, and
     /// `ordered` is the number of the organiser's last rollback.
     pub fn resume(
@@ -117,13 +131,16 @@ impl SearchResults {
             Reverse((label.version, label.rollback, evidence.holders.len()))
         });
 
-        // A snapshot is better than the initial weights, but a census must never take one for the last save.
+        // A snapshot is better than the initial weights, but a census must never take one for the last save, nor a
+        // copy that one shows to be out of date.
         let is_census = record.in_census && !record.given_up;
+        newest_first.retain(|(label, evidence)| is_believed(label, evidence));
+        let newest = newest_first.first().map(|(label, _)| label.version);
         let from = newest_first.into_iter().find_map(|(&label, evidence)| {
             let mut holders: Vec<PeerId> = evidence.holders.iter().copied().collect();
             holders.extend(evidence.snapshot_holders.difference(&evidence.holders).filter(|_| !is_census));
             holders.truncate(COPIES_OF_SHARD);
-            (!holders.is_empty() && is_believed(&label, evidence)).then_some(Copies { label, holders })
+            (!holders.is_empty() && Some(label.version) == newest).then_some(Copies { label, holders })
         });
         // Either the order is on its way to this leader, or the label is false and the part waits to be given up.
         if from.as_ref().is_some_and(|copies| copies.label.rollback > ordered) {

@@ -91,6 +91,17 @@ pub enum Command {
         order: Reclaim,
         found: Vec<(PartId, Copies)>,
     },
+    /// The part has just gone on from what a search found, and no member had its copy in this rollback's snapshot. So that order,
+    /// which may have been obeyed long ago, is not to undo what it saves from now on.
+    PassRollback {
+        part: PartId,
+        number: u64,
+    },
+    /// The part has just been rolled back in a council that has split. The order may have been meant for the other half, so the
+    /// saves that it undoes are reported and kept.
+    KeepUndone {
+        part: PartId,
+    },
 }
 
 /// What applying a command has done. The state machine does no I/O, so its replica logs and records these, in

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Authority, CouncilState, PartRecord};
 use crate::codec::{decode, encode};
 use crate::consensus::{AppliedState, Base, Configuration, LogId, PersistentState, era_start};
+use crate::lineage::Lineage;
 use crate::witness::{Basis, Canvass, Electorate, EraPlace, Offer, OfferedState, Place, SignedMark};
 
 /// More epochs than a part can have used in a forgotten while: one a minute for six weeks.
@@ -249,12 +250,18 @@ impl RestartPoint {
         }
         if chain.scope.generation > machine.generation() {
             // The generation is the leap, and it has ended every epoch.
-            let since = Version { generation: machine.generation(), epoch: u32::MAX, step: 0 };
-            for record in machine.records.values_mut() {
-                (record.owner, record.serial) = (None, 0);
-                if !record.in_census {
-                    record.branch_at(since);
+            let end = Lineage::end_of(machine.generation());
+            let since = Version { generation: chain.scope.generation, ..Version::default() };
+            for record in machine.records.values_mut().filter(|record| !record.in_census) {
+                record.branch_at(end);
+                // A generation in between may have saved and served: its saves are no ancestors, and its readers need a later one.
+                if since.generation > end.generation + 1 {
+                    record.lineage = record.lineage.branch(Some(end), since);
+                    record.salvaged |= record.saved.is_some();
                 }
+                // An owner that still runs takes its unsaved steps into its next epoch.
+                record.epoch = record.epoch.saturating_add(record.owner.is_some().into());
+                (record.serial, record.named_by_sole) = (0, true);
             }
             (machine.authority, machine.era) = (Authority::new(chain), Era::default());
         } else {

@@ -352,6 +352,24 @@ impl CouncilState {
                     (record.lineage, record.has_lost) = (record.lineage.without(save, resumed), true);
                 }
             }
+            Command::PassRollback { part, number } => {
+                let generation = self.generation();
+                if let Some(record) =
+                    self.records.get_mut(&part).filter(|one| one.has_just_resumed(generation))
+                {
+                    record.rollback = record.rollback.max(number);
+                }
+            }
+            Command::KeepUndone { part } => {
+                let generation = self.generation();
+                if let Some(record) =
+                    self.records.get_mut(&part).filter(|one| one.is_just_rolled_back() && one.serial == 0)
+                {
+                    let since = Version { generation, epoch: record.epoch, step: 0 };
+                    (record.lineage, record.has_lost) =
+                        (record.lineage.branch(record.saved_version(), since), true);
+                }
+            }
             Command::Reclaim { order, found } => {
                 effects.extend(
                     found.into_iter().filter_map(|(part, copies)| self.reclaim(&order, part, copies)),

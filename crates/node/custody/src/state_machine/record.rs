@@ -65,6 +65,14 @@ impl PartRecord {
         self.rewound && self.saved.as_ref().is_none_or(|saved| saved.label.rollback < self.rollback)
     }
 
+    /// Whether it has had no owner since a search said what it goes on from.
+    pub fn has_just_resumed(&self, generation: u32) -> bool {
+        self.lineage.since == Version { generation, epoch: self.epoch, step: 0 }
+            && (self.salvaged || self.saved.is_none())
+            && self.owner.is_none()
+            && !self.in_census
+    }
+
     /// Whether its save's label lacks its last rollback. A census would then obey that order, even if it had left the part as it was.
     pub fn has_outdated_label(&self) -> bool {
         self.saved.as_ref().is_some_and(|saved| saved.label.rollback < self.rollback)

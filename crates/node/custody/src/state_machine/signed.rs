@@ -54,6 +54,7 @@ impl Command {
             }
             // The record takes its number from the label, and no order could outrank one that was made up.
             Self::Resume { from: Some(copies), .. } => copies.label.rollback <= orders.rollback_number(),
+            Self::PassRollback { number, .. } => *number <= orders.rollback_number(),
             Self::Snapshots(Change::RollBack { number, snapshot, to, .. }) => {
                 orders.rollback.is_some_and(|order| {
                     let is_as_ordered =

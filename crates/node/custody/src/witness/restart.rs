@@ -60,6 +60,8 @@ pub struct Stance {
     pub is_standing: bool,
     /// `None` if it can't write to its disk, and so can neither promise nor vote.
     pub life: Option<u64>,
+    /// That is why it has none. A candidate may also take a life away.
+    pub has_disk_trouble: bool,
     /// It refuses to follow this later generation.
     pub refuses: Option<u32>,
     /// How long its process has run.
@@ -185,6 +187,10 @@ impl Canvass {
     pub fn is_certain_without_the_restarted(&self, electorate: &Electorate, state: &OfferedState) -> bool {
         let settled = self.0.clone().into_iter().filter(|(_, stance)| stance.uptime >= LATECOMERS_AWAITED);
         Self(settled.collect()).is_certain(electorate, state)
+    }
+
+    pub fn has_disk_trouble(&self, peer: PeerId) -> bool {
+        self.0.get(&peer).is_some_and(|stance| stance.has_disk_trouble)
     }
 
     pub fn is_able(&self, peer: PeerId) -> bool {

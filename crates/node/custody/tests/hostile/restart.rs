@@ -47,6 +47,7 @@ fn lie(swarm: &Swarm, liar: usize, mut state: CouncilState) -> Arc<AtomicBool> {
         is_leaving: false,
         refuses: None,
         remembers: true,
+        has_disk_trouble: false,
         line: Default::default(),
         date_s: u64::MAX,
         uptime: Default::default(),

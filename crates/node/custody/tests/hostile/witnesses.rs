@@ -52,6 +52,7 @@ fn no_witness_signs_a_mark_that_one_replica_has_made_up_and_no_such_mark_vetoes_
             is_leaving: false,
             refuses: None,
             remembers: true,
+            has_disk_trouble: false,
             line: Default::default(),
             date_s: u64::MAX,
             promised,

@@ -523,6 +523,14 @@ fn a_blackout_leaves_no_abandoned_copies_even_on_those_who_miss_the_restart() {
         let blackout = black_out_and_restart_without_two(&mut swarm, voters).await;
         assert!(blackout.hid_a_mark);
         assert!(!blackout.left_abandoned_copies, "copies are listed as abandoned");
+        // It keeps them all the same, and says so until they are discarded.
+        let custody = swarm.life(signer).custody.clone();
+        assert!(custody.status().cut_off_saves > 0);
+        let (archive, parts) = (&swarm.life(signer).archive, Vec::from_iter(swarm.parts()));
+        swarm.machine(signer).run(archive.discard(&swarm.organiser, &parts)).await.unwrap().unwrap();
+        swarm.wait(90).await;
+        assert_eq!(custody.status().cut_off_saves, 0);
+        assert!(!swarm.machine(signer).run(custody.hand_over()).await.unwrap().needs_folder);
     });
     assert_eq!(bad_moments_ms(|blackout| blackout.left_abandoned_copies), [0; 0]);
 }

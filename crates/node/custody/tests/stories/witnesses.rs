@@ -4,7 +4,8 @@
 mod disks;
 mod dwindling;
 mod forgotten;
-mod orders;
+pub mod orders;
+mod splits;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -53,3 +53,27 @@ fn a_member_that_cannot_read_its_councils_files_as_it_starts_promises_nothing_un
         assert_eq!(swarm.losses(), 0);
     });
 }
+
+#[test]
+fn a_witness_with_a_full_disk_is_not_said_to_be_away() {
+    run(689, async |bed| {
+        let mut swarm = Swarm::training(bed, 5, 12).await;
+        swarm.kill(&swarm.up());
+        swarm.machine(4).disk().set_full(true);
+        for node in 0..5 {
+            swarm.restart(node).await;
+        }
+        swarm.wait(90).await;
+        let words = format!(
+            "5 of its 5 witnesses are here, and 1 must get room to write, out of {:.8} (which runs, but can't write to its disk); \
+             freeing space there is enough",
+            swarm.life(4).net.id()
+        );
+        for node in 0..5 {
+            let troubles = swarm.life(node).custody.status().troubles;
+            assert!(swarm.has_trouble(node, &words) && !swarm.has_trouble(node, "give-up"), "{troubles:?}");
+        }
+        swarm.machine(4).disk().set_full(false);
+        swarm.save_all(90).await;
+    });
+}

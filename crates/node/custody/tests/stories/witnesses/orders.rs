@@ -118,7 +118,7 @@ fn the_organiser_goes_back_to_saves_that_turn_up_and_can_undo_that() {
 
 /// The organiser is cut off with two of eight, and gives the council up. Both halves save, and then they meet. Returns the last
 /// saves of the five.
-async fn given_up_while_it_works(bed: Testbed) -> (Swarm, Vec<Version>) {
+pub async fn given_up_while_it_works(bed: Testbed) -> (Swarm, Vec<Version>) {
     let (swarm, saves) = given_up_until_they_meet(bed).await;
     swarm.wait(200).await;
     (swarm, saves)

@@ -1,0 +1,236 @@
+//! What the organiser's orders must leave of the saves and the work that they don't go on from.
+
+use hivemesh_custody::AbandonedCopy;
+use hivemesh_ids::PartId;
+use hivemesh_testbed::{Testbed, run};
+use hivemesh_trust::FoundingKey;
+
+use super::orders::given_up_while_it_works;
+use super::replicas;
+use crate::lone_founder::saves_at;
+use crate::stale::last_saves;
+use crate::swarm::{Swarm, seconds};
+
+/// Each member lists all of its own, but only the first few of the others'.
+fn listed(swarm: &Swarm) -> Vec<AbandonedCopy> {
+    swarm.up().into_iter().flat_map(|node| swarm.life(node).custody.status().abandoned).collect()
+}
+
+async fn reclaim(swarm: &Swarm, node: usize, parts: &[PartId]) -> Vec<PartId> {
+    let order = swarm.life(node).archive.reclaim(&swarm.organiser, parts);
+    swarm.machine(node).run(order).await.unwrap().unwrap()
+}
+
+#[test]
+fn keeping_the_older_half_keeps_and_reports_the_newer_halfs_saves() {
+    run(671, async |bed| {
+        let (swarm, _) = given_up_while_it_works(bed).await;
+        let saves = swarm.parts().zip(last_saves(&swarm).into_iter().flatten());
+        let newer = Vec::from_iter(saves.filter(|(_, save)| save.generation == 1));
+        swarm.recover(3, &swarm.organiser, 2).await.unwrap();
+        let is_saved = |swarm: &Swarm| {
+            swarm.parts().all(|part| swarm.saved(part).is_some_and(|save| save.generation == 2))
+        };
+        swarm.until("idle parts have a later version than the newer half's", 180, is_saved).await;
+        swarm.train(true);
+        swarm.wait(120).await;
+        swarm.rest().await;
+        let listed = listed(&swarm);
+        for &(part, save) in &newer {
+            assert!(
+                listed.iter().any(|copy| (copy.part, copy.version) == (part, save)),
+                "{part:?} {save} is not kept"
+            );
+        }
+        let parts = Vec::from_iter(newer.iter().map(|&(part, _)| part));
+        assert_eq!(reclaim(&swarm, 3, &parts).await, parts);
+        swarm.wait(60).await;
+        assert!(newer.iter().all(|&(part, save)| swarm.saved(part).unwrap().step == save.step));
+    });
+}
+
+#[test]
+fn a_rollback_in_the_newer_half_leaves_the_older_halfs_saves_to_be_reclaimed() {
+    roll_back_the_newer_half(true);
+}
+
+/// An order doesn't say for which generation it was given.
+#[test]
+#[should_panic(expected = "is not kept")]
+fn known_bug_a_rollback_that_outruns_the_news_of_a_split_leaves_the_older_halfs_saves() {
+    roll_back_the_newer_half(false);
+}
+
+/// The older half hears of the order as soon as its leader has reached the organiser's node, or else before that.
+fn roll_back_the_newer_half(has_met: bool) {
+    run(671, async |bed| {
+        let mut swarm = Swarm::training(bed, 8, 16).await;
+        let snapshot = swarm.take_snapshot().await;
+        swarm.isolate(&[0, 1, 2]);
+        swarm.wait(70).await;
+        swarm.give_up_council(0, 1).await.unwrap();
+        swarm.wait(90).await;
+        swarm.train(false);
+        swarm.wait(30).await;
+        let saves = saves_at(&swarm, 3).await;
+        swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+        swarm.sign_rollback(&snapshot, false);
+        swarm.bed.heal();
+        if has_met {
+            let leader = swarm.leaders().into_iter().find(|one| one.1.generation == 0).unwrap().0;
+            let (net, organiser) = (&swarm.life(leader).net, &swarm.life(0).net);
+            net.learn(organiser.contact());
+            net.warm(organiser.id());
+            swarm
+                .until("they meet", 60, |_| {
+                    net.is_connected(organiser.id()) && !net.is_silent(organiser.id())
+                })
+                .await;
+        }
+        swarm.spread_orders();
+        swarm.wait(200).await;
+        swarm.recover(3, &swarm.organiser, 2).await.unwrap();
+        swarm.wait(180).await;
+        let listed = listed(&swarm);
+        for (part, save) in swarm.parts().zip(saves) {
+            assert!(
+                listed.iter().any(|copy| (copy.part, copy.version) == (part, save)),
+                "{part:?} {save} is not kept"
+            );
+        }
+    });
+}
+
+async fn give_up_what_waits(swarm: &Swarm, node: usize) {
+    let parts = Vec::from_iter(swarm.parts());
+    let order = swarm.life(node).archive.give_up(&swarm.organiser, &parts);
+    assert_ne!(swarm.machine(node).run(order).await.unwrap().unwrap(), []);
+}
+
+#[test]
+fn a_rollback_that_has_ended_undoes_nothing_that_is_saved_after_a_give_up() {
+    run(690, async |bed| {
+        let mut swarm = Swarm::training(bed, 15, 48).await;
+        let snapshot = swarm.take_snapshot().await;
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm.wait(90).await;
+        swarm.kill(&Vec::from_iter(3..15));
+        swarm.wait(40).await;
+        swarm.give_up_council(0, 1).await.unwrap();
+        swarm.wait(60).await;
+        give_up_what_waits(&swarm, 0).await;
+        swarm.wait(90).await;
+        swarm.rest().await;
+        let (saves, was_left_out) = (last_saves(&swarm), |part| {
+            swarm.snapshot_holders(snapshot.0, part).iter().all(|&node| node >= 3)
+        });
+        assert!(swarm.parts().any(was_left_out));
+        for node in 3..15 {
+            swarm.restart(node).await;
+        }
+        swarm.wait(180).await;
+        for (part, save) in swarm.parts().zip(saves) {
+            assert!(swarm.history(part).descends(Some(swarm.served()[&part].0), save.unwrap()), "{part:?}");
+        }
+    });
+}
+
+#[test]
+fn a_census_takes_no_copy_that_is_older_than_a_running_members_snapshot() {
+    run(691, async |bed| {
+        let mut swarm = Swarm::training(bed, 15, 48).await;
+        let (away, old_holders) = ([3, 4, 5], Vec::from_iter(swarm.parts().map(|part| swarm.holders(part))));
+        swarm.kill(&away);
+        swarm.wait(30).await;
+        swarm.save_all(60).await;
+        swarm.rest().await;
+        let (id, states) = swarm.take_snapshot().await;
+        swarm.wait(60).await;
+        let keeper = |part| {
+            swarm.snapshot_holders(id, part).into_iter().find(|node| !swarm.holders(part).contains(node))
+        };
+        let has_old_copy =
+            |part: &PartId| old_holders[part.0 as usize].iter().any(|node| away.contains(node));
+        let (part, keeper) =
+            swarm.parts().filter(has_old_copy).find_map(|part| Some((part, keeper(part)?))).unwrap();
+        swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(|&node| node != keeper)));
+        for node in away {
+            swarm.restart(node).await;
+        }
+        swarm.wait(40).await;
+        swarm.give_up_council(keeper, 1).await.unwrap();
+        swarm.wait(60).await;
+        give_up_what_waits(&swarm, keeper).await;
+        swarm.until("it is served", 90, |swarm| swarm.served().contains_key(&part)).await;
+        assert_eq!(swarm.served()[&part].0.step, states[&part].version.step);
+    });
+}
+
+/// Of 30 members, all signers die but one, which is returned with the dead.
+async fn without_a_second_signer(bed: Testbed) -> (Swarm, usize, Vec<usize>) {
+    let swarm = Swarm::training(bed, 30, 32).await;
+    swarm.wait(70).await;
+    let mut dead = replicas(&swarm);
+    let left = dead.pop().unwrap();
+    swarm.kill(&dead);
+    swarm.wait(40).await;
+    (swarm, left, dead)
+}
+
+#[test]
+fn owners_that_run_keep_their_unsaved_steps_through_a_recovery() {
+    run(692, async |bed| {
+        let (swarm, left, _) = without_a_second_signer(bed).await;
+        let running = swarm.served();
+        assert!(running.iter().any(|(&part, &(version, _))| swarm.saved(part) < Some(version)));
+        swarm.train(false);
+        swarm.recover(left, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(120).await;
+        for (part, (version, _)) in running {
+            assert!(swarm.history(part).descends(swarm.saved(part), version), "{part:?} has lost steps");
+        }
+    });
+}
+
+/// The witnesses promise the order's generation, but their answers are lost, and so is the organiser's node. Then all return.
+async fn after_a_recovery_that_was_cut_off(bed: Testbed) -> (Swarm, usize) {
+    let (mut swarm, left, dead) = without_a_second_signer(bed).await;
+    swarm.machine(left).disk().set_fsync(seconds(3));
+    let order = swarm.life(left).custody.recover(FoundingKey::recovery(&swarm.organiser, 0, 1));
+    let has_begun =
+        |swarm: &Swarm| swarm.life(left).custody.status().replicas.iter().all(|one| one.generation == 1);
+    let cut_off = async {
+        swarm.until("it has the promises", 60, has_begun).await;
+        swarm.kill(&[left]);
+    };
+    futures::future::join(swarm.machine(left).run(order), cut_off).await;
+    swarm.machine(left).disk().set_fsync(None);
+    for node in dead.into_iter().chain([left]) {
+        swarm.restart(node).await;
+    }
+    swarm.wait(150).await;
+    (swarm, left)
+}
+
+#[test]
+fn members_say_that_a_recovery_was_cut_off_and_a_second_loses_no_save() {
+    run(692, async |bed| {
+        let (swarm, left) = after_a_recovery_that_was_cut_off(bed).await;
+        assert!(
+            swarm.up().into_iter().all(|node| swarm.has_trouble(node, "`order recover` that was cut off"))
+        );
+        swarm.recover(left, &swarm.organiser, 2).await.unwrap();
+        swarm.save_all(120).await;
+        assert_eq!(swarm.losses(), 0);
+    });
+}
+
+#[test]
+#[should_panic(expected = "it needs a second order")]
+fn known_bug_a_council_restarts_by_itself_after_a_recovery_that_was_cut_off() {
+    run(692, async |bed| {
+        let (swarm, _) = after_a_recovery_that_was_cut_off(bed).await;
+        assert!(!swarm.leaders().is_empty(), "it needs a second order");
+    });
+}
