@@ -119,6 +119,13 @@ def unigram():
     return tokenizer
 
 
+def joining_spaces() -> Tokenizer:
+    """As flan-t5's does."""
+    tokenizer = unigram()
+    tokenizer.normalizer = normalizers.Replace(Regex(" {2,}"), " ")
+    return tokenizer
+
+
 def with_a_token_that_no_merge_makes():
     file = json.loads(byte_level(["ByteLevel"], True).to_str())
     file["model"]["merges"].pop()
@@ -168,7 +175,7 @@ def test_llama_cpp_tokenizes_as_the_tokenizer_does(binary, tmp_path, name):
     assert all(path.read_bytes() == old for path, old in before.items())
     end = tokenizer.id_to_token(json.loads((tmp_path / "model/config.json").read_text())["eos_token_id"])
     with llama(tmp_path / "model/model.gguf") as ask:
-        for text in (ODD, SOURCE, PROSE, "one" + end):
+        for text in (ODD, SOURCE, PROSE, "one" + end, "The "):
             expected = tokenizer.encode(text, add_special_tokens=False).ids
             assert ask("tokenize", content=text, add_special=True)["tokens"] == expected
 
@@ -185,6 +192,7 @@ def test_llama_cpp_tokenizes_as_the_tokenizer_does(binary, tmp_path, name):
         (lambda: byte_level([r"\w+"], False), [nemotron_h()], "a way of its own"),
         (with_a_token_that_no_merge_makes, [nemotron_h()], "a way of its own"),
         (with_an_added_word, [nemotron_h()], "COVID"),
+        (joining_spaces, [nemotron_h()], "keeps one that ends a text"),
     ],
 )
 def test_what_llama_cpp_would_get_wrong_is_refused(binary, tmp_path, tokenizer, settings, reason):

@@ -252,7 +252,8 @@ fn sentencepiece(file: &Json, tokens: &mut [Token]) -> Result<Metadata, Why> {
 
 /// As T5 has.
 fn unigram(file: &Json) -> Result<Metadata, Why> {
-    let (mut metadata, mut has_prefix, mut joins_spaces) = (vec![("model", "t5".into())], None, false);
+    let (mut metadata, mut has_prefix) = (vec![("model", "t5".into())], None);
+    let (mut joins_spaces, mut splits_at_spaces) = (false, false);
     for step in [steps(&file["normalizer"]), steps(&file["pre_tokenizer"])].concat() {
         match text(&step["type"]) {
             "Precompiled" => {
@@ -260,15 +261,19 @@ fn unigram(file: &Json) -> Result<Metadata, Why> {
                 metadata.push(("precompiled_charsmap", Value::list(table)));
             }
             // SentencePiece's table has turned all white space into spaces, which are all that llama.cpp joins.
-            "WhitespaceSplit" if metadata.len() > 1 => joins_spaces = true,
+            "WhitespaceSplit" if metadata.len() > 1 => splits_at_spaces = true,
             "Replace" if step["pattern"]["Regex"] == " {2,}" && step["content"] == " " => joins_spaces = true,
             "Metaspace" if step["replacement"] == SPACE => has_prefix = Some(adds_prefix(step)),
             _ => return Err(unknown_step(step)),
         }
     }
     let has_prefix = has_prefix.ok_or("which is Unigram without SentencePiece's spaces")?;
-    metadata
-        .extend([("add_space_prefix", has_prefix.into()), ("remove_extra_whitespaces", joins_spaces.into())]);
+    // llama.cpp has one switch, both for joining spaces and for dropping those at a text's ends.
+    if joins_spaces && !splits_at_spaces {
+        return Err("which joins spaces, but keeps one that ends a text".into());
+    }
+    metadata.push(("add_space_prefix", has_prefix.into()));
+    metadata.push(("remove_extra_whitespaces", splits_at_spaces.into()));
     Ok(metadata)
 }
 
