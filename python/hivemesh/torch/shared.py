@@ -5,9 +5,10 @@ from __future__ import annotations
 import contextlib
 import gc
 import math
+import threading
 import time
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 import torch
@@ -29,7 +30,8 @@ class SharedParameters:
     The run must set `dense_params` to at least their number. The swarm holds what has been learned, as
     an offset from the initial values, so **every trainer must build the same model from the same seed**:
     call `torch.manual_seed(swarm.run.seed)` first. A trainer that starts late then picks up where the
-    others are, and one with other initial values gets `ValueError`.
+    others are, and one with other initial values gets `ValueError`. Threads take turns at `step`
+    and `pull`.
 
     Args:
         swarm: from `hivemesh.connect`.
@@ -65,32 +67,53 @@ class SharedParameters:
         self._initial = [
             parameter.detach().to("cpu", torch.float32, copy=True) for parameter in self._parameters
         ]
+        self._connection, self._lock = swarm._connection, threading.RLock()
         self._dense = _native.DenseParameters(swarm._connection, _start_mark(self._initial))
         self._load(self._first_pull(timeout_s))
         _in_use[id(swarm._connection)] = self
 
-    def step(self, tokens: int) -> None:
+    def step(self, tokens: int | Tensor) -> None:
         """Sends the gradients, clears them, and loads the swarm's newest parameters.
 
         `tokens` is how many the loss was the mean of; it weighs this batch against other trainers', and
         the swarm takes smaller steps while all bring fewer than a few thousand. Takes one round trip,
         or as long as the link needs for the parameters. Raises a `CallError` if no shard answers, if
-        none took the two gradients before this one, or if some shard has taken none for 30 seconds. The
-        next step may be tried all the same.
+        none took the two gradients before this one, or if some shard has taken none for 30 seconds. A shard
+        that doesn't answer keeps its last values, and that raises only if a rollback may have undone them.
+        The next step may be tried all the same.
         """
-        if tokens < 1:
-            raise ValueError(f"tokens must be at least 1, not {tokens}")
-        gradient = np.zeros(self._room, dtype=np.float32)
-        for parameter, place in zip(self._parameters, self._split(gradient), strict=True):
-            if parameter.grad is not None:
-                place.numpy()[:] = to_numpy(parameter.grad.to_dense()).ravel() * tokens
-            parameter.grad = None
-        self._dense.push(as_rows(gradient, self._room, "the gradient")[0], tokens)
-        self.pull()
-        self._dense.check_learning()
+        count = int(tokens)
+        if not 1 <= count < 2**32 or count != tokens:
+            raise ValueError(f"tokens must be at least 1, whole and under 2**32, not {tokens}")
+        with self._turn():
+            gradient = np.zeros(self._room, dtype=np.float32)
+            for parameter, place in zip(self._parameters, self._split(gradient), strict=True):
+                if parameter.grad is not None:
+                    place.numpy()[:] = to_numpy(parameter.grad.to_dense()).ravel() * count
+                parameter.grad = None
+            self._dense.push(as_rows(gradient, self._room, "the gradient times `tokens`")[0], count)
+            self._pull()
+            self._dense.check_learning()
+            self._dense.check_pull(False)
 
     def pull(self) -> None:
-        """Loads the swarm's newest parameters without sending anything."""
+        """Loads the swarm's newest parameters without sending anything.
+
+        Raises a `CallError` unless every shard answers. The others then keep their last values, so pull
+        again before you keep the model.
+        """
+        with self._turn():
+            self._pull()
+            self._dense.check_pull(True)
+
+    @contextlib.contextmanager
+    def _turn(self) -> Iterator[None]:
+        # A child of `fork` may find the lock held for ever.
+        self._connection.check_process()
+        with self._lock:
+            yield
+
+    def _pull(self) -> None:
         has_gradient = any(one.grad is not None and one.grad.to_dense().any() for one in self._parameters)
         if (offsets := self._dense.pull(has_gradient)) is not None:
             self._load(offsets)
@@ -100,6 +123,7 @@ class SharedParameters:
         while time.monotonic() < deadline:
             with contextlib.suppress(CallError):
                 if (offsets := self._dense.pull(False)) is not None:
+                    self._dense.check_pull(False)
                     self._dense.check_start()
                     return offsets
             time.sleep(POLL_S)

@@ -113,6 +113,11 @@ impl Connection {
         })
     }
 
+    /// Raises `Closed` in a child of `fork`.
+    fn check_process(&self) -> PyResult<()> {
+        self.worker.check_process()
+    }
+
     fn outcomes(&self) -> PyResult<BTreeMap<String, u64>> {
         self.worker.check_process()?;
         let calls = self.worker.world.meter().readings().counters.remove("calls").unwrap_or_default();

@@ -41,7 +41,12 @@ pub struct DenseParameters {
 struct DenseShard {
     part: PartId,
     range: Range<usize>,
-    pulled: bool,
+    /// The version that its `values` came from.
+    pulled: Option<Version>,
+    /// Why the last pull left it with older ones.
+    failure: Option<CallError>,
+    /// Whether no later pull has renewed them than one which found some shard in a new epoch, as a rollback leaves it.
+    may_be_undone: bool,
     /// Of the pull that `values` came from, until a gradient spends it. Then why there is no other.
     ticket: Result<Ticket, CallError>,
     feedback: ErrorFeedback,
@@ -59,7 +64,9 @@ impl DenseParameters {
             DenseShard {
                 part,
                 range,
-                pulled: false,
+                pulled: None,
+                failure: None,
+                may_be_undone: false,
                 ticket: Err(CallError::Unavailable),
                 feedback: ErrorFeedback::new(1),
             }
@@ -78,30 +85,54 @@ impl DenseParameters {
         }
     }
 
-    /// All the values, or `None` while some shard has never answered. One that fails later keeps its last.
-    /// A caller that `has_gradient` keeps the tickets of the values that gave it.
+    /// All the values, or `None` while some shard has never answered. One that fails later keeps its last, which
+    /// [`Self::check_pull`] tells of. A caller that `has_gradient` keeps the tickets of the values that gave it.
     fn pull<'py>(&mut self, py: Python<'py>, has_gradient: bool) -> PyResult<Option<Numbers<'py>>> {
         let Connection { worker, client, backpressure, .. } = self.connection.get();
         let (client, parts) = (client.clone(), self.shards.iter().map(|shard| shard.part).collect());
         let send = move |parts| client.pull(parts).all();
         let answers = worker.run(py, in_rounds(worker.world.clone(), backpressure.clone(), parts, send))?;
+        let mut is_epoch_new = false;
         for (shard, answer) in self.shards.iter_mut().zip(&answers) {
-            if let Ok(answer) = answer
-                && let Ok(values) = answer.output.dequantize_row(shard.range.len())
-            {
-                self.values[shard.range.clone()].copy_from_slice(&values);
-                shard.pulled = true;
-                if !has_gradient {
-                    shard.ticket = Ok(answer.ticket.clone());
+            let read = answer.as_ref().map_err(Clone::clone).and_then(|answer| {
+                let values = answer.output.dequantize_row(shard.range.len());
+                Ok((answer, values.map_err(|why| CallError::Invalid(why.to_string()))?))
+            });
+            match read {
+                Ok((answer, values)) => {
+                    self.values[shard.range.clone()].copy_from_slice(&values);
+                    is_epoch_new |= shard.pulled.is_some_and(|last| !last.same_epoch(answer.version));
+                    (shard.pulled, shard.failure, shard.may_be_undone) = (Some(answer.version), None, false);
+                    if !has_gradient {
+                        shard.ticket = Ok(answer.ticket.clone());
+                    }
                 }
-            } else if let (Err(error), Err(why)) = (answer, &mut shard.ticket) {
-                *why = error.clone();
+                Err(error) => {
+                    shard.failure = Some(error.clone());
+                    shard.ticket = shard.ticket.clone().or(Err(error));
+                }
             }
         }
+        self.shards.iter_mut().for_each(|shard| shard.may_be_undone |= is_epoch_new);
         if let Some(Ok(first)) = unless_all_failed(answers)?.into_iter().next() {
             self.first_pulled = Some(first.ticket);
         }
-        Ok(self.shards.iter().all(|shard| shard.pulled).then(|| PyArray1::from_slice(py, &self.values)))
+        let has_all = self.shards.iter().all(|shard| shard.pulled.is_some());
+        Ok(has_all.then(|| PyArray1::from_slice(py, &self.values)))
+    }
+
+    /// Raises if the last pull left a shard with older values. Unless it `must_be_whole`, only if a rollback may have
+    /// undone those.
+    fn check_pull(&self, must_be_whole: bool) -> PyResult<()> {
+        let wanted = self.shards.iter().filter(|shard| must_be_whole || shard.may_be_undone);
+        let failures = Vec::from_iter(wanted.filter_map(|shard| shard.failure.as_ref()));
+        let Some(why) = failures.first() else { return Ok(()) };
+        let (count, shards) = (failures.len(), self.shards.len());
+        let words = format!(
+            "{count} of {shards} shards of the shared parameters still have older values, which the swarm may have \
+             rolled back; pull again before you keep them: {why}"
+        );
+        Err(raise_in_words(why, words))
     }
 
     /// Raises `ValueError` if the swarm's parameters are offsets from other initial values.
