@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import math
 import time
@@ -19,6 +20,8 @@ from ._native import Ticket
 from .errors import Unavailable
 
 POLL_S = 0.1
+# How long a connection that has begun to follow the experts may take to hear of them all.
+FIRST_WAIT_S = 10.0
 
 
 class Version(NamedTuple):
@@ -107,6 +110,7 @@ class Swarm:
     def __init__(self, connection: _native.Connection) -> None:
         self._shapes: weakref.WeakKeyDictionary[Ticket, tuple[int, ...]] = weakref.WeakKeyDictionary()
         self._connection = connection
+        self._following_since: float | None = None
         name, config = connection.describe()
         model = json.loads(config)
         same = (
@@ -141,19 +145,30 @@ class Swarm:
         return [name for layer in layers for name, _ in self._connection.experts_in(layer)]
 
     def live_experts(self) -> list[str]:
-        """The experts that a gate may choose now. The list fills in the seconds after the first call.
+        """The experts that a gate may choose now.
 
-        It takes a round trip, to make sure that this machine has not just woken with an old list.
+        It takes a round trip, to make sure that this machine has not just woken with an old list. At first it
+        waits up to 10 seconds to hear of them all.
         """
+        if (left_s := self._follow() + FIRST_WAIT_S - time.monotonic()) > 0:
+            with contextlib.suppress(Unavailable):
+                self.wait_for_experts(timeout_s=left_s)
         return self._connection.live_experts()
 
     def wait_for_experts(self, experts: Iterable[str] | None = None, *, timeout_s: float = 30.0) -> None:
         """Returns once these experts, or all, are live. Raises `Unavailable` if time runs out."""
         wanted, deadline = set(self.experts() if experts is None else experts), time.monotonic() + timeout_s
-        while missing := wanted.difference(self.live_experts()):
+        self._follow()
+        while missing := wanted.difference(self._connection.live_experts()):
             if time.monotonic() >= deadline:
                 raise Unavailable(f"no running node serves {len(missing)} experts, such as {min(missing)}")
             time.sleep(POLL_S)
+
+    def _follow(self) -> float:
+        """When this connection was first asked which experts are live, which is when it began to find out."""
+        if self._following_since is None:
+            self._following_since = time.monotonic()
+        return self._following_since
 
     def outcomes(self) -> dict[str, int]:
         """Counts this client's calls so far by how they ended: `"ok"`, `"busy"`, `"timeout"` and so on."""

@@ -19,10 +19,7 @@ from torch import Tensor, nn
 from .. import _native
 from .._arrays import Numbers, as_rows
 from ..errors import CallError, Unavailable
-from ..swarm import Swarm
-
-# A gate that starts before it has heard of the experts would learn to avoid the late ones.
-FIRST_WAIT_S = 10.0
+from ..swarm import FIRST_WAIT_S, Swarm
 
 
 @dataclass
@@ -62,6 +59,7 @@ class RemoteMoE(nn.Module):
         columns = [columns for _, columns in swarm._connection.experts_in(layer)]
         # As a buffer it would be lost on the meta device, and by `to_empty`.
         self.columns = torch.tensor(columns, device="cpu")
+        # A gate that starts before it has heard of the experts would learn to avoid the late ones.
         with contextlib.suppress(Unavailable):
             swarm.wait_for_experts(swarm.experts(layer), timeout_s=FIRST_WAIT_S)
 
@@ -110,9 +108,10 @@ class Pending:
     def __init__(self, moe: RemoteMoE, calls: _Calls, x: Tensor, scores: Tensor) -> None:
         self._columns, self._calls, self._scores = moe.columns.to(x.device), calls, scores
         self._received: tuple[Tensor, Tensor] | None = None
-        # This keeps the call in the graph, so that the experts get gradients even if `x` needs none.
+        # The experts get gradients even if `x` needs none: the anchor keeps the call in the graph, and the
+        # scores keep it in a `backward(inputs=...)` that names the gate.
         anchor = torch.empty(0, requires_grad=True)
-        self._sent: Tensor = _Send.apply(x, anchor, calls)
+        self._sent: Tensor = _Send.apply(x, anchor, scores, calls)
 
     def result(self) -> Tensor:
         """Waits for the experts, and returns what `RemoteMoE.forward` would have."""
@@ -199,19 +198,19 @@ _pass = _BackwardPass()
 
 class _Send(torch.autograd.Function):
     @staticmethod
-    def forward(ctx: Any, x: Tensor, _anchor: Tensor, calls: _Calls) -> Tensor:
+    def forward(ctx: Any, x: Tensor, _anchor: Tensor, _scores: Tensor, calls: _Calls) -> Tensor:
         ctx.calls = calls
         return x.new_zeros(()).expand(x.shape)
 
     @staticmethod
-    def backward(ctx: Any, like: Tensor) -> tuple[Tensor, None, None]:
+    def backward(ctx: Any, like: Tensor) -> tuple[Tensor, None, None, None]:
         _pass.unawaited = None
         must_be_whole = ctx.needs_input_grad[0] and not ctx.calls.partial_gradients
         gradients, taken = ctx.calls.backward.wait(must_be_whole)
         with _lock:
             ctx.calls.visits.learned += taken
         by_slot = torch.from_numpy(gradients).view(*like.shape[:-1], ctx.calls.top_k, like.shape[-1])
-        return _FirstDerivative.apply(by_slot.sum(-2).to(like), like), None, None
+        return _FirstDerivative.apply(by_slot.sum(-2).to(like), like), None, None, None
 
 
 class _Receive(torch.autograd.Function):
