@@ -14,8 +14,6 @@ pub const RUN_MAX: Duration = Duration::from_secs(25 * 3600);
 pub const TURN: Duration = Duration::from_micros(8);
 pub const PACKET: Duration = Duration::from_micros(15);
 pub const FLOPS_PER_S: f64 = 8e9;
-/// How far a capped machine may run ahead of its share, as in the lab.
-pub const CPU_BURST: Duration = Duration::from_millis(100);
 
 /// How long a `World::compute` job takes to come back, apart from what it waits for the processor.
 pub const COMPUTE: Range<Duration> = Duration::from_micros(200)..Duration::from_millis(3);

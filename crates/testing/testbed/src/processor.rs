@@ -1,16 +1,16 @@
 //! What work costs, and how long it holds up a machine that is capped or slowed.
 //!
-//! Under a cap, heavy jobs wait until the process has paid for all that it has
-//! spent, and the tasks' thread runs freely for a period and is then frozen if it has overspent by itself. A slowed
-//! machine stretches every turn and every job. On any other machine work is counted and takes no time.
+//! A cap is the lab's [`CpuCap`]. A slowed machine stretches every turn and every job. On any other machine work is
+//! counted and takes no time.
 //!
 //! In a stand-in all work takes time, and `shared_cores.rs` runs the jobs.
 
 use std::time::Duration;
 
 use hivemesh_ids::stand_in;
+use hivemesh_links::{CPU_BURST, CpuCap};
 
-use crate::limits::{CPU_BURST, FLOPS_PER_S};
+use crate::limits::FLOPS_PER_S;
 
 type Deliver = Box<dyn FnOnce() + Send>;
 
@@ -21,8 +21,7 @@ pub struct SimProcessor {
     pub spent: Duration,
     /// The part of that which jobs that have ended did.
     pub spent_on_jobs: Duration,
-    /// When the whole process will be back within the cap.
-    paid_at: Duration,
+    cap: CpuCap,
     /// When the present period of the tasks' thread began, and what its turns have cost since, at the cap.
     period: (Duration, Duration),
     /// When the last turn, and the last job, end at the machine's speed.
@@ -43,13 +42,13 @@ pub struct SimProcessor {
 
 impl Default for SimProcessor {
     fn default() -> Self {
-        let (spent, spent_on_jobs, paid_at, period, turn_ends, job_ends, unpaid) = Default::default();
+        let (spent, spent_on_jobs, cap, period, turn_ends, job_ends, unpaid) = Default::default();
         Self {
             cap_cores: None,
             factor: 1.0,
             spent,
             spent_on_jobs,
-            paid_at,
+            cap,
             period,
             turn_ends,
             job_ends,
@@ -117,8 +116,9 @@ impl SimProcessor {
         let (began, owed) = &mut self.period;
         *owed += at_cap;
         if self.turn_ends >= *began + CPU_BURST {
-            self.turn_ends = self.turn_ends.max((*began + *owed).saturating_sub(CPU_BURST));
+            self.cap.charge_thread(*began, *owed);
             self.period = (self.turn_ends, Duration::ZERO);
+            self.turn_ends = self.turn_ends.max(self.cap.next_period());
         }
     }
 
@@ -132,14 +132,14 @@ impl SimProcessor {
     }
 
     pub fn next_job(&self) -> Duration {
-        self.job_ends.max(self.paid_at.saturating_sub(CPU_BURST))
+        self.job_ends.max(self.cap.next_job())
     }
 
     /// How long the work just done takes at the cap, and at the machine's speed.
     fn pay(&mut self, now: Duration) -> (Duration, Duration) {
         let cost = std::mem::take(&mut self.unpaid);
         let at_cap = self.cap_cores.map_or(Duration::ZERO, |cores| cost.div_f64(cores));
-        self.paid_at = self.paid_at.max(now) + at_cap;
+        self.cap.charge_process(now, at_cap);
         let takes_time = self.factor < 1.0 || self.cap_cores.is_some();
         (at_cap, if takes_time { cost.div_f64(self.factor) } else { Duration::ZERO })
     }

@@ -25,10 +25,9 @@ async fn overspent(bed: &Testbed) -> (Machine, World) {
     (machine, world)
 }
 
-/// The simulator has yet to use `CpuCap`. See `journal/bug-the-labs-cap.md`.
+/// See `journal/bug-the-labs-cap.md`.
 #[test]
-#[should_panic(expected = "it used 0.11")]
-fn known_bug_a_simulated_thread_that_wants_more_than_the_cap_gets_just_the_cap() {
+fn a_simulated_thread_that_wants_more_than_the_cap_gets_just_the_cap() {
     run(1, async |bed| {
         let cores = overspent(&bed).await.0.cpu_time().div_duration_f64(bed.now());
         assert!((cores / CORES - 1.0).abs() < 0.01, "it used {cores} of a core");
@@ -36,8 +35,7 @@ fn known_bug_a_simulated_thread_that_wants_more_than_the_cap_gets_just_the_cap()
 }
 
 #[test]
-#[should_panic(expected = "a job waited")]
-fn known_bug_simulated_jobs_go_on_beside_a_thread_that_wants_more_than_the_cap() {
+fn simulated_jobs_go_on_beside_a_thread_that_wants_more_than_the_cap() {
     run(1, async |bed| {
         let (machine, world) = overspent(&bed).await;
         for _ in 0..500 {
