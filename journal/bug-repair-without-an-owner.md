@@ -45,6 +45,9 @@ counts as starved itself, for five minutes.
 
 **Fix.** A leader with a backlog passes the lead to any voter that isn't starved. A replica with a backlog asks for no votes in its first 8 s without a leader, though it still gives its own (`replica/deference.rs`).
 
-**Test.** `saves_are_repaired_within_half_a_minute_though_four_voters_have_a_backlog` was an expected failure. Its twelve draws now take 15 to 29 s.
+**Test.** `saves_are_repaired_within_45_s_though_four_voters_have_a_backlog`. Its twelve draws took 15 to 29 s.
+
+**Still open.** With other luck one took 30.3 s: `known_bug_saves_are_repaired_within_half_a_minute_though_four_voters_have_a_backlog`. In the slowest draws the lead changes 10 to 17 s after the deaths, and the new leader waits 9.5 s for the dead.
+Passing the lead on sooner would let it go back to a voter that doesn't yet call itself starved.
 
 **Cost.** Where the lead is too much for anyone, it can pass through all nine voters once in five minutes. Where every voter has a backlog, an election takes 8 s longer. Neither was run, nor was `modest`.
