@@ -13,3 +13,6 @@
 **Cost.** A client that makes up callers can take that quarter from busy ones.
 
 **Still open.** On six seeds, 2 of 360 joins were late, and we didn't trace them: `known_bug_newcomers_reach_a_host_whose_relay_is_overloaded`. Bounds of 6 and 12 KB left more late. The relay is as overloaded as before.
+
+**An attempt that failed.** We had new relayed connections repeat their lone packets every 300 ms, as a newcomer's first does. Of 1,200 joins on 20 seeds, 9 were late without that, seven of them on one seed. One was late if the dialler repeats, and two if both sides do.
+It adds to a full relay's load, and wasn't kept.

@@ -113,6 +113,8 @@ With about 1.4% of a core, 3 of 184 joins were late on real processes after the 
 
 ## Still open: a downlink of 2 Mbps
 
+[A later fix](bug-a-sweep-on-a-narrow-downlink.md) has mended most of this.
+
 A client that calls 4,096 experts on 200 hosts within 4 s reaches all of them on an uplink of 2 Mbps, and 10 to 18% on such a downlink. With 40 hosts it reaches over 90%. It has a `known_bug_` test, of 2,048 experts on 100 hosts.
 
 There the link is full from the first second, and soon over four fifths of what arrives is the DHT's replies, which reserve no room. No request is ever held back, so the estimate stays at 10 Mbps. But that is only half of the cause.
@@ -162,3 +164,12 @@ Each ran once, on virtual time, against its `known_bug_` test. None was kept.
 | The same | Newcomers repeat their dials ever more slowly. | 32 joined, and 139 together with 16 handshakes. |
 | A downlink of 2 Mbps | The DHT begins with 32 calls in flight, or 16. Eight prompt replies add one, and a late one takes it back. | It reached 82% and 85%, against 23% without it. |
 | The same | It begins with 8. | It reached over 90%, but `a_newcomer_finds_its_first_peers_own_records_when_everybody_else_has_just_died` failed. Calls to the dead keep their places for 6 s. Freeing those sooner is the next thing to try. |
+
+These were run on all of a test's seeds or joins. None was kept.
+
+| bug | tried | outcome |
+| --- | --- | --- |
+| Joins just as an uplink collapses | The estimate falls in one step, on the first second that shows a collapse. | No change from 47 late joins of 320. In the seed that we traced, some packets always seemed prompt, most likely newcomers', whose shortest round trip includes the queue. |
+| The same | A connection that was opened behind the queue is no witness of promptness. | 46 were late, and 57 with the fall in one step. |
+| The same | A peer that loses eight ninths of a second's packets is choked at once. | 42 were late, and 27 with both of the above. Only 5 seeds of 20 then had none. |
+| An owner with a thousandth of a core | A caller whose calls time out keeps to one in flight, and pauses. | 2 joins of 16 were late, against 4. Calls to a dead host would end as `busy`. |

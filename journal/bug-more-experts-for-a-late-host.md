@@ -9,6 +9,6 @@
 **The fix.** No share rises while its member loses more rows than it may.
 
 **The tests.** `a_host_that_loses_rows_gets_no_more_experts_though_its_estimates_rise` fails without the fix: the host goes from one expert to seven.
-**Under the stricter cap the story still fails.** With this fix and other changes, the host was sent 1,649 rows in that time where it had been sent 39,850, and learned from none. That was not traced.
+Under the stricter cap the story still failed at first, which was not traced. It passes since later changes to the pacer.
 
 **The cost.** A host that has become faster waits for more parts until its losses have faded, which takes some seconds.

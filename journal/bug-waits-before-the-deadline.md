@@ -50,3 +50,5 @@ A parity packet for every eight packets, or every four, in place of sixteen did 
 | a gap of a whole round trip | 1 of 40, at three times as long |
 
 Asking again for a call that has timed out would pass the old test, but a trainer drops its stragglers on purpose.
+
+We also had calls keep to their receiver's grant after 64 KB, in place of 256, so that two replies which meet would share the downlink. Five seeds of 60 lost a call, against six without it.

@@ -21,6 +21,7 @@ use crate::life_signs::Unanswered;
 use crate::limits::{CALL_TIMEOUT, SHORTLIST, TIMEOUT_SLACK};
 use crate::lookup::{IterativeLookup, LookupStep};
 use crate::publish::OwnRecords;
+use crate::read::rationing::RATIONED_READS_MAX;
 use crate::served_keys::ServedKeys;
 use crate::store::AnnouncementStore;
 use crate::table::RoutingTable;
@@ -42,6 +43,7 @@ pub(crate) struct DhtInner {
     /// Told when [`DhtState::online_since`] changes.
     pub woke: Notify,
     pub spare_confirmations: Arc<Semaphore>,
+    pub read_places: Semaphore,
     config: DhtConfig,
     started: Instant,
     /// The random origin of the clock that others see, so that a time from before a restart is never believed.
@@ -132,6 +134,7 @@ impl DhtInner {
             peer_met,
             woke,
             spare_confirmations,
+            read_places: Semaphore::new(RATIONED_READS_MAX),
             config,
             started,
             clock_start_ms,

@@ -1,5 +1,7 @@
 //! Reading a key: from its servers, or through peers that are nearer to them.
 
+pub mod rationing;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -170,7 +172,8 @@ impl DhtInner {
         hops: u8,
         priority: ReadPriority,
     ) -> Option<QueryResult> {
-        self.read_wanting(peer, key, |have| Want::Records { have, hops, priority }).await
+        let read = self.read_wanting(peer, key, |have| Want::Records { have, hops, priority });
+        self.rationed(peer, read).await
     }
 
     /// `want` is given the digest of what is listed here.

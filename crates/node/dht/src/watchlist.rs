@@ -60,6 +60,11 @@ impl Watchlist {
         self.watched > 0
     }
 
+    /// Whether any of the keys that were watched first, which have the most writers, is yet to be read.
+    pub fn awaits_leading_keys(&self) -> bool {
+        self.keys.values().any(|one| one.read.is_none() && one.rank.is_some_and(|rank| rank < LEADING_KEYS))
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = Key> {
         self.keys.keys().copied()
     }

@@ -274,6 +274,11 @@ impl Net {
         self.read(|transport| transport.link.down.rate()) as u64
     }
 
+    /// Whether a queue has stood in the downlink in the last few seconds, as far as this node can tell.
+    pub fn was_downlink_full(&self) -> bool {
+        self.read(|transport| transport.link.down.was_full(transport.now))
+    }
+
     /// The share of the link that has lately been taken, in its fuller direction, by all but this node's own
     /// calls to experts and what transfers would give up.
     pub fn link_used(&self) -> f64 {

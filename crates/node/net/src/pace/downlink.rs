@@ -45,6 +45,11 @@ const SHORT_WINDOW: usize = 4;
 const MARGIN: Duration = Duration::from_millis(16);
 /// Acknowledgements that are all this late have stood in a queue, perhaps ours.
 const CONGESTED: Duration = Duration::from_millis(100);
+/// The link counts as full once this share of about the last 16 acknowledgements were late.
+const LATE_SHARE_FULL: f64 = 0.75;
+const LATE_EWMA_WEIGHT: f64 = 1.0 / 16.0;
+/// Whoever gives way to a full link would otherwise fill it again at once.
+const FULL_REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
 pub struct Downlink {
     estimate: RateEstimate,
@@ -71,6 +76,9 @@ pub struct Downlink {
     calls_rate: f64,
     acknowledging: AffectedConnections,
     late: AffectedConnections,
+    /// A moving average, over acknowledgements, and when it was last high.
+    late_share: f64,
+    full_at: Option<Instant>,
 }
 
 /// What has happened since the last tick.
@@ -109,6 +117,8 @@ impl Downlink {
             calls_rate: 0.0,
             acknowledging: AffectedConnections::default(),
             late: AffectedConnections::default(),
+            late_share: 0.0,
+            full_at: None,
         }
     }
 
@@ -143,6 +153,15 @@ impl Downlink {
             self.second.late_acks += 1;
             self.late.note(now, connection);
         }
+        self.late_share += LATE_EWMA_WEIGHT * (f64::from(u8::from(queued > CONGESTED)) - self.late_share);
+        if self.late_share > LATE_SHARE_FULL && self.late.were_several(now) {
+            self.full_at = Some(now);
+        }
+    }
+
+    /// It tells within a round trip, long before the estimate does.
+    pub fn was_full(&self, now: Instant) -> bool {
+        self.full_at.is_some_and(|then| now < then + FULL_REMEMBERED_FOR)
     }
 
     /// About how long a request would have to wait for its reply to find room.

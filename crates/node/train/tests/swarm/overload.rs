@@ -253,8 +253,8 @@ fn calls_that_are_waiting_are_not_woken_by_lookups_of_other_parts() {
 }
 
 /// The share of the experts that a client reaches when it calls them all, a thousand a second, each for up to 10 s.
-fn reached_by_a_sweep(down_mbps: f64) -> f64 {
-    hivemesh_testbed::run(1, |bed| async move {
+fn reached_by_a_sweep(seed: u64, down_mbps: f64) -> f64 {
+    hivemesh_testbed::run(seed, |bed| async move {
         let (hosts, spec) = (100, ModelSpec { grid: vec![8, 16, 16], ..small_spec() });
         let swarm = Swarm::without_owners(&bed, spec.clone(), hosts + 1).await;
         let sweeper = &swarm.members[hosts];
@@ -280,17 +280,19 @@ fn reached_by_a_sweep(down_mbps: f64) -> f64 {
     })
 }
 
-/// The DHT's replies reserve no room on the downlink, and fill it.
+/// The DHT's replies reserve no room on the downlink, and would fill it.
 #[test]
-fn a_client_on_two_mbps_that_calls_all_experts_at_once_reaches_some_and_no_call_is_late() {
-    let share = reached_by_a_sweep(2.0);
-    assert!(share > 0.05, "on 2 Mbps it reached {share}");
+fn a_client_on_two_mbps_that_calls_all_experts_at_once_reaches_three_quarters_and_no_call_is_late() {
+    let share = reached_by_a_sweep(1, 2.0);
+    assert!(share > 0.75, "on 2 Mbps it reached {share}");
 }
 
-/// See `journal/bug-late-joins-and-floods.md`.
+/// Some seeds pass. See `journal/bug-a-sweep-on-a-narrow-downlink.md`.
 #[test]
 #[should_panic(expected = "on 2 Mbps it reached")]
 fn known_bug_a_client_on_two_mbps_reaches_most_experts_when_it_calls_them_all_at_once() {
-    let share = reached_by_a_sweep(2.0);
-    assert!(share > 0.9, "on 2 Mbps it reached {share}");
+    for seed in 1..=8 {
+        let share = reached_by_a_sweep(seed, 2.0);
+        assert!(share > 0.9, "on 2 Mbps it reached {share}");
+    }
 }
