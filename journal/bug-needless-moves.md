@@ -74,3 +74,10 @@ had only 0.3% of its calls end as `moved`, against 1.5 to 1.9% here. So this is 
 - On the other seed the swarm took 131 s to form. No shard had been saved for two minutes, so any two trainers' complaints were believed, and a quarter of the members were shunned.
 
 We tried keeping every member's share of shards as it began. Beside a narrow downlink no call then ended as `moved`, but on the second seed 0.3% still did. Slow hosts need those moves, so we took it out.
+
+We then had a member's share of shards follow a large difference only after a minute, in place of 8 s. Neither form was kept.
+
+| who waits the minute | outcome |
+| --- | --- |
+| any member that hasn't been losing rows for 8 s | The test passed on its three seeds, where 187 calls had ended as `moved`. But truly slow links kept their shards too long for two tests of the scheduler. |
+| only a member that reports that it answers in time | 116 calls ended as `moved`. |
