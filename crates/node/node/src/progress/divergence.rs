@@ -35,6 +35,10 @@ pub fn best<'a>(readings: impl Iterator<Item = &'a Reading>) -> Option<&'a Readi
 
 /// `readings` are oldest first, and `guess_bits` is the loss of a model that knows nothing.
 pub fn divergence(readings: &[Reading], guess_bits: f32) -> Option<Rise> {
+    // A high loss with experts away says nothing either way, so it must not start a stopped run again.
+    let sound = best(readings.iter())?.at_most + FAR_BITS;
+    let tells = |one: &&Reading| one.is_whole || one.at_least <= sound || one.at_least > guess_bits;
+    let readings = Vec::from_iter(readings.iter().filter(tells).copied());
     let (earlier, last) = readings.split_last_chunk::<DIVERGED_READINGS>()?;
     let latest = last.last()?.point;
     // One with more tokens than the last few was scored before a rollback took effect.
@@ -117,6 +121,13 @@ mod tests {
         assert_eq!(verdict(&HEALTHY), None);
         assert_eq!(verdict(&[0.2, 0.6, 0.6, 0.6, 0.6, 0.6]), None);
         assert_eq!(verdict(&[7.5, 8.5, 8.5, 8.5, 8.5, 8.5]), Some((7.5, 8.5)));
+    }
+
+    #[test]
+    fn a_crash_that_takes_experts_away_does_not_start_a_stopped_run_again() {
+        let is_whole = |score: &mut Score| score.details.as_mut().unwrap().is_whole = score.interval != 9;
+        let verdict = |last| Curve::of_two(&[&RUINED[..], &[last]].concat(), is_whole).verdict(0);
+        assert_eq!([6.0, 3.1].map(verdict), [Some((3.0, 6.0)), None]);
     }
 
     #[test]
