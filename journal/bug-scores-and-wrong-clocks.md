@@ -15,7 +15,8 @@
 **A swarm of two** has no majority to say which clock is wrong. But a member knows its own counts. Where an interval has under three scores, it leaves out one whose count is below what it had itself an interval earlier, if its own count has risen since
 (`a_fast_clock_takes_no_point_off_the_curve_in_a_swarm_of_two`).
 
-**What is left.** A guest has no scores of its own, so its curve of such a swarm can still lack points.
+**A guest** has no scores of its own, so its curve of such a swarm still lacked points. It now goes by the counts of those who have lately scored (`a_fast_clock_in_a_swarm_of_two_takes_no_point_off_a_guests_curve`). A liar can pose as one, so a score that is left out sets no floor under the count.
+That was not enough in a swarm. The fast member asked only for the last five of its own intervals, so it never got the other's scores, and a guest that asked it had none of them. A member now asks from the last interval that another has scored.
 
 ## Most clocks were fast, and then right
 

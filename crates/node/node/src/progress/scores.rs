@@ -182,7 +182,8 @@ impl Scores {
     }
 
     /// Whether the score is of an earlier time than it says, as when its scorer's clock is fast and too few others run to
-    /// correct that. The holder had counted more an interval before, and its count has risen since.
+    /// correct that. The holder had counted more an interval before, and its count has risen since. A holder that has no
+    /// scores of its own, as a guest, goes by those who have lately scored.
     fn is_misdated(&self, score: &Score) -> bool {
         let earlier = self
             .by_interval
@@ -190,11 +191,15 @@ impl Scores {
             .rev()
             .take(RECENT_INTERVALS)
             .flat_map(|(_, all)| all.values());
-        let mut own =
-            earlier.filter(|one| Some(one.scorer) == self.holder && one.score.rollback == score.rollback);
-        own.next().zip(own.next()).is_some_and(|(last, before)| {
-            score.tokens < before.score.tokens && before.score.tokens < last.score.tokens
-        })
+        let has_overtaken = |scorer: PeerId| {
+            let mut own =
+                earlier.clone().filter(|one| one.scorer == scorer && one.score.rollback == score.rollback);
+            let (last, before) = own.next().zip(own.next())?;
+            Some(score.tokens < before.score.tokens && before.score.tokens < last.score.tokens)
+        };
+        let by_another =
+            || earlier.clone().take(SCORERS).any(|other| has_overtaken(other.scorer) == Some(true));
+        self.holder.and_then(has_overtaken).unwrap_or_else(by_another)
     }
 
     /// Returns whether any was news. It stops at a forgery.
@@ -259,8 +264,10 @@ impl Scores {
         }
     }
 
+    /// The last that another member has scored. The holder's own scores are ahead of all others if its clock is fast.
     pub fn last_interval(&self) -> u64 {
-        self.by_interval.keys().next_back().copied().unwrap_or(0)
+        let by_others = self.since(0).filter(|signed| Some(signed.scorer) != self.holder);
+        by_others.last().map_or(0, |signed| signed.score.interval)
     }
 
     pub fn since(&self, interval: u64) -> impl Iterator<Item = &SignedScore> {
@@ -370,7 +377,10 @@ impl Scores {
     /// The last point whose count no one other member can have raised. In a small swarm one score makes a point.
     pub fn last_sure_point(&self, every_s: u64, members: usize, own: PeerId) -> Option<Point> {
         self.points(every_s, members).into_iter().rfind(|point| {
-            let scores = of_one_side(self.by_interval[&(point.unix_s / every_s)].values());
+            let mut scores = of_one_side(self.by_interval[&(point.unix_s / every_s)].values());
+            if scores.len() < QUORUM {
+                scores.retain(|signed| !self.is_misdated(&signed.score));
+            }
             scores.len() > 1 || scores.iter().any(|signed| signed.scorer == own)
         })
     }
@@ -432,6 +442,18 @@ mod tests {
             rollback: None,
         };
         assert_eq!(scores.points(10, 100), [honest]);
+    }
+
+    /// The second scorer's clock is six intervals fast. A liar can pose as the first, so its word sets no floor.
+    #[test]
+    fn a_fast_clock_in_a_swarm_of_two_takes_no_point_off_a_guests_curve() {
+        let guest = PeerId([9; 32]);
+        let mut scores = Scores::held_by(guest);
+        scores.merge((1..=12).map(|interval| score(1, interval, 100 * interval, 2.0)), NOW, |_, _| true);
+        scores.merge((1..=7).map(|interval| score(2, interval + 6, 100 * interval, 2.0)), NOW, |_, _| true);
+        let counts = Vec::from_iter(scores.points(10, 2).iter().map(|point| point.tokens));
+        assert_eq!(counts, Vec::from_iter((1..=12).map(|interval| 100 * interval)));
+        assert_eq!(scores.last_sure_point(10, 2, guest), None);
     }
 
     #[test]
