@@ -43,3 +43,8 @@ If the folder is a backup too, nothing in reach may know of an order. Each comma
   the manifest, and mixes name sources by their places. Nodes would have to merge manifests and renumber mixes, which we didn't build.
 - A new key voids a missed order, and no rule can prevent that. When its holder returns, it shows an order of the old key with an early stamp that the new key never saw.
   A thief can sign just the same after the replacement, and that one must be void.
+
+## Orders that came back unannounced
+
+A tester of the operator's tools restored the nodes to undo a rate and some text, and `extend` brought both back with no word. A command now names the orders that it gives again
+(`a_command_names_the_orders_that_it_gives_again`). It can't withhold them: members that were restored look just like members that were off.

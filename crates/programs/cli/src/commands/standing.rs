@@ -3,6 +3,8 @@
 //! Some commands build on the standing orders, and would undo any that they don't know. The members in touch may all
 //! have been off when those were given.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use hivemesh_ids::{FoundingId, PeerId};
 use hivemesh_node::{Guest, OrderError};
@@ -64,8 +66,37 @@ pub fn recall(guest: &Guest, folder: &OrganiserFolder) -> bool {
         Order::ScaleRate(_) => Some(signed.stamp()) > last_undone,
         order => !is_weighty(&order),
     };
-    guest.recall_orders(recorded.iter().filter(is_wanted).cloned().collect());
+    let wanted = Vec::from_iter(recorded.iter().filter(is_wanted).cloned());
+    let repeated = guest.orders(OrderSet::clone).merge(wanted.clone());
+    let commands = Vec::from_iter(BTreeSet::from_iter(repeated.into_iter().filter_map(command_of)));
+    if !commands.is_empty() {
+        eprintln!(
+            "Note: the members lack orders that this folder has given, so these go out again with this one: {}. If you \
+             restored the nodes to undo them, override them, or restore this folder too.",
+            commands.join(", ")
+        );
+    }
+    guest.recall_orders(wanted);
     !lacking.iter().any(is_weighty)
+}
+
+/// `None` for what only goes with another order.
+fn command_of(order: Order) -> Option<&'static str> {
+    Some(match order {
+        Order::Pause(true) => "pause",
+        Order::Pause(false) => "resume",
+        Order::ScaleRate(_) => "rate",
+        Order::Ban(_) => "ban",
+        Order::Admit(_) => "unban",
+        Order::Snapshot(_) | Order::SnapshotAfter(..) => "snapshot",
+        Order::AddData(_) => "add-data",
+        Order::Mix(_) | Order::ChangeMix(_) => "mix",
+        Order::Extend(_) | Order::ExtendBy(_) => "extend",
+        Order::Finish(_) => "finish",
+        Order::Message(_) => "message",
+        Order::Start => "start",
+        _ => return None,
+    })
 }
 
 /// Learns the standing orders, for a command that builds on them.

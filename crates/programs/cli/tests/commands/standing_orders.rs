@@ -294,3 +294,18 @@ fn a_key_that_restored_members_have_forgotten_is_not_called_replaced() {
     workspace.run("order --key run pause");
     workspace.refuses("order --key old resume", "has been replaced");
 }
+
+#[test]
+fn a_command_names_the_orders_that_it_gives_again() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("--data text --tokens 100M");
+    let mut nodes = vec![workspace.join("founder", "--key run --found --host-only")];
+    nodes.extend(["v0", "v1"].map(|name| workspace.join(name, &format!("{invite} --port 0 --host-only"))));
+    workspace.run("order --key run rate 10");
+    add(&workspace, "bad");
+    let _nodes = restart_without_orders(&workspace, nodes);
+    let extend = || String::from_utf8(workspace.output("order --key run extend --tokens 1M").stderr).unwrap();
+    let said = extend();
+    assert!(said.contains("go out again with this one: add-data, mix, rate."), "{said}");
+    assert!(!extend().contains("go out again"));
+}
