@@ -20,3 +20,6 @@ We didn't read the side from the checkpoints' labels. A restored checkpoint has 
 `a_council_that_begins_its_share_after_a_rollback_does_not_complete_the_snapshot`.
 
 **The cost.** While a rollback waits for a part's copies, no snapshot is completed. A mixture that an earlier release has closed is not detected.
+
+**A false alarm.** After a rollback that no part had obeyed, `order snapshot` could say that a sound snapshot was cut short, since one that has just closed looks incomplete for a moment.
+It now says so only once parts have gone back. `a_reader_sees_which_parts_a_rollback_has_yet_to_reach` found it, and failed without that.

@@ -127,16 +127,17 @@ impl Guest {
             let is_interrupted = |list: &SnapshotList| {
                 id.0 < list.since_s && !list.get(id).is_some_and(|one| one.is_complete())
             };
-            let is_cut_short = |one: SnapshotInfo| {
-                one.name.is_some()
-                    && !one.is_complete()
-                    && one.stamps.is_some_and(|stamps| stamps.rollback < self.last_rollback())
+            // One that has just closed looks incomplete too. And a rollback that no part has obeyed cuts nothing short.
+            let is_cut_short = |list: &SnapshotList| {
+                let closed = list.get(id).filter(|one| one.name.is_some() && !one.is_complete());
+                let side = closed.and_then(|one| one.stamps).map(|stamps| stamps.rollback);
+                side.is_some_and(|side| list.rolled_back.keys().any(|&later| later > side))
             };
             let is_over = |list: &SnapshotList| {
-                list.get(id).is_some_and(|one| is_safe(&one) || is_cut_short(one)) || is_interrupted(list)
+                list.get(id).is_some_and(|one| is_safe(&one)) || is_cut_short(list) || is_interrupted(list)
             };
             let list = self.watch(is_over).await?;
-            if list.get(id).is_some_and(is_cut_short) {
+            if is_cut_short(&list) {
                 return Err(SnapshotError::CutShort(id));
             }
             if is_interrupted(&list) {
