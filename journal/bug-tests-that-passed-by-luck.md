@@ -8,3 +8,6 @@
 | `the_curve_and_the_best_snapshot_follow_a_rollback_and_its_undoing` | Its premise failed: the model must come within 3% of its lowest loss after the last rollback. | The loss had levelled out near 0.9 bits, and one reading before the ruin was a lucky 0.69. Waiting 220 s more didn't help. | The sound snapshot is taken after 25 s and not 60, while the model still learns fast. Its assertions are unchanged. A second reader called the lucky reading a bug, so the old timing stays as a test of [its fix](bug-best-snapshot-forgotten.md). |
 
 `the_best_snapshot_follows_a_run_that_is_down_to_one_trainer` began to pass in the same way, with no fix. Its bug now has [a test of its own](bug-best-snapshot-forgotten.md).
+
+`a_snapshot_from_a_spike_is_not_the_best_once_the_loss_has_recovered` trained at a hundred times the usual rate, and needed the model to recover. After other changes it stayed near 2.5 bits, where it had
+had 1.05. The rate now rises only until the loss is 30% up. Its seed and assertions are unchanged.

@@ -57,3 +57,50 @@ pub fn without_lucky_lows(mut readings: Vec<Reading>) -> Vec<Reading> {
     }
     readings
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::Point;
+    use super::*;
+
+    /// One every 10 s, from 10 s on.
+    fn readings(losses: &[f32]) -> Vec<Reading> {
+        let reading = |(&bits, number): (&f32, u64)| {
+            let (unix_s, loss) = (10 * number, Some(bits));
+            let point = Point {
+                unix_s,
+                tokens: number,
+                bits_per_token: loss,
+                bits_per_byte: loss,
+                scorers: 1,
+                rollback: None,
+            };
+            Reading { point, at_least: bits, at_most: bits, is_whole: true, training_bits: None }
+        };
+        losses.iter().zip(1..).map(reading).collect()
+    }
+
+    #[test]
+    fn a_snapshot_from_after_the_lowest_loss_is_the_best_only_if_it_is_surely_better_and_sound() {
+        let curve = readings(&[3.5, 1.9, 1.2, 0.86, 0.89, 0.92, 0.94]);
+        let best = |has_ended, before_s, later: &[u64]| {
+            better_snapshot(&curve, has_ended, before_s, later.iter().map(|&at_s| (at_s, None)))
+                .map(|one| one.0)
+        };
+        assert_eq!([true, false].map(|has_ended| best(has_ended, Some(15), &[80])), [Some(80), None]);
+        assert_eq!(best(true, None, &[55, 65, 80]), Some(55));
+        assert_eq!(best(true, Some(35), &[80]), None);
+        assert_eq!(
+            better_snapshot(&readings(&[3.5, 0.9, 2.0, 2.0]), true, Some(5), [(50, None)].into_iter()),
+            None
+        );
+    }
+
+    #[test]
+    fn a_low_is_lucky_only_if_the_loss_was_not_heading_there() {
+        let steadied =
+            |losses| Vec::from_iter(without_lucky_lows(readings(losses)).iter().map(|one| one.at_most));
+        assert_eq!(steadied(&[1.0, 1.0, 0.5, 1.0]), [1.0; 4]);
+        assert_eq!(steadied(&[6.0, 4.0, 2.0, 5.0]), [6.0, 4.0, 2.0, 5.0]);
+    }
+}

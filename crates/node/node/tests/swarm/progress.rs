@@ -328,7 +328,7 @@ fn a_restored_part_learns_nothing_from_a_programs_step_that_met_a_ruined_one() {
 /// On some seeds the run ends a little above its lowest loss, from which it has no snapshot.
 #[test]
 fn the_last_snapshot_is_the_best_though_a_run_ends_a_little_above_its_lowest_loss() {
-    let ends_above = |seed| {
+    for seed in 0..8 {
         run(seed, |bed| async move {
             let swarm = Swarm::of_run(&bed, 5, with_length, TrainConfig { step_tokens_max: Some(128) }).await;
             swarm.members[1].node.set_training(true);
@@ -336,9 +336,7 @@ fn the_last_snapshot_is_the_best_though_a_run_ends_a_little_above_its_lowest_los
             let (last, (machine, guest)) = (swarm.last_snapshot().await, swarm.guest().await);
             let list = machine.run(guest.archive.snapshots()).await.unwrap().unwrap();
             let [_, best] = machine.run(guest.best_snapshots(&list)).await.unwrap();
-            (machine.run(guest.best_until_s()).await.unwrap() < Some(last.0)).then_some(best == Some(last))
-        })
-    };
-    let is_best = Vec::from_iter((0..8).filter_map(ends_above));
-    assert!(!is_best.is_empty() && is_best.iter().all(|&is_best| is_best), "{is_best:?}");
+            assert_eq!(best, Some(last), "seed {seed}");
+        });
+    }
 }
