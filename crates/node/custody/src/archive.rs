@@ -298,8 +298,17 @@ impl Archive {
 
     /// Every part, in order. It is the leaders' word alone, so its versions don't count as seen.
     pub async fn survey(&self) -> Result<Vec<PartSurvey>, ArchiveError> {
-        let surveys = try_join_all((0..self.councils).map(|council| self.ask(council, None))).await?;
-        let records: Lines = surveys.into_iter().flatten().collect();
+        let world = self.directory.world();
+        let deadline = world.now() + ARCHIVE_PATIENCE;
+        let records = loop {
+            let surveys = try_join_all((0..self.councils).map(|council| self.ask(council, None))).await?;
+            let records: Lines = surveys.into_iter().flatten().collect();
+            match (0..self.parts).map(PartId).find(|part| !records.contains_key(part)) {
+                None => break records,
+                Some(part) if world.now() >= deadline => return Err(ArchiveError::NotYetSaved(part)),
+                Some(_) => world.sleep(TICK * 4).await,
+            }
+        };
         let survey = |(part, PartLocation { owner, copies, salvaged, .. })| PartSurvey {
             part,
             owner,
@@ -308,7 +317,8 @@ impl Archive {
         Ok(records.into_iter().map(survey).collect())
     }
 
-    /// The number of the last rollback that each of a council's parts has been through, or zero.
+    /// The number of the last rollback that each of a council's parts has been through, or zero. It leaves out those
+    /// for which a census still looks.
     pub async fn rollbacks(&self, council: u16) -> Result<BTreeMap<PartId, u64>, ArchiveError> {
         Ok(self.ask(council, None).await?.into_iter().map(|(part, found)| (part, found.rollback)).collect())
     }

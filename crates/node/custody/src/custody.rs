@@ -337,6 +337,15 @@ impl Custody {
                     )
                 };
                 troubles.push(membership.outage().as_ref().map_or_else(unexplained, Outage::to_string));
+                let absent = membership.outage().into_iter().flat_map(|outage| outage.absent);
+                if let Some(banned) =
+                    absent.into_iter().find(|&peer| self.0.context.directory.net.is_banned(peer))
+                {
+                    troubles.push(format!(
+                        "council {council} waits for {banned:.8}, which is banned or whose delegate is; `hivemesh order unban` \
+                         lets it back with no loss, and fewer can then be banned at a time"
+                    ));
+                }
                 status.outages.extend(membership.outage());
             }
             if membership.replica().is_some_and(|replica| replica.lacks_company()) {

@@ -15,7 +15,7 @@ use crate::checkpoint::{Checkpoint, Label};
 use crate::checkpoint_store::{Bundle, is_checkpoint_file};
 use crate::config::council_of;
 use crate::consensus::{AppliedState, LogId, PersistentState};
-use crate::membership::{peek_fence, peek_record};
+use crate::membership::{peek_fence, peek_record, peek_refused};
 use crate::snapshot_store::{is_snapshot_file, read_snapshot_file};
 use crate::state_machine::{CouncilState, PartRecord};
 use crate::witness::list::{majority, restart_quorum};
@@ -69,7 +69,9 @@ impl CouncilFiles {
     async fn read(disks: &[Arc<dyn Disk>], keys: &[Option<PeerId>], council: u16) -> io::Result<Self> {
         let (mut signed, mut of_known) = (Vec::new(), BTreeMap::<PeerId, WitnessRecord>::new());
         let (mut logs, mut followed) = (Vec::new(), Vec::<(usize, Chain)>::new());
+        let mut refused = BTreeMap::new();
         for (number, disk) in disks.iter().enumerate() {
+            refused.extend(peek_refused(&**disk, council).await?.map(|generation| (number, generation)));
             let fence = peek_fence(&**disk, council).await?;
             let log = replica::peek(&**disk, council).await?;
             let state = log.as_ref().and_then(|log| log.replay(log.end()));
@@ -95,9 +97,16 @@ impl CouncilFiles {
                 .extend(fence.into_iter().chain(logged.filter(|_| !is_left)).map(|chain| (number, chain)));
         }
         signed.extend(of_known.into_values());
-        // A recovery ends a split.
+        // A recovery ends a split, unless the half that was given up has refused it.
         let generation = followed.iter().map(|(_, chain)| chain.scope.generation).max();
-        followed.retain(|(_, chain)| Some(chain.scope.generation) == generation);
+        let is_newest = |(_, chain): &(usize, Chain)| Some(chain.scope.generation) == generation;
+        let (followed, earlier): (Vec<_>, Vec<_>) = followed.into_iter().partition(is_newest);
+        let newer = BTreeSet::from_iter(followed.iter().map(|&(number, _)| number));
+        let older = &BTreeSet::from_iter(earlier.iter().map(|&(number, _)| number)) - &newer;
+        if older.iter().any(|number| refused.get(number).copied() >= generation) {
+            let split_off = if older.len() < newer.len() { older } else { newer };
+            return Ok(Self { signed, logs, split_off });
+        }
         let rivals_of = |own: &Chain| -> BTreeSet<usize> {
             followed.iter().filter(|(_, other)| own.is_rival_of(other)).map(|&(number, _)| number).collect()
         };

@@ -53,7 +53,7 @@ enum Doubt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refusal {
     own: u32,
-    refused: u32,
+    pub refused: u32,
 }
 
 impl Holdout {

@@ -15,7 +15,7 @@ use hivemesh_ids::{PeerId, Version};
 use hivemesh_world::World;
 use parking_lot::Mutex;
 
-pub use replica_slot::{ReplicaNews, peek_fence};
+pub use replica_slot::{ReplicaNews, peek_fence, peek_refused};
 pub use witness::peek_record;
 
 use crate::context::Context;

@@ -471,6 +471,12 @@ pub async fn peek_fence(disk: &dyn Disk, council: u16) -> io::Result<Option<Chai
     Ok(disk.read(&fence_name(council)).await?.and_then(|file| Some(FENCE.decode(&file).ok()?.chain)))
 }
 
+/// The generation that the disk's node last wrote down as refused. Writes nothing.
+pub async fn peek_refused(disk: &dyn Disk, council: u16) -> io::Result<Option<u32>> {
+    let file = disk.read(&refusal_name(council)).await?;
+    Ok(file.and_then(|file| Some(REFUSAL.decode(&file).ok()??.refused)))
+}
+
 fn summary_of(chain: &Chain) -> FenceSummary {
     (chain.scope.generation, chain.signers().number)
 }

@@ -169,7 +169,13 @@ impl Replica {
                     .iter()
                     .filter(|&(&part, _)| survey.part.is_none_or(|asked| asked == part))
             };
+            // "Nothing is saved" would be a wrong answer while a census lasts. But a part that waits
+            // for all its holders must not hide the others, and its flags keep readers from taking it.
+            let is_known = |(_, record): &(&PartId, &PartRecord)| {
+                !record.in_census || record.saved.as_ref().is_some_and(|saved| scheduler.are_all_away(saved))
+            };
             let records: Vec<_> = asked()
+                .filter(is_known)
                 .map(|(&part, record)| {
                     let owner = record.owner.map(|owner| owner.peer);
                     let copies = record
@@ -199,12 +205,7 @@ impl Replica {
                     )
                 })
                 .collect();
-            // "Nothing is saved" would be a wrong answer while a census lasts. But a part that waits
-            // for all its holders must not hide the others, and its flags keep readers from taking it.
-            let is_known = |(_, record): (&PartId, &PartRecord)| {
-                !record.in_census || record.saved.as_ref().is_some_and(|saved| scheduler.are_all_away(saved))
-            };
-            asked().all(is_known).then_some(records)
+            (survey.part.is_none() || asked().all(|asked| is_known(&asked))).then_some(records)
         };
         let records = self.propose_and_answer(|_, _| Vec::new(), answer).await??;
         let holders: BTreeSet<_> = records

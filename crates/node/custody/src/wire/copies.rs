@@ -192,7 +192,7 @@ pub enum FirstCouncil {
     ImportedByMe(Box<Chain>),
 }
 
-/// Anyone to leader: where is this part, or every part?
+/// Anyone to leader: where is this part, or every part that no census is still looking for?
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Survey {
     pub council: u16,

@@ -643,3 +643,24 @@ fn after_a_blackout_every_member_says_which_witnesses_are_awaited_and_how_many_m
             .await;
     });
 }
+
+#[test]
+fn a_part_for_which_a_census_waits_holds_up_no_order_about_another() {
+    run(57, async |bed| {
+        let swarm = Swarm::training(bed, 24, 26).await;
+        let (part, holders) = resting_part(&swarm).await;
+        let in_configuration = |node: &usize| !swarm.life(*node).custody.status().replicas.is_empty();
+        swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(in_configuration).chain(holders)));
+        let node = swarm.up()[0];
+        swarm.give_up_council(node, 1).await.unwrap();
+        swarm.wait(60).await;
+
+        let (archive, machine) = (&swarm.life(node).archive, swarm.machine(node));
+        let other = [*swarm.served().keys().next().unwrap()];
+        assert_eq!(machine.run(archive.reclaim(&swarm.organiser, &other)).await.unwrap(), Ok(Vec::new()));
+        assert_eq!(machine.run(archive.discard(&swarm.organiser, &other)).await.unwrap(), Ok(()));
+        let known = machine.run(archive.rollbacks(0)).await.unwrap().unwrap();
+        assert!(known.contains_key(&other[0]) && !known.contains_key(&part));
+        assert!(machine.run(archive.survey()).await.unwrap().is_err());
+    });
+}

@@ -1,6 +1,7 @@
 //! Nothing counts until a majority of the witnesses has signed for it, and a council restarts only on their promises. The
 //! checker fails a story if a part begins from anything but its last save.
 
+mod bans;
 mod disks;
 mod dwindling;
 mod forgotten;

@@ -1,6 +1,6 @@
 //! What the organiser's orders must leave of the saves and the work that they don't go on from.
 
-use hivemesh_custody::AbandonedCopy;
+use hivemesh_custody::{AbandonedCopy, FoundOnDisk};
 use hivemesh_ids::PartId;
 use hivemesh_testbed::{Testbed, run};
 use hivemesh_trust::FoundingKey;
@@ -8,6 +8,7 @@ use hivemesh_trust::FoundingKey;
 use super::orders::given_up_while_it_works;
 use super::replicas;
 use crate::lone_founder::saves_at;
+use crate::offline::open;
 use crate::stale::last_saves;
 use crate::swarm::{Swarm, seconds};
 
@@ -232,5 +233,17 @@ fn known_bug_a_council_restarts_by_itself_after_a_recovery_that_was_cut_off() {
     run(692, async |bed| {
         let (swarm, _) = after_a_recovery_that_was_cut_off(bed).await;
         assert!(!swarm.leaders().is_empty(), "it needs a second order");
+    });
+}
+
+#[test]
+fn the_folders_of_a_split_are_told_apart_until_the_organiser_has_chosen() {
+    run(671, async |bed| {
+        let (swarm, saves) = given_up_while_it_works(bed).await;
+        swarm.kill(&swarm.up());
+        assert_eq!(open(&swarm, 0..8).await.split_off(), [0, 1, 2]);
+        let (newer, older) = (open(&swarm, 0..3).await, open(&swarm, 3..8).await);
+        assert!(newer.split_off().is_empty() && older.split_off().is_empty());
+        assert!(swarm.parts().zip(saves).all(|(part, save)| older.find(part) == FoundOnDisk::Saved(save)));
     });
 }
