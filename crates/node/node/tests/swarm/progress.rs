@@ -208,6 +208,9 @@ fn assert_the_curve_stands_beside_a_fast_clock(members: usize) {
             bed.sleep(seconds(1)).await;
             assert!(swarm.progress().curve.len() >= 8, "points have gone: {:?}", swarm.progress());
         }
+        let (machine, guest) = swarm.guest().await;
+        let seen = machine.run(guest.progress()).await.unwrap().unwrap();
+        assert!(seen.curve.len() + 1 >= swarm.progress().curve.len(), "a guest lacks points: {seen:?}");
     });
 }
 
