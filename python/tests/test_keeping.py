@@ -71,14 +71,18 @@ def test_export_keeps_a_users_settings(stock: Workspace, tmp_path: Path) -> None
     assert {name: json.loads((tmp_path / name).read_text()) for name in edited} == edited
 
 
-@pytest.mark.parametrize("change", [dict(eos_token_id=[0, 7]), dict(pad_token_id=7), dict(use_cache=False)])
+@pytest.mark.parametrize(
+    "change", [dict(eos_token_id=[0, 7]), dict(eos_token_id=None), dict(use_cache=False)]
+)
 def test_export_keeps_its_own_settings_once_a_user_has_changed_them(
     stock: Workspace, tmp_path: Path, change: dict[str, Any]
 ) -> None:
     export = ["export", tmp_path, "--from-folders", "founder", "host0", "host1"]
     stock.run(*export)
     path = tmp_path / "generation_config.json"
-    edited = json.loads(path.read_text()) | change
+    edited = {
+        key: value for key, value in (json.loads(path.read_text()) | change).items() if value is not None
+    }
     path.write_text(json.dumps(edited))
     stock.run(*export)
     assert json.loads(path.read_text()) == edited

@@ -76,6 +76,7 @@ pub fn has_users_settings(dir: &Path, name: &str, ours: &[u8]) -> bool {
                 let exported = generation_config_json(&spec, vocabulary.end_of_text);
                 // Disk format 3 asks every model for a cache.
                 old.iter().any(|(key, value)| *value != exported[key] && *value != true)
+                    || exported.as_object().is_some_and(|exported| exported.len() > old.len())
             })
     };
     name.ends_with("_config.json")
