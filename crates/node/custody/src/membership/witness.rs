@@ -229,11 +229,14 @@ impl CouncilMembership {
         let stance = self
             .stance(candidate, &AskStance { council, generation: offer.from.generation, signers: 0 })
             .await;
+        let descent =
+            offer.descent.clone().filter(|one| Some(one.mark) == offer.mark && self.is_genuine(one, None));
         let has_promised = {
             let record = &mut *self.witness.record.lock();
             let before = record.promised;
             let has_promised =
                 (offer.mark.is_some() || stance.accepts_unmarked(offer.from)) && record.promise(&offer);
+            descent.filter(|_| has_promised).into_iter().for_each(|descent| record.line.keep(descent));
             let last = &mut *self.witness.last_candidate.lock();
             let has_turn = last
                 .is_some_and(|(one, when)| one == candidate && self.world().since(when) < TURN_ENDS_AFTER);

@@ -35,6 +35,13 @@ pub struct Line {
 }
 
 impl Line {
+    /// Its signatures must have been checked. A mark's first stays, since a liar may have had another signed with fewer steps.
+    pub fn keep(&mut self, descent: Descent) {
+        if self.descent.as_ref().is_none_or(|kept| kept.mark != descent.mark) {
+            self.descent = Some(descent);
+        }
+    }
+
     /// Whether a witness that has signed `own` may let its council restart from `from`.
     pub fn allows(&self, own: &Mark, from: &Mark, descent: Option<&Descent>) -> bool {
         from.follows(own, descent) || (!self.is_checked && own.place <= from.place)
@@ -70,7 +77,9 @@ impl WitnessRecord {
         let follows = |own: &SignedMark| signed.mark.follows(&own.mark, descent.as_ref());
         let may_sign = place.ballot() >= self.promised && self.mark.iter().all(follows);
         if may_sign {
-            self.line = Line { is_checked: true, descent };
+            self.line.is_checked = true;
+            self.line.descent.take_if(|kept| kept.mark != signed.mark);
+            descent.into_iter().for_each(|descent| self.line.keep(descent));
             let last = self.mark.replace(signed.clone()).map(|last| last.mark.era_place());
             let own = signed.mark.era_place();
             if let Some(last) = last.filter(|last| !last.is_in_era_of(own)) {
@@ -111,11 +120,6 @@ impl WitnessRecord {
             }
             None => own.mark.place <= offer.from,
         };
-        let has_promised = (self.promised, self.offer) == (offer.ballot, Some(offer.hash()))
-            && self.mark.iter().all(is_covered);
-        if has_promised && offer.descent.is_some() {
-            self.line.descent.clone_from(&offer.descent);
-        }
-        has_promised
+        (self.promised, self.offer) == (offer.ballot, Some(offer.hash())) && self.mark.iter().all(is_covered)
     }
 }

@@ -105,6 +105,15 @@ fn a_witness_goes_on_only_from_its_own_mark_or_from_a_later_one_that_is_confirme
     assert_eq!(agrees(&record, by([1; 32])), (false, false));
     assert_eq!(agrees(&record, by([0; 32])), (true, true));
     assert!(record.clone().sign(&mark(0, 8), None));
+    // Neither the same mark without its descent nor an offer's unchecked one takes that away.
+    let mut signer = record.clone();
+    assert!(signer.sign(&next, by([0; 32])) && signer.sign(&next, None));
+    assert!(signer.promise(&Offer {
+        mark: Some(next.mark),
+        descent: by([1; 32]),
+        ..offer(1, next.mark.place)
+    }));
+    assert_eq!(signer.line.descent, by([0; 32]));
     // An earlier release's last mark has no descent.
     record.line = Default::default();
     assert_eq!(agrees(&record, None), (false, true));
