@@ -164,6 +164,8 @@ fn an_early_backup_replaces_no_later_export() {
     });
     drop(nodes);
 
+    // The backup lacks the held-out text, which would be another reason to refuse.
+    fs::remove_file(workspace.path("model/held-out.txt")).unwrap();
     let exported = versions(&workspace, "model");
     workspace.refuses("export model --from-folders backup", "has later saves");
     assert_eq!(versions(&workspace, "model"), exported);
