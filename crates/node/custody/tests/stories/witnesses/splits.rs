@@ -51,19 +51,26 @@ fn keeping_the_older_half_keeps_and_reports_the_newer_halfs_saves() {
 }
 
 #[test]
-fn a_rollback_in_the_newer_half_leaves_the_older_halfs_saves_to_be_reclaimed() {
-    roll_back_the_newer_half(true);
+fn a_rollback_in_the_newer_half_leaves_the_older_halfs_saves_kept_and_listed() {
+    roll_back_the_newer_half(true, false);
+}
+
+/// The order takes the newest abandoned copy, which is the newer half's.
+#[test]
+#[should_panic(expected = "is not reclaimed")]
+fn known_bug_the_older_halfs_saves_can_be_reclaimed_after_a_rollback_in_the_newer_half() {
+    roll_back_the_newer_half(true, true);
 }
 
 /// An order doesn't say for which generation it was given.
 #[test]
 #[should_panic(expected = "is not kept")]
 fn known_bug_a_rollback_that_outruns_the_news_of_a_split_leaves_the_older_halfs_saves() {
-    roll_back_the_newer_half(false);
+    roll_back_the_newer_half(false, false);
 }
 
 /// The older half hears of the order as soon as its leader has reached the organiser's node, or else before that.
-fn roll_back_the_newer_half(has_met: bool) {
+fn roll_back_the_newer_half(has_met: bool, reclaims: bool) {
     run(671, async |bed| {
         let mut swarm = Swarm::training(bed, 8, 16).await;
         let snapshot = swarm.take_snapshot().await;
@@ -93,11 +100,18 @@ fn roll_back_the_newer_half(has_met: bool) {
         swarm.recover(3, &swarm.organiser, 2).await.unwrap();
         swarm.wait(180).await;
         let listed = listed(&swarm);
-        for (part, save) in swarm.parts().zip(saves) {
+        for (part, save) in swarm.parts().zip(saves.clone()) {
             assert!(
                 listed.iter().any(|copy| (copy.part, copy.version) == (part, save)),
                 "{part:?} {save} is not kept"
             );
+        }
+        if reclaims {
+            reclaim(&swarm, 3, &Vec::from_iter(swarm.parts())).await;
+            swarm.wait(60).await;
+            for (part, save) in swarm.parts().zip(saves) {
+                assert_eq!(swarm.history(part).restored(), Some(save), "{part:?} is not reclaimed");
+            }
         }
     });
 }
