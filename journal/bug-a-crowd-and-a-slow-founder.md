@@ -11,7 +11,7 @@ The newcomer joins through that one. If that fails in any way, it goes back to t
 
 **Test.** `a_crowd_joins_through_a_slow_founder_in_the_end` was an expected failure. All 250 now join, the last after about two minutes. That is far from promise 5, but a referral can be had only through the founder's link. It was not run on real processes.
 
-**Cost.** In a crowd, a join takes a round trip more, and up to 8 s more if the member has just died. A newcomer may first hear of the run's orders from a member that its invite doesn't name, and anyone who knows the run's secret can bring that about by
+**Cost.** In a crowd, a join takes a round trip more, and 2.5 s more if the member has just died. The tester of this fix found that waiting 8 s for it made a tenth of the joins late: `a_crowd_that_is_referred_to_a_member_that_has_just_died_joins_in_time`. A newcomer may first hear of the run's orders from a member that its invite doesn't name, and anyone who knows the run's secret can bring that about by
 leaving 16 handshakes unfinished. The run file is checked against the invite as before. The wire has a new packet and a new flag.
 
 [Earlier attempts](bug-late-joins-and-floods.md#more-attempts-that-failed) limited the founder's handshakes and slowed the newcomers' repeats.

@@ -19,6 +19,8 @@ use crate::order_gossip::ORDER_SET_BYTES_MAX;
 pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
 /// The pause before dialling again an address that failed at once, such as a node that is still starting.
 const REDIAL_AFTER: Duration = Duration::from_millis(500);
+/// A member to which a newcomer is referred may just have died. This leaves time to ask for another.
+const REFERRAL_AWAITED: Duration = Duration::from_millis(2500);
 /// How many of the peers that have dialled a joining node it dials back. One that answers is enough.
 const CALLERS_DIALLED_MAX: usize = 4;
 
@@ -130,7 +132,10 @@ async fn try_address(
         // The DHT goes on trying the invite's address, so that this node doesn't depend on a stranger's word. Nor does a
         // stranger's refusal end the join.
         Err(DialError::Crowded(other)) => {
-            let peer = net.dial(other, deadline).await.or(Err(JoinError::NoAnswer))?;
+            let patience = deadline.min(net.world().now() + REFERRAL_AWAITED);
+            let Ok(peer) = net.dial(other, patience).await else {
+                return Box::pin(try_address(net, dht, invite, address, deadline)).await;
+            };
             ask_to_join(net, dht, invite, peer, &[other, address], deadline)
                 .await
                 .or(Err(JoinError::NoAnswer))

@@ -37,3 +37,23 @@ fn a_crowd_joins_through_a_slow_founder_in_the_end() {
         times.iter().max()
     );
 }
+
+#[test]
+fn a_crowd_that_is_referred_to_a_member_that_has_just_died_joins_in_time() {
+    let slowest = run(seed(), |bed| async move {
+        let swarm = Swarm::of(&bed, 8, 8).await;
+        bed.sleep(seconds(30)).await;
+        bed.set_links(hivemesh_testbed::Links::steady(300.0));
+        swarm.members[7].machine.kill();
+        let began = bed.now();
+        let join = async |_| {
+            let machine = bed.machine();
+            let (world, socket) = machine.boot();
+            let node = machine.run(Node::start(world, socket, swarm.config())).await.unwrap().unwrap();
+            (node, bed.now() - began)
+        };
+        join_all((0..60).map(join)).await.into_iter().map(|(_, took)| took).max().unwrap()
+    });
+    // That leaves two seconds of the ten for the first call.
+    assert!(slowest < seconds(8), "{slowest:?}");
+}
