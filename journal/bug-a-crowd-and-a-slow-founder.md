@@ -9,7 +9,10 @@
 **Fix** (`net/src/transport/referrals.rs`). A newcomer's handshake says that any member will do. A node that has 16 unfinished handshakes answers it with one short packet, which names an open member that it hears.
 The newcomer joins through that one. If that fails in any way, it goes back to the invite's addresses, and its DHT goes on trying those in any case.
 
-**Test.** `a_crowd_joins_through_a_slow_founder_in_the_end` was an expected failure. All 250 now join, the last after about two minutes. That is far from promise 5, but a referral can be had only through the founder's link. It was not run on real processes.
+**Test.** `most_of_a_crowd_join_through_a_slow_founder_within_100_s`. That is far from promise 5, but a referral can be had only through the founder's link.
+
+**Still open.** All 250 once joined within 150 s, but after other changes the last took 171 s: `known_bug_a_crowd_joins_through_a_slow_founder_in_the_end`.
+We tried referring newcomers for a minute after the crowd. Only 226 then joined in that time.
 
 **Cost.** In a crowd, a join takes a round trip more, and 2.5 s more if the member has just died. The tester of this fix found that waiting 8 s for it made a tenth of the joins late: `a_crowd_that_is_referred_to_a_member_that_has_just_died_joins_in_time`. A newcomer may first hear of the run's orders from a member that its invite doesn't name, and anyone who knows the run's secret can bring that about by
 leaving 16 handshakes unfinished. The run file is checked against the invite as before. The wire has a new packet and a new flag.

@@ -406,7 +406,8 @@ impl Custody {
             }
         }
         for (council, news) in context.other_councils.news() {
-            if memberships[usize::from(council)].is_active() {
+            // A lone founder that awaits confirmation is told so, and is the one for whom its councils have stopped.
+            if memberships[usize::from(council)].is_active() || status.awaits_confirmation {
                 continue;
             }
             status.lost_count = status.lost_count.saturating_add(news.lost_count);

@@ -120,7 +120,8 @@ fn a_lone_founder_that_restarts_waits_for_one_confirmation_and_goes_on_in_its_ow
             go_back(&mut swarm, &first_disk).await;
             swarm.wait(600).await;
             assert!(swarm.leaders().is_empty() && swarm.served().is_empty());
-            assert_eq!(swarm.life(0).custody.status().troubles.len(), 1);
+            let troubles = swarm.life(0).custody.status().troubles;
+            assert_eq!(troubles.len(), 1, "{troubles:?}");
             swarm.confirm(0);
             swarm.serve_all(25).await;
             let swarm = swarm.trained_by(3).await;

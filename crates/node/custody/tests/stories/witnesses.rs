@@ -166,7 +166,9 @@ fn the_organiser_stands_in_for_a_second_signer_and_loses_no_save() {
         for part in swarm.served().into_keys() {
             let history = swarm.history(part);
             let last = history.saves.iter().copied().rfind(|save| save.generation == 0);
-            assert!(history.restored() == last && last >= saved[&part], "{part:?}");
+            // An owner that still runs goes on from its own steps since that save.
+            let is_kept = last.is_some_and(|last| history.descends(history.restored(), last));
+            assert!(is_kept && last >= saved[&part], "{part:?}");
         }
     });
 }

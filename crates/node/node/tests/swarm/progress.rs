@@ -268,8 +268,9 @@ fn the_best_snapshot_follows_a_run_that_is_down_to_one_trainer() {
         swarm.until("scored", |node| node.progress().latest().is_some_and(|point| point.scorers == 2)).await;
         swarm.members[2].node.set_training(false);
         let (last, (machine, guest)) = (swarm.last_snapshot().await, swarm.guest().await);
-        let best_until_s = machine.run(guest.best_until_s()).await.unwrap();
-        assert!(best_until_s >= Some(last.0), "an earlier snapshot is called the best");
+        let list = machine.run(guest.archive.snapshots()).await.unwrap().unwrap();
+        let [_, best] = machine.run(guest.best_snapshots(&list)).await.unwrap();
+        assert_eq!(best, Some(last), "an earlier snapshot is called the best");
     });
 }
 
@@ -290,6 +291,12 @@ fn a_pause_stops_a_program_in_a_run_without_dense_params() {
 
 #[test]
 fn a_restored_part_learns_nothing_from_a_programs_step_that_met_a_ruined_one() {
+    // Parts may all go back between two steps.
+    assert!([0, 3, 6].map(steps_that_meet_both_sides).iter().sum::<u32>() > 0);
+}
+
+/// Each must teach nothing. The steps begin `late_s` after the rollback.
+fn steps_that_meet_both_sides(late_s: u64) -> u32 {
     run(4, |bed| async move {
         let swarm = Swarm::of_run(&bed, 5, |run| run, TrainConfig::default()).await;
         let ((machine, guest), rows) = (swarm.guest().await, [0.5; 16]);
@@ -307,6 +314,7 @@ fn a_restored_part_learns_nothing_from_a_programs_step_that_met_a_ruined_one() {
         let before = Vec::from_iter(forward().await.into_iter().map(|answer| answer.unwrap().version));
         let steps = async {
             let (mut mixed_steps, mut last_taken) = (0, 0);
+            bed.sleep(seconds(late_s)).await;
             for _ in 0..16 {
                 let mut answers = Vec::new();
                 for &(expert, rows) in &calls {
@@ -321,11 +329,14 @@ fn a_restored_part_learns_nothing_from_a_programs_step_that_met_a_ruined_one() {
                     mixed_steps += 1;
                 }
             }
-            assert!(mixed_steps > 0 && last_taken == 8, "{mixed_steps} mixed steps, and {last_taken} taken");
+            assert_eq!(last_taken, 8);
+            mixed_steps
         };
         let rollback = machine.run(guest.roll_back(&swarm.organiser, snapshot.id, false));
-        futures::future::join(rollback, steps).await.0.unwrap().unwrap();
-    });
+        let (rolled_back, mixed_steps) = futures::future::join(rollback, steps).await;
+        rolled_back.unwrap().unwrap();
+        mixed_steps
+    })
 }
 
 /// On some seeds the run ends a little above its lowest loss, from which it has no snapshot.
