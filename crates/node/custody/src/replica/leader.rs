@@ -24,7 +24,7 @@ use crate::consensus::{Configuration, RaftNode};
 use crate::limits::{COPIES_MIN, MEMBERS_MAX, POLL_EVERY, SEARCH_EVERY, SLOW_CALL_TIME, TICK};
 use crate::receipt::Voucher;
 use crate::scheduler::{Scheduler, SearchResults};
-use crate::snapshots::Change;
+use crate::snapshots::{Change, Target};
 use crate::state_machine::{Command, CouncilState, Effect, PartRecord, SignedCommand};
 use crate::wire::{FirstCouncil, Search};
 
@@ -86,8 +86,12 @@ impl LeaderState {
         relayed: Option<SignedCommand>,
         own: Vec<Command>,
     ) -> oneshot::Receiver<()> {
+        // An order doesn't say for which generation it was given. It may be for the other half of a split, or have been
+        // obeyed long ago by a council that has since been given up.
+        let generation = self.leader_certificate.chain.scope.generation;
+        let is_earlier = |to: &Target| matches!(to, Target::Checkpoint(copies) if copies.label.version.generation < generation);
         let keep_undone = |command: &Command| match command {
-            Command::Snapshots(Change::RollBack { part, .. }) if self.holds_out => {
+            Command::Snapshots(Change::RollBack { part, to, .. }) if self.holds_out || is_earlier(to) => {
                 Some(Command::KeepUndone { part: *part })
             }
             _ => None,

@@ -261,3 +261,31 @@ fn the_folders_of_a_split_are_told_apart_until_the_organiser_has_chosen() {
         assert!(swarm.parts().zip(saves).all(|(part, save)| older.find(part) == FoundOnDisk::Saved(save)));
     });
 }
+
+#[test]
+fn a_rollback_that_a_new_generation_hears_of_late_leaves_its_saves_to_be_reclaimed() {
+    run(690, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 16).await;
+        let snapshot = swarm.take_snapshot().await;
+        swarm.kill(&Vec::from_iter(3..9));
+        swarm.wait(40).await;
+        swarm.give_up_council(0, 1).await.unwrap();
+        swarm.wait(60).await;
+        give_up_what_waits(&swarm, 0).await;
+        swarm.wait(90).await;
+        swarm.rest().await;
+        let saves = Vec::from_iter(last_saves(&swarm).into_iter().flatten());
+        swarm.sign_rollback(&snapshot, false);
+        for node in 3..9 {
+            swarm.restart(node).await;
+        }
+        swarm.spread_orders();
+        swarm.wait(180).await;
+        let parts = Vec::from_iter(swarm.parts());
+        assert_eq!(reclaim(&swarm, 0, &parts).await, parts);
+        swarm.wait(60).await;
+        for (part, save) in swarm.parts().zip(saves) {
+            assert_eq!(swarm.history(part).restored(), Some(save), "{part:?} is not reclaimed");
+        }
+    });
+}
