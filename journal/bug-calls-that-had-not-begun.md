@@ -37,7 +37,7 @@ The small run above had the fix, and slowed a third of its nodes for 10 s. Its s
 Calls are given up sooner by what a turn of 25 ms would then take, less 0.3 s. That is nothing down to a twelfth of a core, and 0.95 s at a fiftieth.
 Ending calls from a thread of their own was rejected untried: the record would be in time, but a caller on the node's thread would get its result no sooner.
 
-**The test.** `one_turn_of_20_ms_makes_no_call_late_at_a_fiftieth_of_a_core` was an expected failure, at 3.40 s. **`modest` was not run again.**
+**The test.** `one_turn_of_20_ms_makes_no_call_late_at_a_fiftieth_of_a_core` was an expected failure, at 3.40 s. **Real processes are still late.** In one run of `modest --seed 9127`, 2,375 of 2.7 million calls took over 3 s, and the longest 5.0 s. The first began just as 30 hosts were starved. The cause is not traced.
 
 **The cost.** Under a twelfth of a core, slow calls end as `starved` sooner. One stall of a thread that is nearly idle can have that effect for a second or two.
 
