@@ -160,6 +160,7 @@ fn the_organiser_stands_in_for_a_second_signer_and_loses_no_save() {
         assert!(swarm.leaders().is_empty() && swarm.has_trouble(organiser, "hivemesh order recover 0"));
 
         let saved: BTreeMap<PartId, _> = swarm.parts().map(|part| (part, swarm.saved(part))).collect();
+        let running = swarm.served();
         swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
         save_those_with_holders(&swarm, 60).await;
         // A mark may have been under way when the leader died. The new leader then confirms its saves too.
@@ -167,7 +168,9 @@ fn the_organiser_stands_in_for_a_second_signer_and_loses_no_save() {
             let history = swarm.history(part);
             let last = history.saves.iter().copied().rfind(|save| save.generation == 0);
             // An owner that still runs goes on from its own steps since that save.
-            let is_kept = last.is_some_and(|last| history.descends(history.restored(), last));
+            let is_carried_over = running.contains_key(&part)
+                && last.is_some_and(|last| history.descends(history.restored(), last));
+            let is_kept = history.restored() == last || is_carried_over;
             assert!(is_kept && last >= saved[&part], "{part:?}");
         }
     });
