@@ -17,11 +17,13 @@ from numpy.typing import ArrayLike, NDArray
 from . import _native
 from ._arrays import Numbers, as_rows
 from ._native import Ticket
-from .errors import Unavailable
+from .errors import CallError, Unavailable
 
 POLL_S = 0.1
 # How long a connection that has begun to follow the experts may take to hear of them all.
 FIRST_WAIT_S = 10.0
+# After this long, an expert that is listed and doesn't answer is not merely slow.
+QUIET_MAX_S = 30.0
 
 
 class Version(NamedTuple):
@@ -110,7 +112,7 @@ class Swarm:
     def __init__(self, connection: _native.Connection) -> None:
         self._shapes: weakref.WeakKeyDictionary[Ticket, tuple[int, ...]] = weakref.WeakKeyDictionary()
         self._connection = connection
-        self._following_since: float | None = None
+        self._has_heard_of_experts = False
         name, config = connection.describe()
         model = json.loads(config)
         same = (
@@ -148,27 +150,37 @@ class Swarm:
         """The experts that a gate may choose now.
 
         It takes a round trip, to make sure that this machine has not just woken with an old list. At first it
-        waits up to 10 seconds to hear of them all.
+        waits to hear of them all. If some are down, that takes until it has heard of no more for 10 seconds.
         """
-        if (left_s := self._follow() + FIRST_WAIT_S - time.monotonic()) > 0:
-            with contextlib.suppress(Unavailable):
-                self.wait_for_experts(timeout_s=left_s)
-        return self._connection.live_experts()
+        live = self._connection.live_experts()
+        if not self._has_heard_of_experts:
+            live, self._has_heard_of_experts = self._hear_of_experts(live), True
+        return live
+
+    def _hear_of_experts(self, live: list[str]) -> list[str]:
+        unheard, news_at = set(self.experts()).difference(live), time.monotonic()
+        while unheard:
+            # Silence may only mean a slow link, so a lookup must bear it out.
+            quiet_s = time.monotonic() - news_at
+            if quiet_s >= QUIET_MAX_S or (quiet_s >= FIRST_WAIT_S and self._has_no_host(min(unheard))):
+                break
+            time.sleep(POLL_S)
+            if news := unheard.intersection(live := self._connection.live_experts()):
+                unheard, news_at = unheard - news, time.monotonic()
+        return live
+
+    def _has_no_host(self, expert: str) -> bool:
+        with contextlib.suppress(CallError):
+            return not self.lookup(expert)
+        return False
 
     def wait_for_experts(self, experts: Iterable[str] | None = None, *, timeout_s: float = 30.0) -> None:
         """Returns once these experts, or all, are live. Raises `Unavailable` if time runs out."""
         wanted, deadline = set(self.experts() if experts is None else experts), time.monotonic() + timeout_s
-        self._follow()
         while missing := wanted.difference(self._connection.live_experts()):
             if time.monotonic() >= deadline:
                 raise Unavailable(f"no running node serves {len(missing)} experts, such as {min(missing)}")
             time.sleep(POLL_S)
-
-    def _follow(self) -> float:
-        """When this connection was first asked which experts are live, which is when it began to find out."""
-        if self._following_since is None:
-            self._following_since = time.monotonic()
-        return self._following_since
 
     def outcomes(self) -> dict[str, int]:
         """Counts this client's calls so far by how they ended: `"ok"`, `"busy"`, `"timeout"` and so on."""
