@@ -30,8 +30,8 @@ const ROUNDING: f32 = 0.03;
 const GROWTH_MAX: f32 = 4.0;
 /// Weights that begin near zero have no size to go by, so they may always move as far as in this many turnarounds.
 const GROWTH_FREE_FOR: f64 = 8.0;
-/// For the head's bias that would be noise of 8 in every logit. It may move by this much, which is more than one step, and
-/// is saved by way of its doublings.
+/// For the head's bias that would be noise of 8 in every logit. It may move by this much, which is more than one step,
+/// whatever time is claimed, and is saved by way of its doublings.
 const BIAS_GROWTH_FREE: f32 = 1.0;
 /// From this age, in turnarounds, a part's past says how fast it ages.
 const PACE_KNOWN_FROM: f64 = 8.0;
@@ -161,15 +161,15 @@ impl ModelSpec {
             (elapsed_s / LONGEST_STEPS_AFTER_S).min(1.0) * (STEP_LENGTH_MAX / STEP_LENGTH_USUAL - 1.0);
         let paths = self.movement_bounds(part, weights, age, turnarounds, rate_scale * (1.0 + longer));
         let free = self.movement_bounds(part, weights, age, GROWTH_FREE_FOR, 1.0);
-        let (whole, growth) = (root_mean_square(weights), rate_scale * (1.0 + elapsed_s / LENIENCE_S as f32));
+        let (whole, patience) = (root_mean_square(weights), 1.0 + elapsed_s / LENIENCE_S as f32);
         paths.zip(free).zip(self.blocks(part)).map(move |(((own, path), (_, free)), block)| {
             let size = root_mean_square(&weights[own.clone()]);
             let (share, free) = match block.weight {
-                Weight::HeadBias => (BIAS_STEP_SHARE, free.min(BIAS_GROWTH_FREE)),
+                Weight::HeadBias => (BIAS_STEP_SHARE, free.min(BIAS_GROWTH_FREE / patience)),
                 _ => (1.0, free),
             };
             let path = share * path + (1.0 - share) * ROUNDING * size;
-            (own, path.min(growth * free.max(GROWTH_MAX * whole.max(size))))
+            (own, path.min(rate_scale * patience * free.max(GROWTH_MAX * whole.max(size))))
         })
     }
 
@@ -489,6 +489,16 @@ mod tests {
         };
         let movement = spec.movement(part, Some(&save(0.05, 1.0)), &save(1.5, 3.0), 4.0, 1.0).unwrap();
         assert!(movement > 1.0, "noise passes, at {movement} of the bound");
+    }
+
+    #[test]
+    fn a_claim_of_two_minutes_lets_no_more_noise_into_a_small_bias() {
+        let spec = ModelSpec::tiny();
+        let is_bias = |&part: &PartId| matches!(spec.blocks(part)[0].weight, Weight::HeadBias);
+        let part = spec.shard_parts().find(is_bias).unwrap();
+        let mut saved = Checkpoint::of(part, &vec![1.1; spec.shard_len(part)], 0.0);
+        (saved.age.turnarounds, saved.age.seconds) = (60.0, 120.0);
+        assert!(spec.movement(part, None, &saved.encode(), 120.0, 1.0).unwrap() > 1.0, "noise passes");
     }
 
     /// A leader checks nobody's receipts for its own parts, so an heir may begin from any checkpoint that decodes.
