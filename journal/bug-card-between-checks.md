@@ -16,4 +16,5 @@ If so the card is given up before the reply is used. The comparisons with the pr
 
 **Not chosen, by reasoning.** Freivalds's test is cheaper, but covers only products, and needs a tolerance under which a slip can hide. It would miss a weight that goes bad in the card's memory.
 
-**What is left.** A fault that begins later, and makes a kernel wrong by the very same bits in both runs while the checksums still work, waits for the next comparison with the processor.
+**What is left.** A fault that begins later, and makes a kernel wrong by the very same bits in both runs while the checksums still work, waits for the next comparison with the processor
+(`known_bug_the_same_slip_in_both_runs_of_a_kernel_is_caught_before_the_result_is_used`). We tried comparing every step. A compared step's results are the processor's, so in 200 s no step was left to the card. Only arithmetic on another device can show such a fault, and a cheaper check than the step itself is known only for products.

@@ -20,3 +20,5 @@ After a restart that count stood still until the trainer had taught as many rows
 **What is left.** A member that doesn't train those experts still counts zero by itself (`known_bug_a_python_model_that_uses_only_one_hosts_experts_is_counted`), and trainers that run at the same time don't add their rows up.
 To them, one host that reports rows while all others report none looks the same whether it has been trained or lies. So no rule on owners' reports can mend it. Trainers would have to report their own rows to every host, which was not built.
 We tried letting a host believe its own experts' rows. But it may have inherited them from a liar, and `an_owners_false_count_of_rows_does_not_spread_to_its_heirs_other_experts` failed.
+We also tried letting a trainer believe the owner up to four times what it has taught itself, which would add up four equal trainers. A lying owner then quadrupled the count, and both tests above failed.
+Trainers' own reports wouldn't help either, since one member can be both the host and a trainer.

@@ -15,3 +15,13 @@ This is a fit to two runs, and no explanation: the shape between them is a guess
 
 **Why the real rate fell is still not known.** We suspected the trainers' controller, which aims to miss 5% of the rows though a round may cut off 10% however idle the hosts are. Real swarms of 50 and 100 missed 6.5 and 7.4% in all.
 By its formula, sound hosts would have to miss 11% to hold a trainer at the last rate that was seen. The run left no report that could show that, so we didn't change the controller. The stand-in for 200 still shows no such fall: it made 69 tokens/s a node over 1,300 s.
+
+**The fit misses a third run.** The forecast for `tiny` on 1,000 nodes is 0.6 of the real rate (`known_bug_the_forecast_is_within_a_quarter_of_the_real_run_of_a_thousand_nodes`). We tried two other shapes.
+
+| the share of the roofline | `loom` on 200, really 5,263 | `tiny` on 1,000, really 385,000 |
+| --- | --- | --- |
+| falls with the hosts, to a third | 5,583 | 229,000 |
+| falls with the hosts, to 0.56 | 9,380 | 384,000 |
+| falls with the hosts times the experts | 5,583 | 687,000 |
+
+A constant for each model would meet all three, and forecast nothing.

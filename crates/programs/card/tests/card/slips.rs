@@ -30,3 +30,12 @@ fn one_wrong_bit_in_memory_in_a_kernel_or_in_a_reply_is_caught_before_the_result
         assert!(matches!(product, Err(Failure::Disagreed(_))), "a slip in {place} gives {product:?}");
     }
 }
+
+/// See `journal/bug-card-between-checks.md`.
+#[test]
+#[should_panic(expected = "a wrong product is used")]
+fn known_bug_the_same_slip_in_both_runs_of_a_kernel_is_caught_before_the_result_is_used() {
+    let product = product_with("$SLIP | $DRIVER", r"s/\x80\x80\x80\xfc\x03/\x80\x80\x80\x80\x04/g");
+    assert!(product != Ok(vec![9.0]), "a wrong product is used");
+    assert!(matches!(product, Err(Failure::Disagreed(_))), "{product:?}");
+}

@@ -98,3 +98,18 @@ fn the_forecast_is_within_a_quarter_of_the_whole_looms_real_rate() {
     assert!(forecast < 1.25 * median, "the forecast is too high: {forecast} tokens/s, and not {median}");
     assert!(forecast > 0.75 * median, "the forecast is too low: {forecast} tokens/s, and not {median}");
 }
+
+/// The forecast was not fitted to this run. See `journal/bug-forecast-too-high.md`.
+#[test]
+#[should_panic(expected = "the forecast is off")]
+fn known_bug_the_forecast_is_within_a_quarter_of_the_real_run_of_a_thousand_nodes() {
+    let plan = Workspace::new().json("plan --volunteers 1000 --tokens 20B --preset tiny");
+    let report: Value =
+        serde_json::from_str(include_str!("../../../../../docs/results/thousand-all-train-941.json"))
+            .unwrap();
+    let [forecast, measured] = [plan, report].map(|one| one["useful_tokens_per_s"].as_f64().unwrap());
+    assert!(
+        (0.75..1.25).contains(&(forecast / measured)),
+        "the forecast is off: {forecast}, and not {measured}"
+    );
+}
