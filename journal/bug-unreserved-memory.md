@@ -17,3 +17,15 @@ With a delay of 25 ms they reached 525 and 284. So the delay is 25 ms once a nod
 
 **The cost.** Smaller steps under a limit, where the vocabulary is large. With no delay, large buffers are faulted in afresh, and `tiny` trained at 3,400 tokens/s in place of 7,000.
 At first that began at half of the limit, until the tester of this fix measured it. With 25 ms it trained at 5,500, on a busier machine.
+
+## Many cores' threads
+
+**Found by** a second run of the third case, which reached 307 MB.
+
+**The cause** was not the text: with 1 MB held out it reached 314. Steps fill whatever the budget leaves, and the plan had nothing for threads, each of which keeps buffers of its own. With 25 threads the peak was 215 to 256 MB, and with 52 to 72, on 32 cores, 294 to 321.
+
+**The fix.** Steps leave 8 MB for each core beyond two, up to three fifths of the budget. With 5 MB and two fifths it still reached 293. The held-out file, of 30 MB there, was also read whole with nothing reserved, both to score and for the page's sample. It is now read a piece at a time.
+
+**Tests.** `steps_leave_room_for_the_threads_of_many_cores` and `tokens_are_picked_across_pieces_and_no_further_than_they_are_wanted`.
+
+**The cost.** Smaller steps on many cores under a tight limit. The held-out text of several sources, at most about 1 MB, is read twice.

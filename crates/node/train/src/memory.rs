@@ -8,6 +8,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 /// Steps leave room for this many more experts, so that a failover needn't wait for one of them to end.
 const SPARE_EXPERTS: u64 = 2;
+/// Each thread keeps buffers of its own, and a node's base of memory has those of two cores. Measured with `tiny`.
+const CORE_BYTES: u64 = 8_000_000;
+/// A small budget has few steps in flight, and so few threads.
+const THREADS_SHARE_MAX: f64 = 0.6;
 
 pub struct TrainerMemory {
     memory: Memory,
@@ -36,12 +40,15 @@ impl TrainerMemory {
     }
 
     /// For as many of the sequences as fit, or `None` until a step has ended.
-    pub fn for_step(&self, sequences: usize) -> Option<StepMemory> {
+    pub fn for_step(&self, sequences: usize, cores: f32) -> Option<StepMemory> {
+        let most = (THREADS_SHARE_MAX * self.memory.limit().unwrap_or(0) as f64) as u64;
+        let for_threads = ((cores.ceil() as u64).saturating_sub(2) * CORE_BYTES).min(most);
+        let spare = SPARE_EXPERTS * self.footprint.expert + for_threads;
         let first = self.first_sequence.clone().try_acquire_owned().ok();
         let (sequences, rest) = (1..=sequences).rev().find_map(|sequences| {
             let bytes = (sequences - usize::from(first.is_some())) as u64 * self.footprint.sequence
                 + (sequences as u64 - 1) * self.logits_bytes;
-            Some((sequences, self.memory.try_reserve(bytes, SPARE_EXPERTS * self.footprint.expert)?))
+            Some((sequences, self.memory.try_reserve(bytes, spare)?))
         })?;
         Some(StepMemory { sequences, _reserved: (first, rest) })
     }
@@ -62,10 +69,24 @@ fn a_step_has_no_more_sequences_than_there_is_room_for_the_logits_of() {
     let (spec, memory) = (ModelSpec { vocab: 100_000, ..ModelSpec::tiny() }, Memory::default());
     memory.set_limit(Some(400_000_000));
     let trainer = futures::FutureExt::now_or_never(TrainerMemory::reserve(&memory, &spec)).unwrap();
-    let sequences = trainer.for_step(64).unwrap().sequences as u64;
+    let sequences = trainer.for_step(64, 2.0).unwrap().sequences as u64;
     let (Footprint { trainer, sequence, .. }, logits) = (Footprint::of(&spec), 100_000 * 64 * 4);
     assert!(
         sequences > 1 && trainer + sequences * (sequence + logits) - logits <= 400_000_000,
         "{sequences}"
     );
+}
+
+#[test]
+fn steps_leave_room_for_the_threads_of_many_cores() {
+    let megabytes_left = |cores| {
+        let memory = Memory::default();
+        memory.set_limit(Some(180_000_000));
+        let trainer =
+            futures::FutureExt::now_or_never(TrainerMemory::reserve(&memory, &ModelSpec::tiny())).unwrap();
+        let _step = trainer.for_step(1000, cores).unwrap();
+        (0..).take_while(|&megabytes| memory.try_reserve(megabytes * 1_000_000, 0).is_some()).count()
+    };
+    let left = [2.0, 8.0, 32.0].map(megabytes_left);
+    assert!(left[0] < 5 && (48..53).contains(&left[1]) && (108..113).contains(&left[2]), "{left:?}");
 }

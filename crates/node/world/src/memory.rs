@@ -44,6 +44,10 @@ impl Memory {
         }
     }
 
+    pub fn limit(&self) -> Option<u64> {
+        self.0.usage.lock().limit
+    }
+
     pub fn is_limited(&self) -> bool {
         self.0.usage.lock().limit.is_some()
     }

@@ -110,7 +110,7 @@ impl Shared {
                 continue;
             }
 
-            let Some(memory) = exchange.memory.for_step(plan.sequences) else {
+            let Some(memory) = exchange.memory.for_step(plan.sequences, world.cores()) else {
                 world.sleep(IDLE_POLL).await;
                 continue;
             };
