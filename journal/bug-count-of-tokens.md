@@ -46,3 +46,20 @@ With those the same person can also raise the count directly. Scorers can't be c
 We tried having a trainer remember which experts had leapt past four medians, and take the median from the rest. That test then counted 2,800 rows of 1,000, within its bound, and the rule's other tests passed. But a trainer that
 came afterwards counted 60 billion, and its hosts and the curve hear its count. And a liar that only quadruples each count is never marked: three tours gave 2,800, 10,000 and 38,800. So we didn't keep it, and didn't play it in a whole swarm.
 No rule on the counts alone can help the late trainer. It sees just what it would if 60 experts were old and 40 had only now got room.
+
+We also tried having holders bound a save's rows, as they do its age: by 64 times the expert's past pace. Each false save raises that pace, so an owner that saved once a minute had 28 times the true count after five saves, and 650 after ten.
+And it refused the honest save after a crowd of a hundred times the trainers had joined. Members' credit can't cap the count, since credit is that count's growth, shared out.
+
+## A member that was away
+
+**Found by** the tester who checked clients' records against the promises.
+
+**How it showed.** A host that was cut off or stopped for a minute fell back to the curve's last count, which may be minutes old. One that had slept showed its callers' old counts until most of them had called again.
+
+**The cause.** A host's count is its recent callers' median. With none it had only the curve, and after a sleep in which its clocks stood still, old ones seemed recent.
+
+**The fix.** A host forgets the counts from before it last came online. A node without a count keeps its last one until the curve has a newer point, and asks seven members for theirs (`last_count.rs`). That is for its status and its rate, and is never scored or passed on.
+
+**Test.** `a_hosts_count_does_not_fall_while_it_is_away_and_catches_up_as_it_returns`.
+
+**The cost.** Seven small calls every 20 s from a node that no trainer calls. A node that has just woken or restarted shows an older count until it has heard from others, a few seconds later. Steps that a crash really loses still lower the count.

@@ -10,4 +10,8 @@
 `the_best_snapshot_follows_a_run_that_is_down_to_one_trainer` began to pass in the same way, with no fix. Its bug now has [a test of its own](bug-best-snapshot-forgotten.md).
 
 `a_snapshot_from_a_spike_is_not_the_best_once_the_loss_has_recovered` trained at a hundred times the usual rate, and needed the model to recover. After other changes it stayed near 2.5 bits, where it had
-had 1.05. The rate now rises only until the loss is 30% up. Its seed and assertions are unchanged.
+had 1.05. For a while the test had a milder spike, which hid the cause.
+The model does recover: on six seeds its training loss came back to 0.17 to 0.37 bits. But it learns its one sentence by heart, and the held-out text had the words in another order. On three of those seeds the held-out loss
+ended at 1.9 to 2.7 bits. So the test has its hundredfold rate again, and scores the sentence that is trained on.
+
+`the_last_snapshot_is_the_best_though_a_run_ends_a_little_above_its_lowest_loss` needs a run that ends above it, which 3 of 16 seeds gave. So on one build in five, none of its eight did. It had stopped asking for one. It now checks all eight, and goes on to further seeds until it has one.

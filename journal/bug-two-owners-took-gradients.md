@@ -33,3 +33,11 @@ Take an owner and a new client that hear each other, and too few others to make 
 
 The two get the very same packets in both, so the client is answered in both (`known_bug_a_restarted_client_is_not_answered_by_a_deposed_owner`). To refuse in both would stop every call
 whenever a council stops, and make each failover wait for a lease to run out on another machine's clock. Nothing that the old owner learns is ever called saved.
+
+## A client that can reach the council
+
+There the two worlds differ, so a fix is possible. A new client that enters by the deposed owner reads that owner's own record first, and calls it.
+Of 24 such clients, 6 got an older version than the heir had given, and the rest timed out (`known_bug_a_client_that_enters_by_a_deposed_owner_is_not_answered_by_it`). None of 24 that entered elsewhere did.
+
+We tried having a client ask the part's council, for up to 1.2 s, before its first call. No answer was then old. But that was only because all 24 timed out, and so did 8 of the 24 others, where one had.
+Finding and dialling a leader takes most of a call's 3 s, so we didn't keep it. Not tried: an owner could say that its lease is overdue, so that only its callers would wait.

@@ -190,10 +190,14 @@ impl Manifest {
         fetch: impl Fn(Digest) -> F,
     ) -> Option<Vec<u8>> {
         let mut file = Vec::new();
-        for &digest in &self.pieces[self.attachments[attachment as usize].clone()] {
+        for &digest in self.pieces_of_attachment(attachment) {
             file.extend(fetch(digest).await.filter(|piece| Digest::of(piece) == digest)?);
         }
         Some(file)
+    }
+
+    pub(crate) fn pieces_of_attachment(&self, attachment: Attachment) -> &[Digest] {
+        &self.pieces[self.attachments[attachment as usize].clone()]
     }
 
     /// Whether two of its sources are made of the same pieces.

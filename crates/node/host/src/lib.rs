@@ -205,7 +205,9 @@ impl Host {
 
     /// The tokens that the swarm has trained on, as most of the recent callers have it.
     pub fn swarm_tokens(&self) -> Option<u64> {
-        self.reported_tokens.lock().median(self.world.now())
+        let (online_since, mut reported) = (self.net.online_since(), self.reported_tokens.lock());
+        online_since.inspect(|&since| reported.forget_before(since));
+        reported.median(self.world.now())
     }
 
     /// Counts of tokens from before this rollback are void.

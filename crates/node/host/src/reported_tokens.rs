@@ -26,6 +26,11 @@ impl ReportedTokens {
         self.counts.push_front((caller, count, now));
     }
 
+    /// After a sleep they may only seem recent.
+    pub fn forget_before(&mut self, since: Instant) {
+        self.counts.retain(|&(.., at)| at >= since);
+    }
+
     pub fn median(&self, now: Instant) -> Option<u64> {
         let fresh = self
             .counts

@@ -3,7 +3,6 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::join_all;
 use hivemesh_client::Client;
 use hivemesh_corpus::Digest;
 use hivemesh_custody::{Archive, ArchiveError, PartState, SeenSaves};
@@ -14,15 +13,12 @@ use hivemesh_run::{Invite, OrderSet, RunFile, Schedule};
 use hivemesh_world::{Socket, Task, World};
 
 use crate::order_gossip::OrderGossip;
-use crate::progress::{Figures, Point, Progress, ScoreGossip, count, median};
-use crate::{JoinError, Profile, bootstrap};
+use crate::progress::{Figures, Point, Progress, ScoreGossip, count, median, members_counts};
+use crate::{JoinError, bootstrap};
 
 /// A pure client gives up after two attempts at each address. A node never does.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(16);
 const _: () = assert!(CONNECT_TIMEOUT.as_secs() >= 2 * bootstrap::DIAL_TIMEOUT.as_secs());
-
-/// As many members as score a point of the curve.
-const COUNTS_ASKED: usize = 7;
 
 #[derive(Clone)]
 pub struct Guest {
@@ -122,7 +118,14 @@ impl Guest {
     pub async fn progress(&self) -> Option<Progress> {
         let curve = self.curve.as_ref()?;
         self.orders.exchange(1).await;
-        curve.pull(true).await.then(|| curve.progress(&self.run, &self.orders, None))
+        self.fetch_scores(curve).await.then(|| curve.progress(&self.run, &self.orders, None))
+    }
+
+    /// Returns whether the member that was asked has answered.
+    pub(crate) async fn fetch_scores(&self, curve: &ScoreGossip) -> bool {
+        let has_answered = curve.pull(true).await;
+        curve.check_date(&self.archive).await;
+        has_answered
     }
 
     /// Every point that [`Self::progress`] has fetched, undone or not.
@@ -132,9 +135,7 @@ impl Guest {
 
     /// The median of a few members' counts of the swarm's tokens. The curve's is minutes old, and stands in if they have none.
     pub async fn swarm_tokens(&self) -> Option<u64> {
-        let peers = self.dht.peers().into_iter().take(COUNTS_ASKED);
-        let profiles = join_all(peers.map(|peer| Profile::ask(&self.net, peer, false))).await;
-        match median(profiles.into_iter().filter_map(|profile| profile?.swarm_tokens)) {
+        match median(members_counts(&self.net, &self.dht).await) {
             None => self.progress().await?.tokens,
             counted => counted,
         }
@@ -143,7 +144,7 @@ impl Guest {
     /// When the model was last at its best, by one member's scores.
     pub async fn best_until_s(&self) -> Option<u64> {
         let curve = self.curve.as_ref()?;
-        curve.pull(true).await;
+        self.fetch_scores(curve).await;
         curve.best_until_s(self.schedule())
     }
 

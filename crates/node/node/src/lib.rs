@@ -35,7 +35,7 @@ pub use node::{Node, NodeStatus};
 pub use order_gossip::stored_manifests;
 pub use ordering::OrderError;
 pub use profile::{CURVE_POINTS_MAX, LossPoint, Profile, sanitize_name};
-pub use progress::{Figures, Point, Progress, Rise, ancestry, held_out_tokens, stored_curve, take_undone};
+pub use progress::{Figures, HeldOutTokens, Point, Progress, Rise, ancestry, stored_curve, take_undone};
 pub use rollback::{RollbackState, SnapshotError};
 pub use run_source::stored_run_file;
 pub use suspects::{Evidence, Suspect};

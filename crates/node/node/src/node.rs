@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::order_gossip::OrderGossip;
 use crate::profile::AskProfile;
-use crate::progress::{Evaluator, Progress, ScoreGossip, count};
+use crate::progress::{Evaluator, LastCount, Progress, ScoreGossip, count};
 use crate::run_source::LoadedRun;
 use crate::spot_check::SpotCheck;
 use crate::suspects::Suspects;
@@ -51,6 +51,7 @@ struct Inner {
     orders: Arc<OrderGossip>,
     /// `None` in a run without validation.
     curve: Option<Arc<ScoreGossip>>,
+    last_count: LastCount,
     suspects: Arc<Suspects>,
     host: Arc<Host>,
     custody: Custody,
@@ -177,6 +178,7 @@ impl Node {
         world.spawn(address_book::keep_updating(net.clone(), dht.clone(), remembered));
         let node = Self(Arc::new(Inner {
             curve: run.validation().map(|validation| ScoreGossip::new(net.clone(), dht.clone(), validation)),
+            last_count: LastCount::default(),
             run,
             invite: config.invite.to_run_file(&loaded.signed).with_personal(None),
             net,
@@ -200,6 +202,8 @@ impl Node {
         if let Some(curve) = node.0.curve.clone() {
             let Self(inner) = &node;
             inner.net.world().spawn(curve.clone().gossip());
+            let (follower, scores) = (node.clone(), curve.clone());
+            inner.net.world().spawn(async move { follower.0.last_count.follow(&follower, &scores).await });
             if inner.trainer.is_some() {
                 inner.net.world().spawn(count::follow_curve(
                     inner.client.clone(),
@@ -290,7 +294,8 @@ impl Node {
     }
 
     pub fn progress(&self) -> Progress {
-        let (Inner { run, orders, curve, .. }, counted) = (&*self.0, self.counted_tokens());
+        let Inner { run, orders, curve, last_count, client, .. } = &*self.0;
+        let counted = self.counted_tokens().or_else(|| last_count.since(client.rollback().0));
         match curve {
             Some(curve) => curve.progress(run, orders, counted),
             None => Progress::new(orders.read(|set| set.schedule(run.schedule)), counted, Vec::new()),

@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::{Either, join4, join5, select};
+use futures::stream::{self, BoxStream, StreamExt};
 use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Net, Turns};
@@ -282,14 +283,17 @@ impl CorpusStore {
 
     /// `None` until the manifest has come. Then it waits for the pieces, so give it a deadline.
     pub async fn attachment(&self, attachment: Attachment) -> Option<Vec<u8>> {
-        let StoreInner { net, dht, mirror, .. } = &*self.inner;
-        let fetch = |digest| async move {
-            match self.inner.read(digest).await {
-                None => Some(transfer::fetch_piece(net, dht, mirror.as_deref(), digest).await),
-                found => found,
-            }
+        self.inner.corpus()?.manifest.attachment(attachment, |digest| self.inner.read_or_fetch(digest)).await
+    }
+
+    /// The same a piece at a time, with `None` for one that is damaged.
+    pub fn attachment_in_pieces(&self, attachment: Attachment) -> Option<BoxStream<'static, Option<Bytes>>> {
+        let (inner, corpus) = (self.inner.clone(), self.inner.corpus()?);
+        let fetch = move |digest| {
+            let inner = inner.clone();
+            async move { inner.read_or_fetch(digest).await.filter(|piece| Digest::of(piece) == digest) }
         };
-        self.inner.corpus()?.manifest.attachment(attachment, fetch).await
+        Some(stream::iter(corpus.manifest.pieces_of_attachment(attachment).to_vec()).then(fetch).boxed())
     }
 
     /// It waits as [`Self::attachment`] does.
@@ -339,6 +343,13 @@ impl Batches for CorpusStore {
 }
 
 impl StoreInner {
+    async fn read_or_fetch(&self, digest: Digest) -> Option<Bytes> {
+        match self.read(digest).await {
+            None => Some(transfer::fetch_piece(&self.net, &self.dht, self.mirror.as_deref(), digest).await),
+            found => found,
+        }
+    }
+
     /// Without any, the node keeps copies as a volunteer does.
     fn has_originals(&self) -> bool {
         self.originals.as_ref().is_some_and(Originals::may_have_any)

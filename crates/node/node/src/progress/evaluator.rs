@@ -1,5 +1,6 @@
 //! Evaluates the held-out loss through the swarm, in the intervals for which this member is chosen.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use hivemesh_model::{Batch, ModelSpec};
 use hivemesh_net::Identity;
 use hivemesh_run::OrderSet;
 
+use super::held_out::{HeldOutTokens, Pieces, in_one_piece};
 use super::scores::{Details, HeldOutLoss, LOSS_BITS_MAX, SCORERS, Score, distance, is_sane};
 use super::settling::Settling;
 use super::{Figures, ScoreGossip};
@@ -32,47 +34,40 @@ struct EvalSet {
 
 impl EvalSet {
     /// One for each source whose text ends at one of `ends`, in bytes. They share `tokens` by their lengths.
-    fn of_sources(
-        mut text: impl Iterator<Item = Token> + Clone,
+    async fn of_sources(
+        text: impl Fn() -> Option<Pieces>,
         ends: &[u32],
         tokens: usize,
         spec: &ModelSpec,
-    ) -> Vec<Option<Self>> {
-        let (mut lengths, mut offset) = (vec![0; ends.len().max(1)], 0);
-        let last = lengths.len() - 1;
-        for token in text.clone() {
-            lengths[ends.partition_point(|&end| end <= offset).min(last)] += 1;
-            offset = offset.saturating_add(token.bytes);
-        }
-        let total = lengths.iter().sum::<usize>().max(1);
+    ) -> Option<Vec<Option<Self>>> {
+        let lengths = HeldOutTokens::open(text()?).await?.lengths(ends).await?;
+        let (total, mut end) = (lengths.iter().sum::<usize>().max(1), 0);
         let of_source = |len: usize| {
-            let own = text.clone();
-            text.by_ref().take(len).for_each(drop);
-            Self::of(own, len, tokens.saturating_mul(len).div_ceil(total), spec)
+            end += len;
+            Self::places(end - len..end, tokens.saturating_mul(len).div_ceil(total), spec)
         };
-        lengths.into_iter().map(of_source).collect()
+        let places = Vec::from_iter(lengths.into_iter().map(of_source));
+        let mut sequences = HeldOutTokens::open(text()?).await?.pick(&places.concat()).await?.into_iter();
+        Some(places.iter().map(|own| Self::of(sequences.by_ref().take(own.len()).collect(), spec)).collect())
+    }
+
+    /// Those of the sequences that predict so many `tokens` of one source.
+    fn places(source: Range<usize>, tokens: usize, spec: &ModelSpec) -> Vec<Range<usize>> {
+        let Some(targets) = source.len().checked_sub(1).filter(|&targets| targets > 0) else {
+            return Vec::new();
+        };
+        let length = spec.context.min(targets);
+        let count = tokens.div_ceil(length).min(targets / length);
+        let starts = (0..count).map(|index| source.start + index * targets / count);
+        starts.map(|start| start..start + length + 1).collect()
     }
 
     fn tokens(&self) -> f32 {
         self.batches.iter().map(Batch::tokens).sum::<usize>() as f32
     }
 
-    /// From the first `len` tokens of `text`.
-    fn of(
-        mut text: impl Iterator<Item = Token> + Clone,
-        len: usize,
-        tokens: usize,
-        spec: &ModelSpec,
-    ) -> Option<Self> {
-        let length = spec.context.min(len.checked_sub(1).filter(|&length| length > 0)?);
-        let count = tokens.div_ceil(length).min((len - 1) / length);
-        let start = |index: usize| index * (len - 1) / count;
-        let sequence = |index| {
-            let sequence = Vec::from_iter(text.clone().take(length + 1));
-            text.by_ref().take(start(index + 1) - start(index)).for_each(drop);
-            sequence
-        };
-        let sequences = Vec::from_iter((0..count).map(sequence));
+    fn of(sequences: Vec<Vec<Token>>, spec: &ModelSpec) -> Option<Self> {
+        let length = sequences.first()?.len() - 1;
         let predicted: Vec<_> = sequences.iter().flat_map(|sequence| &sequence[1..]).copied().collect();
         let batch =
             |some: &[Vec<Token>]| Batch::new(some.concat().iter().map(|token| token.id).collect(), length);
@@ -120,6 +115,9 @@ impl Evaluator {
         loop {
             let interval = self.curve.interval() + 1;
             world.sleep(Duration::from_secs(interval * every_s).saturating_sub(self.curve.unix_time())).await;
+            if self.curve.check_date(&archive).await {
+                continue;
+            }
             let (rollback, now_s) = (last_rollback(), world.since(started).as_secs());
             settling.observe(now_s, rollback);
             self.node.follow_rollback(rollback);
@@ -211,33 +209,26 @@ impl Evaluator {
     async fn eval_sets(&self) -> Option<Vec<Option<EvalSet>>> {
         let (spec, tokens) = (self.node.client().spec().clone(), self.curve.validation.tokens);
         if let Some(own) = &self.held_out {
-            return Some(EvalSet::of_sources(own.iter().copied(), &[], tokens, &spec));
+            return EvalSet::of_sources(|| Some(in_one_piece(own)), &[], tokens, &spec).await;
         }
         let (world, corpus) = (self.node.net().world(), self.node.corpus()?);
         let deadline = world.now() + Duration::from_secs(self.curve.validation.every_s);
-        let file = world.before(deadline, corpus.attachment(Attachment::HeldOutTokens)).await??;
-        let ends = corpus.held_out_ends();
-        world.compute(move || Some(EvalSet::of_sources(held_out_tokens(&file)?, &ends, tokens, &spec))).await
+        let text = || corpus.attachment_in_pieces(Attachment::HeldOutTokens);
+        world.before(deadline, EvalSet::of_sources(text, &corpus.held_out_ends(), tokens, &spec)).await?
     }
-}
-
-/// Reads a file of held-out tokens one at a time. All together they may take 128 MB.
-pub fn held_out_tokens(file: &[u8]) -> Option<impl Iterator<Item = Token> + Clone> {
-    let (_, body) = Token::FORMAT.split(file).ok()?;
-    let (count, mut rest) = postcard::take_from_bytes::<usize>(body).ok()?;
-    let next = move || {
-        let token;
-        (token, rest) = postcard::take_from_bytes(rest).ok()?;
-        Some(token)
-    };
-    Some(std::iter::from_fn(next).take(count))
 }
 
 #[test]
 fn tokens_that_are_read_one_at_a_time_give_the_sequences_of_the_whole_text() {
-    let file = Token::FORMAT.encode(&(0..1001).map(|id| Token { id, bytes: 1 }).collect());
-    let sets = EvalSet::of_sources(held_out_tokens(&file).unwrap(), &[], 4, &with_context(2));
+    let text = Vec::from_iter((0..1001).map(|id| Token { id, bytes: 1 }));
+    let sets = sets_of(&text, &[], 4, &with_context(2));
     assert_eq!(sets[0].as_ref().unwrap().batches, [Batch::new(vec![0, 1, 2, 500, 501, 502], 2)]);
+}
+
+#[cfg(test)]
+fn sets_of(text: &[Token], ends: &[u32], tokens: usize, spec: &ModelSpec) -> Vec<Option<EvalSet>> {
+    let sets = EvalSet::of_sources(|| Some(in_one_piece(text)), ends, tokens, spec);
+    futures::FutureExt::now_or_never(sets).flatten().unwrap()
 }
 
 #[cfg(test)]
@@ -247,32 +238,25 @@ fn with_context(context: usize) -> ModelSpec {
 
 #[test]
 fn a_large_vocabulary_is_scored_a_sequence_at_a_time() {
-    let eval_set = EvalSet::of(
-        std::iter::repeat(Token { id: 1, bytes: 1 }),
-        999,
-        192,
-        &ModelSpec { vocab: 100_000, ..with_context(64) },
-    );
+    let spec = ModelSpec { vocab: 100_000, ..with_context(64) };
+    let eval_set = sets_of(&[Token { id: 1, bytes: 1 }; 999], &[], 192, &spec).remove(0);
     assert_eq!(Vec::from_iter(eval_set.unwrap().batches.iter().map(Batch::tokens)), [64; 3]);
 }
 
 #[test]
 fn the_eval_set_spans_the_text_in_batches_of_a_steps_size() {
     let text: Vec<_> = (0..100_000).map(|id| Token { id, bytes: 4 }).collect();
-    let eval_set = EvalSet::of(text.iter().copied(), text.len(), 4000, &with_context(64)).unwrap();
+    let of_first = |len: usize| sets_of(&text[..len], &[], 4000, &with_context(64)).remove(0);
+    let eval_set = of_first(text.len()).unwrap();
     assert_eq!(Vec::from_iter(eval_set.batches.iter().map(Batch::tokens)), [1024, 1024, 1024, 960]);
     assert_eq!(eval_set.bytes_per_token, 4.0);
-    assert_eq!(
-        EvalSet::of(text.iter().copied(), 3, 4000, &with_context(64)).unwrap().batches,
-        [Batch::new(vec![0, 1, 2], 2)]
-    );
-    assert!(EvalSet::of(text.iter().copied(), 1, 4000, &with_context(64)).is_none());
+    assert_eq!(of_first(3).unwrap().batches, [Batch::new(vec![0, 1, 2], 2)]);
+    assert!(of_first(1).is_none());
 }
 
 #[test]
 fn a_loss_that_is_not_a_number_is_scored_as_the_worst() {
-    let sets =
-        EvalSet::of_sources([Token { id: 1, bytes: 2 }; 10].into_iter(), &[10, 20], 4, &with_context(2));
+    let sets = sets_of(&[Token { id: 1, bytes: 2 }; 10], &[10, 20], 4, &with_context(2));
     for bits in [f32::NAN, f32::INFINITY, 1e9] {
         let worst = HeldOutLoss { bits_per_token: 999.0, bits_per_byte: 499.5 };
         assert_eq!(pooled(&sets, vec![Some(3.0), Some(bits)]), Some((worst, vec![Some(3.0), Some(999.0)])));
@@ -282,9 +266,7 @@ fn a_loss_that_is_not_a_number_is_scored_as_the_worst() {
 #[test]
 fn each_source_is_scored_on_its_own_text() {
     let text = [[Token { id: 1, bytes: 2 }; 5], [Token { id: 2, bytes: 3 }; 5]].concat();
-    let sets = EvalSet::of_sources(text.into_iter(), &[10, 10, 25], 4, &with_context(2))
-        .into_iter()
-        .map(|set| Some(set?.batches));
+    let sets = sets_of(&text, &[10, 10, 25], 4, &with_context(2)).into_iter().map(|set| Some(set?.batches));
     let batch_of = |id| Some(vec![Batch::new(vec![id; 3], 2)]);
     assert_eq!(Vec::from_iter(sets), [batch_of(1), None, batch_of(2)]);
 }

@@ -1,10 +1,13 @@
 //! How far a run has come: its tokens, its held-out loss and its expected end. `docs/guides/progress.md` has the design.
 
 pub(crate) mod count;
+mod dating;
 mod divergence;
 mod evaluator;
 mod figures;
 mod gossip;
+mod held_out;
+mod last_count;
 mod scores;
 mod settling;
 mod sides;
@@ -15,10 +18,11 @@ use hivemesh_run::Schedule;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use evaluator::Evaluator;
-pub use evaluator::held_out_tokens;
 pub use figures::Figures;
 pub(crate) use gossip::ScoreGossip;
 pub use gossip::stored_curve;
+pub use held_out::HeldOutTokens;
+pub(crate) use last_count::{LastCount, members_counts};
 pub(crate) use scores::median;
 pub use sides::ancestry;
 

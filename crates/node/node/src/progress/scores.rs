@@ -110,6 +110,11 @@ impl Score {
         score
     }
 
+    /// How far the run had come.
+    fn place(&self) -> Place {
+        (self.rollback, self.tokens)
+    }
+
     fn is_sane(&self) -> bool {
         let mut numbers = self.loss.iter().flat_map(|loss| [loss.bits_per_token, loss.bits_per_byte]);
         numbers.all(is_sane) && self.details.as_ref().is_none_or(|details| details.figures.is_sane())
@@ -164,6 +169,9 @@ pub fn latest_shown(
     Some(if first.scorer == own { first } else { latest_but(Some(first.scorer))? }.score.interval)
 }
 
+/// The last rollback, and the count.
+type Place = (Option<u64>, u64);
+
 /// By interval, and then by the scorer's distance from it.
 type ByInterval = BTreeMap<u64, BTreeMap<u64, SignedScore>>;
 
@@ -213,10 +221,12 @@ impl Scores {
         for signed in scores {
             let SignedScore { score, scorer, certificate, signature } = &signed;
             let distance = distance(score.interval, *scorer);
-            let as_near = self.by_interval.get(&score.interval).map(|known| known.range(..=distance));
-            let is_wanted = as_near.is_none_or(|mut as_near| {
-                as_near.clone().count() < SCORERS && as_near.all(|(&other, _)| other != distance)
-            });
+            // A scorer whose clock was fast comes to the same interval again, and has then got further.
+            let is_wanted =
+                self.by_interval.get(&score.interval).is_none_or(|known| match known.get(&distance) {
+                    Some(earlier) => earlier.score.place() < score.place(),
+                    None => known.range(..distance).count() < SCORERS,
+                });
             // The scorer's calendar may be a little ahead of ours.
             if !is_wanted || score.interval > this_interval + 1 || !score.is_sane() {
                 continue;
@@ -278,7 +288,10 @@ impl Scores {
     pub fn digest(&self, since: u64) -> [u8; 16] {
         let mut hasher = blake3::Hasher::new();
         for SignedScore { score, scorer, .. } in self.since(since) {
-            hasher.update(&score.interval.to_be_bytes()).update(&scorer.0);
+            hasher
+                .update(&score.interval.to_be_bytes())
+                .update(&scorer.0)
+                .update(&score.tokens.to_be_bytes());
         }
         let hash = hasher.finalize();
         std::array::from_fn(|byte| hash.as_bytes()[byte])
@@ -525,6 +538,21 @@ mod tests {
         assert_eq!(curve_after(&[6, 898, 950], 300), (vec![5], 3));
         assert_eq!(curve_after(&[6, 950], 300), (vec![5, 900, 901], 7), "the clock had gone back");
         assert_eq!(curve_after(&[6], 50), (vec![5, 900, 901], 7), "this clock is slow");
+    }
+
+    #[test]
+    fn scores_that_were_dated_ahead_hide_no_point_once_their_date_has_passed_but_lost_steps_do() {
+        let counts = |late: [u64; 4]| {
+            let mut scores = Scores::default();
+            for (interval, tokens) in (1..).zip([1000, 1100, 1200, 1300].into_iter().chain(late)) {
+                scores.merge([1, 2].map(|scorer| score(scorer, interval, tokens, 2.0)), NOW, |_, _| true);
+            }
+            scores.set_date(NOW);
+            Vec::from_iter(scores.points(1, 2).iter().map(|point| point.tokens))[4..].to_vec()
+        };
+        assert_eq!(counts([100, 200, 1600, 1700]), [1600, 1700]);
+        assert_eq!(counts([1150, 1250, 1350, 1450]), [1150, 1250, 1350, 1450]);
+        assert_eq!(counts([100, 200, 300, 400]), [100, 200, 300, 400]);
     }
 
     #[test]

@@ -72,7 +72,7 @@ impl Guest {
     /// The newest complete snapshot from which the best model came: by scores that two members agree on, and by any.
     pub async fn best_snapshots(&self, list: &SnapshotList) -> [Option<SnapshotId>; 2] {
         let (Some(curve), mut orders) = (&self.curve, SnapshotOrders::default()) else { return [None; 2] };
-        curve.pull(true).await;
+        self.fetch_scores(curve).await;
         let complete = list.snapshots.iter().filter(|one| one.is_complete());
         let snapshots = Vec::from_iter(complete.map(|one| (one.id, one.stamps)));
         self.orders(|set| add_best(&mut orders, curve, &snapshots, &self.run, set));

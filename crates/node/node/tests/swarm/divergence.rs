@@ -70,37 +70,25 @@ fn a_snapshot_from_a_spike_is_not_the_best_once_the_loss_has_recovered() {
             snapshots: Retention { tiers: Vec::new(), ..Retention::default() },
             ..easily_ruined(run)
         };
-        let swarm = Swarm::of_run(&bed, 5, untiered, TrainConfig { step_tokens_max: Some(64) }).await;
+        let mut swarm = Swarm::of_run(&bed, 5, untiered, TrainConfig { step_tokens_max: Some(64) }).await;
+        // The model learns its one sentence by heart, so on other text its loss comes back only by luck.
+        for trainer in &mut swarm.members[..2] {
+            trainer.config.held_out =
+                Some(Token::of_bytes("the cat sat on the mat. ".repeat(2).as_bytes()).into());
+            trainer.machine.kill();
+            trainer.restart().await;
+        }
+        bed.sleep(seconds(40)).await;
         swarm.order(&swarm.organiser, Order::ScaleRate(0.1)).await;
         swarm.members[..2].iter().for_each(|member| member.node.set_training(true));
         let (machine, guest) = swarm.guest().await;
-        let take_snapshot =
-            async || machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap().id;
-        bed.sleep(seconds(25)).await;
-        let sound = take_snapshot().await;
-        bed.sleep(seconds(20)).await;
-        // The rate rises no further than a spike takes, since a model that is ruined may never recover.
-        let has_spiked = || {
-            let agreed = swarm.progress().curve.into_iter().filter(|point| point.scorers == 2);
-            let losses = Vec::from_iter(agreed.filter_map(|point| point.bits_per_token));
-            // One low reading may be luck.
-            let lowest = losses.windows(2).map(|two| two[0].max(two[1])).reduce(f32::min);
-            losses.last().zip(lowest).is_some_and(|(&last, lowest)| last > 1.3 * lowest)
-        };
-        let mut rate = 1.0;
-        while !has_spiked() {
-            swarm.order(&swarm.organiser, Order::ScaleRate(rate)).await;
-            bed.sleep(seconds(10)).await;
-            rate = f32::min(1.5 * rate, 10.0);
-            // A reading is of some seconds ago, so the weights stand still until another bears it out.
-            if has_spiked() {
-                swarm.order(&swarm.organiser, Order::ScaleRate(0.0)).await;
-                bed.sleep(seconds(30)).await;
-            }
+        let mut snapshots = Vec::new();
+        for next_rate in [10.0, 0.1] {
+            bed.sleep(seconds(25)).await;
+            snapshots.push(machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap().id);
+            bed.sleep(seconds(if next_rate > 1.0 { 20 } else { 0 })).await;
+            swarm.order(&swarm.organiser, Order::ScaleRate(next_rate)).await;
         }
-        let snapshots = [sound, take_snapshot().await];
-        bed.sleep(seconds(10)).await;
-        swarm.order(&swarm.organiser, Order::ScaleRate(0.1)).await;
         while machine.run(guest.best_until_s()).await.unwrap() < Some(snapshots[1].0) {
             assert!(bed.now() < seconds(3000), "the loss never recovered");
             swarm.order(&swarm.organiser, Order::Pause(false)).await;

@@ -339,10 +339,10 @@ fn steps_that_meet_both_sides(late_s: u64) -> u32 {
     })
 }
 
-/// On some seeds the run ends a little above its lowest loss, from which it has no snapshot.
+/// On about one seed in five the run ends a little above its lowest loss, from which it has no snapshot.
 #[test]
 fn the_last_snapshot_is_the_best_though_a_run_ends_a_little_above_its_lowest_loss() {
-    for seed in 0..8 {
+    let ends_above = |seed| {
         run(seed, |bed| async move {
             let swarm = Swarm::of_run(&bed, 5, with_length, TrainConfig { step_tokens_max: Some(128) }).await;
             swarm.members[1].node.set_training(true);
@@ -351,6 +351,77 @@ fn the_last_snapshot_is_the_best_though_a_run_ends_a_little_above_its_lowest_los
             let list = machine.run(guest.archive.snapshots()).await.unwrap().unwrap();
             let [_, best] = machine.run(guest.best_snapshots(&list)).await.unwrap();
             assert_eq!(best, Some(last), "seed {seed}");
+            machine.run(guest.best_until_s()).await.unwrap() < Some(last.0)
+        })
+    };
+    assert!(
+        (0..8).filter(|&seed| ends_above(seed)).count() > 0 || (8..40).any(ends_above),
+        "no run ends above it"
+    );
+}
+
+#[test]
+fn a_hosts_count_does_not_fall_while_it_is_away_and_catches_up_as_it_returns() {
+    for is_asleep in [false, true] {
+        run(4, |bed| async move {
+            let rarely = |run| RunFile { validation: Some(Validation { every_s: 60, tokens: 64 }), ..run };
+            let swarm = Swarm::of_run(&bed, 4, rarely, TrainConfig { step_tokens_max: Some(128) }).await;
+            let host = Member::start(bed.machine(), NodeConfig { train: false, ..swarm.config() }).await;
+            swarm.members[..3].iter().for_each(|member| member.node.set_training(true));
+            bed.sleep(seconds(100)).await;
+            match is_asleep {
+                true => host.machine.pause(true),
+                false => bed.partition(
+                    &[&host.machine],
+                    &Vec::from_iter(swarm.members.iter().map(|one| &one.machine)),
+                ),
+            }
+            let before = host.node.progress().tokens.unwrap();
+            bed.sleep(seconds(80)).await;
+            assert!(host.node.progress().tokens >= Some(before), "it has fallen");
+            let reached = swarm.progress().tokens;
+            if is_asleep {
+                host.machine.resume()
+            } else {
+                bed.heal()
+            }
+            bed.sleep(seconds(if is_asleep { 7 } else { 20 })).await;
+            let shown = host.node.progress().tokens;
+            assert!(shown >= reached, "it shows {shown:?}, where the swarm had {reached:?}");
+        });
+    }
+}
+
+/// The client can reach the council and the heir. See `journal/bug-two-owners-took-gradients.md`.
+#[test]
+#[should_panic(expected = "the deposed owner answers")]
+fn known_bug_a_client_that_enters_by_a_deposed_owner_is_not_answered_by_it() {
+    for seed in 0..8 {
+        run(seed, |bed| async move {
+            let swarm = Swarm::of(&bed, 7).await;
+            let ((machine, guest), rows, part) =
+                (swarm.guest().await, [0.5; 16], hivemesh_ids::PartId(seed as u32));
+            let owner = machine.run(guest.client.lookup(part)).await.unwrap().unwrap()[0];
+            let (old, rest): (Vec<_>, Vec<_>) =
+                swarm.members.iter().partition(|one| one.node.net().id() == owner);
+            let others = Vec::from_iter(rest.iter().map(|one| &one.machine).chain([&machine]));
+            bed.partition(&[&old[0].machine], &others);
+            let seen = loop {
+                if let Ok(answer) = machine.run(guest.client.forward(part, &rows)).await.unwrap() {
+                    break answer.version;
+                }
+                bed.sleep(seconds(1)).await;
+            };
+            let invite = swarm.invite.with_addresses([old[0].machine.address()]);
+            for _ in 0..12 {
+                let Ok((machine, guest)) = swarm.visit(Identity::generate(&mut bed.rng()), &invite).await
+                else {
+                    continue;
+                };
+                let answer = machine.run(guest.client.forward(part, &rows)).await.unwrap();
+                assert!(answer.ok().is_none_or(|answer| answer.version >= seen), "the deposed owner answers");
+                machine.kill();
+            }
         });
     }
 }

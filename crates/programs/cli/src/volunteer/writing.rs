@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use hivemesh_corpus::Attachment;
 use hivemesh_dataset::Tokenizer;
 use hivemesh_model::{Batch, Sampling};
-use hivemesh_node::Node;
+use hivemesh_node::{HeldOutTokens, Node};
 use hivemesh_run::steers_display;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -39,14 +39,14 @@ impl Writing {
         trainer.status().bits_per_token?;
         let file = world.within(WRITING_TIME_MAX, corpus.attachment(Attachment::Tokenizer)).await?;
         let file = file.filter(|file| file.len() <= TOKENIZER_BYTES_MAX)?;
-        let text = world.within(WRITING_TIME_MAX, corpus.attachment(Attachment::HeldOutTokens)).await??;
         let draw: u32 = world.rng().random();
-        let excerpt = move || {
-            let all = hivemesh_node::held_out_tokens(&text)?;
-            let start = draw as usize % (all.clone().count().saturating_sub(EXCERPT_TOKENS) + 1);
-            Some(Vec::from_iter(all.skip(start).take(EXCERPT_TOKENS)))
+        let excerpt = async {
+            let all = HeldOutTokens::open(corpus.attachment_in_pieces(Attachment::HeldOutTokens)?).await?;
+            let length = all.count().min(EXCERPT_TOKENS);
+            let start = draw as usize % (all.count() - length + 1);
+            all.pick(std::slice::from_ref(&(start..start + length))).await?.pop()
         };
-        let held_out = world.compute(excerpt).await?;
+        let held_out = world.within(WRITING_TIME_MAX, excerpt).await??;
         let bytes_per_token = hivemesh_corpus::Token::mean_bytes(&held_out).max(1.0);
         let [given, wanted] =
             [PROMPT_BYTES, WRITTEN_BYTES].map(|bytes| (bytes / bytes_per_token).ceil() as usize);
