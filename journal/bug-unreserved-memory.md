@@ -24,7 +24,7 @@ At first that began at half of the limit, until the tester of this fix measured 
 
 **The cause** was not the text: with 1 MB held out it reached 314. Steps fill whatever the budget leaves, and the plan had nothing for threads, each of which keeps buffers of its own. With 25 threads the peak was 215 to 256 MB, and with 52 to 72, on 32 cores, 294 to 321.
 
-**The fix.** Steps leave 8 MB for each core beyond two, up to three fifths of the budget. With 5 MB and two fifths it still reached 293. The held-out file, of 30 MB there, was also read whole with nothing reserved, both to score and for the page's sample. It is now read a piece at a time.
+**The fix.** Steps leave 8 MB for each core beyond two, up to three fifths of the budget. With 5 MB and two fifths it still reached 293, and now 239 to 265 in five runs. The held-out file, of 30 MB there, was also read whole with nothing reserved, both to score and for the page's sample. It is now read a piece at a time.
 
 **Tests.** `steps_leave_room_for_the_threads_of_many_cores` and `tokens_are_picked_across_pieces_and_no_further_than_they_are_wanted`.
 

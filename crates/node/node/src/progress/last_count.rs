@@ -15,6 +15,8 @@ const COUNTS_ASKED: usize = 7;
 const NOTED_EVERY: Duration = Duration::from_secs(1);
 /// As often as a trainer at rest calls a host.
 const ASKED_EVERY: Duration = Duration::from_secs(20);
+/// For that long after it has come online, while it finds its peers again.
+const ASKED_AT_FIRST_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct LastCount(Mutex<Option<Count>>);
@@ -35,14 +37,15 @@ impl LastCount {
     /// Keeps the node's own count, or else other members', until the curve has a newer one.
     pub async fn follow(&self, node: &Node, curve: &ScoreGossip) {
         let (net, world) = (node.net(), node.net().world());
-        let mut asked = (world.now(), net.online_since());
+        let mut asked = world.now();
         loop {
             world.sleep(NOTED_EVERY).await;
             let (rollback, mut tokens) = (node.client().rollback().0, node.counted_tokens());
             let point_s = curve.points().last().map(|point| point.unix_s);
-            let is_due = world.since(asked.0) >= ASKED_EVERY || asked.1 != net.online_since();
-            if tokens.is_none() && point_s.is_some() && is_due {
-                asked = (world.now(), net.online_since());
+            let is_just_back = net.online_since().is_some_and(|since| world.since(since) < ASKED_EVERY);
+            let gap = if is_just_back { ASKED_AT_FIRST_EVERY } else { ASKED_EVERY };
+            if tokens.is_none() && point_s.is_some() && world.since(asked) >= gap {
+                asked = world.now();
                 // One member's word could be a lie.
                 tokens =
                     Some(members_counts(net, node.dht()).await).filter(|all| all.len() > 1).and_then(median);

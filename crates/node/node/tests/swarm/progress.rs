@@ -362,11 +362,29 @@ fn the_last_snapshot_is_the_best_though_a_run_ends_a_little_above_its_lowest_los
 
 #[test]
 fn a_hosts_count_does_not_fall_while_it_is_away_and_catches_up_as_it_returns() {
-    for is_asleep in [false, true] {
+    // One with no room for parts has no callers.
+    for (is_asleep, has_parts) in [(false, true), (true, true), (false, false)] {
         run(4, |bed| async move {
-            let rarely = |run| RunFile { validation: Some(Validation { every_s: 60, tokens: 64 }), ..run };
-            let swarm = Swarm::of_run(&bed, 4, rarely, TrainConfig { step_tokens_max: Some(128) }).await;
-            let host = Member::start(bed.machine(), NodeConfig { train: false, ..swarm.config() }).await;
+            let rarely = |run| RunFile { validation: Some(Validation { every_s: 120, tokens: 64 }), ..run };
+            let mut swarm = Swarm::of_run(
+                &bed,
+                4 + usize::from(has_parts),
+                rarely,
+                TrainConfig { step_tokens_max: Some(128) },
+            )
+            .await;
+            let (machine, config) = match swarm.members.split_off(4).pop() {
+                Some(Member { machine, config, .. }) => (machine, config),
+                None => (
+                    bed.machine(),
+                    NodeConfig {
+                        allowance: Allowance { memory_bytes: Some(1), ..swarm.allowance },
+                        ..swarm.config()
+                    },
+                ),
+            };
+            machine.kill();
+            let host = Member::start(machine, NodeConfig { train: false, ..config }).await;
             swarm.members[..3].iter().for_each(|member| member.node.set_training(true));
             bed.sleep(seconds(100)).await;
             match is_asleep {
