@@ -63,7 +63,7 @@ pub(crate) struct DhtState {
     pub gone: BTreeSet<PeerId>,
     pub own_records: OwnRecords,
     pub bootstrap: BootstrapList,
-    /// Peers that answered at a bootstrap address, and have yet to be pinged.
+    /// Peers that answered at a bootstrap address or were met outside the DHT, and have yet to be pinged.
     pub met: Vec<PeerId>,
     /// Members that have lately said that they watch keys, the latest first.
     pub watchers: Vec<PeerId>,

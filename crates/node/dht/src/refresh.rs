@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 use hivemesh_net::Contact;
 use rand::Rng as _;
+use rand::seq::IndexedRandom;
 
 use crate::Key;
 use crate::inner::{DhtInner, DhtState};
@@ -31,6 +32,7 @@ struct Refresher<'a> {
     refresh_gap: Duration,
     retry_at: Instant,
     tidy_at: Instant,
+    unknown_neighbours: Vec<PeerId>,
 }
 
 #[derive(PartialEq)]
@@ -70,6 +72,7 @@ impl Refresher<'_> {
             state.served_keys.sweep(now);
             state.awake.sweep(now);
             state.waiters.sweep();
+            self.meet_unknown_neighbour(state);
             state.table.prune(state.watchlist.keys().chain(state.own_records.records().into_keys()), now);
         }
     }
@@ -112,6 +115,25 @@ impl Refresher<'_> {
         has_way_back && self.inner.world.rng().random::<f64>() >= chance
     }
 
+    /// All through whom this node joined may be gone, while other layers, such as a council, have connected it to members.
+    /// So an open member that has stayed connected since the last look, and belongs among the neighbours, is pinged.
+    fn meet_unknown_neighbour(&mut self, state: &mut DhtState) {
+        let (net, here) = (&self.inner.net, Key::at(self.inner.net.id()));
+        let radius = state.table.neighbourhood();
+        let is_unknown_neighbour = |&peer: &PeerId| {
+            here.distance(peer) <= radius
+                && !state.table.contains(peer)
+                && net.member_behind(peer) == peer
+                && net.contact_of(peer).is_some_and(|contact| contact.is_open())
+        };
+        let unknown = Vec::from_iter(net.peers().into_iter().filter(is_unknown_neighbour));
+        let mut earlier = std::mem::replace(&mut self.unknown_neighbours, unknown);
+        earlier.retain(|peer| self.unknown_neighbours.contains(peer));
+        if !earlier.is_empty() {
+            state.met.extend(earlier.choose(&mut self.inner.world.rng()));
+        }
+    }
+
     fn refresh_if_due(&mut self, now: Instant) {
         let inner = self.inner;
         if self.jobs.len() <= PINGS_IN_FLIGHT_MAX && is_due(&mut self.refresh_at, now, self.refresh_gap) {
@@ -141,6 +163,7 @@ impl DhtInner {
             refresh_gap: RETRY_EVERY,
             retry_at: start,
             tidy_at: start,
+            unknown_neighbours: Vec::new(),
         };
         loop {
             let now = self.world.now();

@@ -276,9 +276,7 @@ impl RoutingTable {
         }
         // Neighbours are never given up on, or a long partition would split the swarm for good. Others are,
         // or the whole swarm would keep dialling the address of each one who has left.
-        let here = Key::at(self.me);
-        let farthest = self.closest_servers(here, NEIGHBOURS_MAX).get(NEIGHBOURS_MAX - 1).copied();
-        let radius = farthest.map_or(u64::MAX, |peer| here.distance(peer));
+        let (here, radius) = (Key::at(self.me), self.neighbourhood());
         self.entries.retain(|&peer, entry| {
             here.distance(peer) <= radius
                 || entry.silence.is_none_or(|silence| now < silence.since + FORGET_AFTER)
@@ -296,6 +294,13 @@ impl RoutingTable {
                 self.entries.remove(&peer);
             }
         }
+    }
+
+    /// The distance within which a server is one of this node's neighbours.
+    pub fn neighbourhood(&self) -> u64 {
+        let here = Key::at(self.me);
+        let farthest = self.closest_servers(here, NEIGHBOURS_MAX).get(NEIGHBOURS_MAX - 1).copied();
+        farthest.map_or(u64::MAX, |peer| here.distance(peer))
     }
 
     /// Peers in this bucket or a nearer one may store the same keys as this node.
