@@ -21,8 +21,11 @@ const LATE_SHARE_TO_GO_ON: f64 = 0.9;
 const OWN_SHARE_MAX: f64 = 0.95;
 /// How many seconds in a row the queue must stand.
 const SECONDS_TO_BEGIN: u32 = 3;
-/// How long backing off goes on after the queue has gone. TCP takes less to fill it again after a loss.
+/// How long backing off goes on after the queue has gone. TCP mostly takes less to fill it again after a loss.
 const HOLD: Duration = Duration::from_secs(5);
+/// It goes on beyond that while the queue is coming back: this share is late, and it rises by so much each second.
+const LATE_SHARE_RETURNING: f64 = 0.5;
+const RISE_MIN: f64 = 0.03;
 
 /// Whether a node keeps to a small share of its link, so that others' traffic comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,6 +43,8 @@ pub struct StandingQueue {
     acks: u32,
     late_acks: u32,
     late: AffectedConnections,
+    /// In the second before.
+    late_share: f64,
     seconds: u32,
     /// The link's rates before the queue appeared. They soon fall to what others' traffic leaves.
     rates: [f64; 2],
@@ -71,7 +76,9 @@ impl StandingQueue {
             self.until = Some(now + HOLD);
         }
         // Only now, so that the last second of the hold counts too.
-        self.until.take_if(|until| *until <= now);
+        let rise = late_share - std::mem::replace(&mut self.late_share, late_share);
+        let is_returning = late_share >= LATE_SHARE_RETURNING && rise >= RISE_MIN;
+        self.until.take_if(|until| *until <= now && !is_returning);
     }
 
     pub fn is_standing(&self) -> bool {

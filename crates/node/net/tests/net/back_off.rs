@@ -58,6 +58,38 @@ fn a_download_is_noticed_within_5_s_and_gets_most_of_the_link_until_it_ends() {
 }
 
 #[test]
+fn a_node_that_has_noticed_a_download_backs_off_until_it_ends() {
+    for seed in 12..24 {
+        at_work(seed, async move |bed, node, _| {
+            let watching = async {
+                let mut has_noticed = false;
+                for second in 1..30 {
+                    bed.sleep(s(1.0)).await;
+                    assert!(
+                        !has_noticed || node.net.is_backing_off(),
+                        "seed {seed}: it stopped after {second} s"
+                    );
+                    has_noticed = node.net.is_backing_off();
+                }
+            };
+            join(download(bed, &node.machine, 30.0), watching).await;
+        });
+    }
+}
+
+/// See `journal/bug-backing-off-lapsed.md`.
+#[test]
+#[should_panic(expected = "is not noticed")]
+fn known_bug_every_download_is_noticed_within_5_s() {
+    for seed in 12..24 {
+        at_work(seed, async move |bed, node, _| {
+            download(bed, &node.machine, 5.0).await;
+            assert!(node.net.is_backing_off(), "seed {seed}: the download is not noticed");
+        });
+    }
+}
+
+#[test]
 fn a_node_takes_its_link_back_though_most_of_its_peers_have_queues() {
     for seed in 13..16 {
         at_work(seed, async |bed, node, peers| {
