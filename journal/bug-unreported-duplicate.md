@@ -10,4 +10,4 @@
 
 **Test.** `a_key_in_two_places_is_reported_though_both_have_just_started`.
 
-**What is left.** Within those 10 s, a second node whose clock is over a second ahead is still not reported by the first.
+A second node whose clock is ahead is reported [by another rule](bug-a-restart-taken-for-a-stolen-key.md#told-of-late-by-a-member-that-had-slept).

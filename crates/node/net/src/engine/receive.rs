@@ -240,6 +240,7 @@ impl Engine {
                 }
             }
             ControlMessage::NewerContact(contact) => drop(self.learn(*contact)),
+            ControlMessage::GreetedInTurn => transport.peers.own_mut().note_greeted_in_turn(transport.now),
             ControlMessage::ContactQuery { id, sequence } => transport.on_contact_query(number, id, sequence),
             ControlMessage::BackingOff(is_backing_off) => connection.calls.on_backing_off(is_backing_off),
             ControlMessage::Grant(rate) => connection.transfers.grant(rate.into()),

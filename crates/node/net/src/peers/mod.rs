@@ -13,6 +13,7 @@ pub use access::AccessPolicy;
 pub use own::{Contest, Duplicate, OwnContact};
 
 use crate::Contact;
+use crate::contact::Incarnation;
 use crate::handles::{CallNumber, ConnectionNumber};
 use crate::online::PeerClock;
 use access::Presented;
@@ -33,6 +34,8 @@ pub struct Peers {
 #[derive(Default)]
 pub struct Peer {
     contact: Option<Contact>,
+    /// The last two incarnations that have greeted this node with its key, the latest first.
+    greeters: [Option<Incarnation>; 2],
     presented: Presented,
     /// The one that new calls use.
     connection: Option<ConnectionNumber>,
@@ -154,6 +157,16 @@ impl Peers {
 
     pub fn is_newer(&self, contact: &Contact) -> bool {
         self.contact_of(contact.id()).is_none_or(|known| known.sequence() < contact.sequence())
+    }
+
+    /// Returns whether another incarnation has greeted this node since this one last did. Then both ran at once.
+    pub fn note_greeting(&mut self, now: Instant, contact: &Contact) -> bool {
+        let (greeters, greeter) = (&mut self.entry(now, contact.id()).greeters, Some(contact.incarnation()));
+        let [latest, earlier] = *greeters;
+        if latest != greeter {
+            *greeters = [greeter, latest];
+        }
+        earlier == greeter
     }
 
     /// Returns the contact that it replaces.

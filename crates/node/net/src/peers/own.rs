@@ -3,6 +3,9 @@
 //! Each contact names the incarnation that signed it. A node that hears of a newer contact under its own key signs a
 //! still newer one, and names that contact's incarnation as outranked. Usually that incarnation has ended. If it has
 //! not, it sees itself named, which proves without any clock that another node now has its key, and it stops.
+//!
+//! The one that goes on reports the other only if that is dated in its own time, or a peer has been greeted by the two in
+//! turn. Otherwise the other may be an earlier life, whose wall clock was ahead of this one's.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
@@ -15,9 +18,6 @@ use crate::{Certificate, Contact, Identity, NetConfig, PublicAddress};
 
 /// More than the contacts that an outranked incarnation can sign before it hears that it is.
 const OUTRANKING_LEAD: u64 = 1000;
-/// A newer contact that is heard of sooner than this after the first peer's greeting is probably of an ended incarnation whose wall
-/// clock was ahead, unless its date is of this incarnation's own time.
-const STARTUP_TIME: Duration = Duration::from_secs(10);
 /// Long enough for the organiser to see it.
 const DUPLICATE_REPORTED_FOR: Duration = Duration::from_secs(3600);
 
@@ -43,8 +43,9 @@ pub struct OwnContact {
     contact: Contact,
     incarnations: Incarnations,
     started: Instant,
-    first_greeted: Option<Instant>,
     first_sequence: u64,
+    /// The incarnation that was last outranked, if it is at another address.
+    rival: Option<Duplicate>,
     duplicate: Option<(Duplicate, Instant)>,
 }
 
@@ -69,8 +70,8 @@ impl OwnContact {
             contact: Contact::new(&config.identity, sequence, incarnations, candidates),
             incarnations,
             started: now,
-            first_greeted: None,
             first_sequence: sequence,
+            rival: None,
             duplicate: None,
         }
     }
@@ -88,8 +89,9 @@ impl OwnContact {
         has_changed
     }
 
-    pub fn note_greeting(&mut self, now: Instant) {
-        self.first_greeted.get_or_insert(now);
+    /// A peer says that another incarnation has greeted it between two greetings of this one.
+    pub fn note_greeted_in_turn(&mut self, now: Instant) {
+        self.duplicate = self.rival.take().map(|rival| (rival, now)).or(self.duplicate);
     }
 
     /// `other` is authentic, has this node's key and is newer than this node's contact.
@@ -98,11 +100,10 @@ impl OwnContact {
         let uptime = now - self.started;
         let since_start =
             self.first_sequence..=self.first_sequence + uptime.as_millis() as u64 + OUTRANKING_LEAD;
-        let has_settled = self.first_greeted.is_some_and(|greeted| now - greeted > STARTUP_TIME);
-        let is_elsewhere = (has_settled || since_start.contains(&other.sequence()))
-            && other.address() != self.contact.address()
+        let is_elsewhere = other.address() != self.contact.address()
             && !other.addresses().any(|address| self.contact.is_at(address));
-        if duplicate.has_yielded || is_elsewhere {
+        self.rival = (is_elsewhere && !duplicate.has_yielded).then_some(duplicate);
+        if duplicate.has_yielded || (is_elsewhere && since_start.contains(&other.sequence())) {
             self.duplicate = Some((duplicate, now));
         }
         if duplicate.has_yielded {

@@ -57,7 +57,9 @@ impl Transport {
     pub fn on_hello(&mut self, number: ConnectionNumber, contact: Contact) -> Result<(), Misbehaviour> {
         let connection = self.connections.get_mut(number).filter(|known| known.peer() == Some(contact.id()));
         connection.ok_or(Misbehaviour)?.handshake.greeted = true;
-        self.peers.own_mut().note_greeting(self.now);
+        if self.peers.note_greeting(self.now, &contact) {
+            self.connections.send_control(number, &ControlMessage::GreetedInTurn);
+        }
         match self.peers.contact_of(contact.id()) {
             Some(known) if *known == contact => {}
             // The peer has restarted with an earlier wall clock, and must be told to count from higher up.

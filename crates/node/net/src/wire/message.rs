@@ -63,6 +63,8 @@ pub enum ControlMessage {
     OfferQuery,
     /// The answer, in bytes a second. It reserves nothing.
     Offer(u32),
+    /// Another incarnation with the receiver's key has greeted the sender since the receiver last did.
+    GreetedInTurn,
 }
 
 /// Why a connection is closed, as QUIC's application error code.
