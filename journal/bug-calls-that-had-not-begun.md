@@ -37,8 +37,33 @@ The small run above had the fix, and slowed a third of its nodes for 10 s. Its s
 Calls are given up sooner by what a turn of 25 ms would then take, less 0.3 s. That is nothing down to a twelfth of a core, and 0.95 s at a fiftieth.
 Ending calls from a thread of their own was rejected untried: the record would be in time, but a caller on the node's thread would get its result no sooner.
 
-**The test.** `one_turn_of_20_ms_makes_no_call_late_at_a_fiftieth_of_a_core` was an expected failure, at 3.40 s. **Real processes are still late.** In one run of `modest --seed 9127`, 2,375 of 2.7 million calls took over 3 s, and the longest 5.0 s. The first began just as 30 hosts were starved. The cause is not traced.
+**The test.** `one_turn_of_20_ms_makes_no_call_late_at_a_fiftieth_of_a_core` was an expected failure, at 3.40 s. Real processes were still late, for the reasons under [a large round](#a-large-round).
 
 **The cost.** Under a twelfth of a core, slow calls end as `starved` sooner. One stall of a thread that is nearly idle can have that effect for a second or two.
 
-**What is left** is [the limit](bug-sudden-starvation.md): a thread that is stopped for 0.4 s with no warning, as when its processor is taken during the long turn itself.
+## A large round
+
+**How it showed.** After both fixes, 2,375 of 2.7 million calls in `modest --seed 9127` took over 3 s, and the longest 5.0 s. The first were one round of a starved trainer, whose messages ended one after another.
+
+**The causes.** We logged every turn of the starved threads, among 100 nodes on a crowded machine.
+
+1. **Giving up is work too.** A trainer's round has a message for each host. Ending one took 0.1 to 0.2 ms on a starved thread, five times what it usually does, probably because its caches are cold at every turn.
+   For 300 hosts at a fiftieth of a core that is about 2 s, and the margin allowed only for one turn.
+2. **Messages that began too late waited for each other.** Each named its deadline, was at once overdue, and had all the others yield to it. In the test, 280 messages took 39,620 turns.
+3. **The thread learned its speed late.** It measured nothing in a call's first 0.6 s, and a sample counted only once the whole queue had had a turn.
+
+**The fix.** Calls are given up sooner by the time that the thread would take to end all of them. If that is 2 s or more, no further message is sent. One whose time is already up ends in its first turn.
+With 64 messages or more the thread measures its speed at once, and a sample counts while it lasts.
+
+**The tests.** `a_round_of_hundreds_of_messages_ends_in_time_on_a_thread_that_has_just_been_starved` took 3.52 s without the fix, and `messages_whose_time_is_up_before_they_begin_end_in_one_turn_each` failed too.
+
+On real processes we ran `modest` with 90 nodes, 27 of them trainers, and starved 35% of them for 10 s, six times. There was one run each, and the machine was so crowded that both were void.
+
+| | late calls | the longest | `starved` |
+| --- | --- | --- | --- |
+| without the fix | 2,009 | 10.1 s | 32.8% |
+| with it | 0 | 2.75 s | 32.0% |
+
+**The cost.** A slow node with many messages in flight gives up its slowest calls sooner. At a twelfth of a core, with 300 in flight, that is 0.66 s. A healthy thread is not affected.
+
+**What is left** is [the limit](bug-sudden-starvation.md): a thread that has over 0.4 s of work left when its processor is taken with no warning. That may be one long turn, or some 60 messages that are all in their last second.

@@ -4,7 +4,7 @@
 //! starved thread that can take seconds. Two rules prevent it. Other tasks yield to a task whose deadline
 //! has come, or that has waited long for the turn in which to name it. And deadlines come sooner by twice the
 //! scheduling lag that the thread has lately shown, or by the time for which its cap or one long turn may be about to
-//! stop it.
+//! stop it. To that is added the time that it needs to give them all up, one after another.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Waker;
@@ -26,6 +26,11 @@ const LAG_USUAL: Duration = Duration::from_millis(50);
 const TURN_COST_MAX: Duration = Duration::from_millis(25);
 /// Whoever sets a deadline allows for a turn that takes this long.
 const TURN_TIME_USUAL: Duration = Duration::from_millis(300);
+
+/// Giving up one message's calls. A starved thread, whose caches are cold at every turn, took 0.1 to 0.2 ms.
+const GIVE_UP_COST: Duration = Duration::from_micros(200);
+/// With so many deadlines, a starved thread needs all of `MARGIN_MAX`, and must know its speed before any is that near.
+const MANY: usize = 64;
 
 /// On a healthy thread the work's own timers fire within this time, so it ends with its own result.
 const GRACE: Duration = Duration::from_millis(5);
@@ -73,20 +78,33 @@ impl Deadlines {
         }
     }
 
-    /// Whether a deadline is so near that some margin would have it given up now.
-    pub fn is_any_near(&self, now: Instant) -> bool {
-        self.waiting.first_key_value().is_some_and(|(&(due, _), _)| due <= now + MARGIN_MAX)
+    /// Whether the thread's speed may decide what is to be given up now.
+    pub fn needs_speed(&self, now: Instant) -> bool {
+        self.count() >= MANY
+            || self.waiting.first_key_value().is_some_and(|(&(due, _), _)| due <= now + MARGIN_MAX)
     }
 
-    /// When to give up what must be over by `deadline`.
-    fn give_up_at(&self, deadline: Instant, now: Instant) -> Instant {
-        let long_turn = self.slowdown.time_for(TURN_COST_MAX, now).saturating_sub(TURN_TIME_USUAL);
-        (deadline + GRACE).checked_sub(self.margin(now).max(long_turn).min(MARGIN_MAX)).unwrap_or(now)
+    fn count(&self) -> usize {
+        self.waiting.len() + self.overdue + self.undated.len()
+    }
+
+    /// How much longer than a healthy thread this one would take to give up everything.
+    fn time_to_give_up(&self, now: Instant) -> Duration {
+        let cost = GIVE_UP_COST * self.count() as u32;
+        self.slowdown.time_for(cost, now).saturating_sub(cost)
+    }
+
+    /// Whether it is time to give up what must be over by `deadline`.
+    pub fn is_time_up(&self, deadline: Instant, now: Instant) -> bool {
+        let (long_turn, ending) = (self.slowdown.time_for(TURN_COST_MAX, now), self.time_to_give_up(now));
+        let after_stop = self.margin(now) + ending.saturating_sub(TURN_TIME_USUAL);
+        let after_turn = (long_turn + ending).saturating_sub(TURN_TIME_USUAL);
+        now + after_stop.max(after_turn).min(MARGIN_MAX) >= deadline + GRACE
     }
 
     /// Whether new work would have so little time that it is not worth beginning.
     pub fn is_hopeless(&self, now: Instant) -> bool {
-        self.margin(now) == MARGIN_MAX
+        self.margin(now).max(self.time_to_give_up(now)) >= MARGIN_MAX
     }
 
     fn margin(&self, now: Instant) -> Duration {
@@ -130,7 +148,7 @@ impl Deadlines {
         if let Some(&spawned) = self.unstarted.front() {
             self.note_lag(spawned, now);
         }
-        while self.waiting.first_key_value().is_some_and(|(&(due, _), _)| self.give_up_at(due, now) <= now) {
+        while self.waiting.first_key_value().is_some_and(|(&(due, _), _)| self.is_time_up(due, now)) {
             self.waiting.pop_first().into_iter().for_each(|(_, waker)| waker.wake());
             self.overdue += 1;
         }

@@ -160,7 +160,14 @@ impl World {
             }
         }
         let now = self.now();
-        let is_hopeless = self.0.deadlines.lock().is_hopeless(now);
+        let is_hopeless = {
+            let deadlines = self.0.deadlines.lock();
+            // It must not wait for another turn to end. All that have yet to begin would yield to it, and then to the next.
+            if deadlines.is_time_up(deadline, now) {
+                return None;
+            }
+            deadlines.is_hopeless(now)
+        };
         let work = async {
             if is_hopeless {
                 self.sleep_until(deadline.checked_sub(MARGIN_MAX).unwrap_or(now)).await;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 const HALF_LIFE: Duration = Duration::from_millis(500);
 /// A sample costs a turn and two system calls.
 const SAMPLE_EVERY: Duration = Duration::from_millis(10);
+const LONG_SAMPLE: Duration = Duration::from_millis(100);
 /// Counted as work that took no time, so that old samples fade though no new ones come.
 const SPENT_PRIOR: Duration = Duration::from_micros(20);
 
@@ -17,26 +18,46 @@ pub struct Slowdown {
     elapsed: Duration,
     spent: Duration,
     summed_at: Instant,
-    /// `None` while a sample is being taken.
-    next_sample: Option<Instant>,
+    next_sample: Instant,
+    /// While a sample is being taken: when the thread's clock was last read, and what it showed.
+    reading: Option<(Instant, Duration)>,
 }
 
 impl Slowdown {
     pub fn new(now: Instant) -> Self {
-        Self { elapsed: Duration::ZERO, spent: Duration::ZERO, summed_at: now, next_sample: Some(now) }
+        Self {
+            elapsed: Duration::ZERO,
+            spent: Duration::ZERO,
+            summed_at: now,
+            next_sample: now,
+            reading: None,
+        }
     }
 
-    /// Whether a sample is due. If so, [`Self::end_sample`] must follow.
-    pub fn begin_sample(&mut self, now: Instant) -> bool {
-        self.next_sample.take_if(|due| *due <= now).is_some()
+    /// Whether a sample is due. If so, the thread must have work until [`Self::end_sample`].
+    pub fn begin_sample(&mut self, now: Instant, thread_time: impl FnOnce() -> Duration) -> bool {
+        let is_due = self.reading.is_none() && self.next_sample <= now;
+        if is_due {
+            (self.reading, self.next_sample) = (Some((now, thread_time())), now + SAMPLE_EVERY);
+        }
+        is_due
     }
 
-    /// The thread has had work from `began` until now, and has been given `spent` for it.
-    pub fn end_sample(&mut self, began: Instant, now: Instant, spent: Duration) {
+    /// A sample counts while it lasts. On a thread that has just been starved, the first can last for seconds.
+    pub fn go_on(&mut self, now: Instant, thread_time: impl FnOnce() -> Duration) {
+        if self.reading.is_some_and(|(read, _)| now >= read + LONG_SAMPLE) {
+            let thread_time = thread_time();
+            self.end_sample(now, thread_time);
+            self.reading = Some((now, thread_time));
+        }
+    }
+
+    pub fn end_sample(&mut self, now: Instant, thread_time: Duration) {
+        let Some((read, spent_before)) = self.reading.take() else { return };
         let kept = self.kept(now);
-        self.elapsed = self.elapsed.mul_f64(kept) + now.saturating_duration_since(began);
-        self.spent = self.spent.mul_f64(kept) + spent;
-        (self.summed_at, self.next_sample) = (now, Some(began + SAMPLE_EVERY));
+        self.elapsed = self.elapsed.mul_f64(kept) + now.saturating_duration_since(read);
+        self.spent = self.spent.mul_f64(kept) + thread_time.saturating_sub(spent_before);
+        self.summed_at = now;
     }
 
     /// How long work that costs this much would now take.

@@ -1,7 +1,6 @@
 //! The check that runs before each poll of a task, and lets tasks whose deadlines have come go first.
 
 use std::task::{Context, Poll};
-use std::time::Instant;
 
 use crate::World;
 use crate::deadlines::DeadlineKey;
@@ -48,6 +47,7 @@ impl TaskGate {
         let (inner, now) = (&*self.world.0, self.world.now());
         let mut deadlines = inner.deadlines.lock();
         deadlines.throttle_time = inner.throttle.lock().longest_stop(now, || inner.runtime.thread_time());
+        deadlines.slowdown.go_on(now, || inner.runtime.thread_time());
         let is_any_overdue = deadlines.wake_overdue(now);
         let must_yield = match self.priority {
             TaskPriority::Normal => is_any_overdue || deadlines.has_undated_waited_long(now),
@@ -60,10 +60,11 @@ impl TaskGate {
         if std::mem::take(&mut self.is_unstarted) {
             deadlines.unstarted.pop_front();
         }
-        let is_sample_due = deadlines.is_any_near(now) && deadlines.slowdown.begin_sample(now);
+        let is_sample_due = deadlines.needs_speed(now)
+            && deadlines.slowdown.begin_sample(now, || inner.runtime.thread_time());
         drop(deadlines);
         if is_sample_due {
-            self.sample_slowdown(now);
+            self.end_sample_later();
         }
         if must_yield {
             // Going to the back of the queue puts this task behind those that are overdue. More may be by then.
@@ -74,12 +75,11 @@ impl TaskGate {
     }
 
     /// The thread has work until a task that is spawned now has its turn. That one passes no gate.
-    fn sample_slowdown(&self, began: Instant) {
-        let (world, runtime) = (self.world.clone(), &self.world.0.runtime);
-        let spent_before = runtime.thread_time();
-        runtime.spawn(Box::pin(async move {
-            let (now, spent) = (world.now(), world.0.runtime.thread_time().saturating_sub(spent_before));
-            world.0.deadlines.lock().slowdown.end_sample(began, now, spent);
+    fn end_sample_later(&self) {
+        let world = self.world.clone();
+        self.world.0.runtime.spawn(Box::pin(async move {
+            let (now, thread_time) = (world.now(), world.0.runtime.thread_time());
+            world.0.deadlines.lock().slowdown.end_sample(now, thread_time);
         }));
     }
 }

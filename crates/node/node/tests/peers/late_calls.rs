@@ -81,9 +81,71 @@ fn one_turn_of_20_ms_makes_no_call_late_at_a_fiftieth_of_a_core() {
     assert!(took_s < 3.0, "the call took {took_s} s");
 }
 
+/// When the last of a round's messages to dead hosts has ended, and how many turns they all took. The thread falls to a
+/// fiftieth of a core at `starved_at`, and each message costs what it did in `modest`.
+fn end_of_a_large_round(starved_at: Duration, asked_ago: Duration) -> (Duration, usize) {
+    run(seed(), |bed| async move {
+        let machine = bed.machine();
+        let (world, turns) = (machine.boot().0, Arc::new(Mutex::new(0)));
+        bed.sleep(seconds(10)).await;
+        let (asked, ticker) = (world.now() - asked_ago, world.clone());
+        world.spawn(async move {
+            loop {
+                ticker.count_flops(0.1 * FLOPS_PER_MS);
+                ticker.sleep(Duration::from_millis(10)).await;
+            }
+        });
+        let send = |_| {
+            let (caller, turns, (sender, ended)) =
+                (world.clone(), turns.clone(), futures::channel::oneshot::channel());
+            let mut message = Box::pin(async move {
+                caller.after_overdue().await;
+                caller.count_flops(0.03 * FLOPS_PER_MS);
+                caller
+                    .unless_starved(asked + Duration::from_millis(2600), std::future::pending::<()>())
+                    .await;
+                caller.count_flops(0.125 * FLOPS_PER_MS);
+                sender.send(caller.since(asked)).unwrap();
+            });
+            world.spawn_urgent(std::future::poll_fn(move |context| {
+                *turns.lock() += 1;
+                message.as_mut().poll(context)
+            }));
+            ended
+        };
+        let ends = Vec::from_iter((0..280).map(send));
+        bed.sleep(starved_at).await;
+        machine.set_cpu(0.02);
+        let last = futures::future::join_all(ends).await.into_iter().map(Result::unwrap).max().unwrap();
+        (last, *turns.lock())
+    })
+}
+
+#[test]
+fn a_round_of_hundreds_of_messages_ends_in_time_on_a_thread_that_has_just_been_starved() {
+    for starved_at_ms in [0, 150, 500] {
+        let (took, _) = end_of_a_large_round(Duration::from_millis(starved_at_ms), Duration::ZERO);
+        assert!(took < seconds(3), "starved at {starved_at_ms} ms, the last call took {took:?}");
+    }
+}
+
+#[test]
+fn messages_whose_time_is_up_before_they_begin_end_in_one_turn_each() {
+    assert_eq!(end_of_a_large_round(seconds(1), Duration::from_millis(2700)).1, 280);
+}
+
 /// Its own thread shows no lag. See `journal/bug-the-labs-cap.md`.
 #[test]
 fn a_host_whose_arithmetic_gets_no_processor_loses_its_experts() {
+    stop_a_hosts_arithmetic(false);
+}
+
+#[test]
+fn a_host_whose_arithmetic_gets_no_processor_loses_its_experts_though_it_has_unsaved_steps() {
+    stop_a_hosts_arithmetic(true);
+}
+
+fn stop_a_hosts_arithmetic(has_unsaved: bool) {
     run(seed(), |bed| async move {
         bed.set_links(Links::steady(100.0));
         let swarm = Swarm::of(&bed, 5, 1024).await;
@@ -91,6 +153,13 @@ fn a_host_whose_arithmetic_gets_no_processor_loses_its_experts() {
         let (part, world) = (host.experts()[0], host.node.net().world().clone());
         let is_answered = async || guest.client.forward(part, &[0.5; 256 * WIDTH]).await.is_ok();
         assert!(is_answered().await);
+        if has_unsaved {
+            let version = async || guest.client.forward(part, &[0.5; WIDTH]).await.unwrap().version;
+            let saved = version().await;
+            while version().await == saved {
+                assert!(teach(&guest, part, 256).await);
+            }
+        }
         // Later jobs wait for the ten minutes that this one takes to pay for.
         host.machine.set_cpu_cap(Some(0.1));
         host.machine.run(world.clone().compute(move || world.count_flops(60_000.0 * FLOPS_PER_MS))).await;
