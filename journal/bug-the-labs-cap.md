@@ -32,4 +32,8 @@ says only that the lab still works. **The whole of `modest` was not run.** The s
 
 **The test.** `a_host_whose_arithmetic_gets_no_processor_loses_its_experts` was an expected failure, and failed with only the first half of the fix.
 
-**The cost.** Gradients that such an owner has taken, but has had no processor to apply, are dropped. An owner with unsaved steps keeps its parts until its arithmetic has got through their checkpoints, since taking them would drop those steps.
+**The cost.** Gradients that such an owner has taken, but has had no processor to apply, are dropped.
+
+**With unsaved steps** such an owner at first kept its parts, which then served nobody for as long as it was starved. Now it reports when one call's arithmetic has taken 45 s, and its parts are then taken too, if another live member holds their last saves.
+They go on from those, as after a crash, and the unsaved steps are dropped. An owner that is only slow keeps its parts until it has saved them.
+`a_host_whose_arithmetic_gets_no_processor_loses_its_experts_though_it_has_unsaved_steps` failed without that.

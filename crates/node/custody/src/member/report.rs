@@ -56,6 +56,7 @@ impl Member {
                 context.config.checkpoint_bytes.1,
             ),
             is_starved: self.starvation.lock().is_starved(self.world().now()),
+            is_arithmetic_stopped: self.world().age_of_calls_job() >= super::starvation::JOB_STOPPED,
             capacity: self.capacity(),
             shares: membership.shares(),
         }

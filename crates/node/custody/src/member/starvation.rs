@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 const LAG_TOO_LONG: Duration = Duration::from_millis(500);
 /// Nobody waits any more for a call whose arithmetic has taken this long. That may run at a lower priority than the thread.
 const JOB_TOO_OLD: Duration = Duration::from_secs(3);
+/// A call's arithmetic takes milliseconds. Where it takes this long, a checkpoint would take many minutes.
+pub const JOB_STOPPED: Duration = Duration::from_secs(45);
 /// One pause of any length seems a long lag for up to 4 s, and moves no part.
 const BORNE_FOR: Duration = Duration::from_secs(8);
 /// Without parts it has less to do, and would soon seem fit for them again.

@@ -42,7 +42,7 @@ impl Deposed {
             let claim = |peer| {
                 let may_own = !members.distrusted.contains(&peer)
                     && (peer != owners.me || owners.self_grant_quota(council_state) > 0);
-                let report = members.live(peer).filter(|_| may_own)?;
+                let report = members.live(peer).filter(|report| may_own && !report.is_arithmetic_stopped)?;
                 let &(_, epoch) = report.running.iter().find(|(running, _)| *running == part)?;
                 let owner = Owner { peer, life: report.life };
                 let is_credible =

@@ -223,7 +223,7 @@ impl OwnerPlanner {
                 Some(owner) if self.stagnation.has(part) && !is_out_of_reach(part, record, members) => {
                     hosts.choose(part, holders, |peer| peer != owner.peer)
                 }
-                Some(owner) if self.is_held_up(part, owner.peer, members) => {
+                Some(owner) if self.is_held_up(part, record, owner.peer, members) => {
                     hosts.choose(part, holders, |peer| peer != owner.peer)
                 }
                 Some(owner) if self.is_stuck(part, record, members) => {
@@ -309,11 +309,18 @@ impl OwnerPlanner {
         (at_once.max(1) as usize).saturating_sub(under_way.count())
     }
 
-    /// Whether a starved owner has failed to hand over a part, and would lose no step with it. A handover takes arithmetic,
-    /// which may get no processor at all.
-    fn is_held_up(&self, part: PartId, owner: PeerId, members: &MemberTable) -> bool {
+    /// Whether a starved owner has failed to hand over a part, and would lose no step that it could save. A handover takes
+    /// arithmetic, which may get no processor at all. Then the part goes on from its last save, as after a crash.
+    fn is_held_up(&self, part: PartId, record: &PartRecord, owner: PeerId, members: &MemberTable) -> bool {
+        let is_saved_elsewhere = || {
+            let is_other = |&holder: &PeerId| holder != owner && members.live(holder).is_some();
+            record.saved.as_ref().is_none_or(|saved| saved.holders.iter().any(is_other))
+        };
         self.handovers.get(&part).is_some_and(|wait| members.now - wait.since >= OWNER_PATIENCE)
-            && members.live(owner).is_some_and(|report| report.is_starved && !report.has_unsaved)
+            && members.live(owner).is_some_and(|report| {
+                report.is_starved
+                    && (!report.has_unsaved || (report.is_arithmetic_stopped && is_saved_elsewhere()))
+            })
     }
 
     /// Whether the part's owner has had time to start it, and a holder to fetch it from, but has not.

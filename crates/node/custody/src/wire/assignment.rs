@@ -136,6 +136,8 @@ pub struct MemberReport {
     pub rating: u8,
     /// It has lately been too short of processor to answer calls in time.
     pub is_starved: bool,
+    /// Its arithmetic gets next to no processor, so it can neither serve its parts nor save them.
+    pub is_arithmetic_stopped: bool,
     pub capacity: Capacity,
     /// Those of its last assignment, from any leader.
     pub shares: Option<Shares>,
