@@ -78,7 +78,7 @@ pub use member::LeftBehind;
 pub use offline::{FoundOnDisk, OfflineArchive};
 pub use outage::{Lack, Outage};
 pub use snapshots::{
-    Ancestry, Best, DATE_SLACK_S, Manifests, NameError, Origin, Retention, RetentionError, Rollback,
-    SNAPSHOTS_MAX, SnapshotId, SnapshotName, SnapshotOrders, Stamps, Tier,
+    Ancestry, Best, DATE_SLACK_S, Generations, Manifests, NameError, Origin, Retention, RetentionError,
+    Rollback, SNAPSHOTS_MAX, SnapshotId, SnapshotName, SnapshotOrders, Stamps, Tier,
 };
 pub use status::{AbandonedCopy, CustodyStatus, PartSurvey, ReplicaStatus, Saved, WaitingPart};

@@ -88,7 +88,7 @@ calls! {
     144: FetchState [SMALL] => Option<OfferedState> [2 * LIST], Control, Custody;
     145: Promise [LIST] => Option<Signature> [SMALL], Control, Custody;
     146: BeginEra [2 * LIST] => Option<()> [SMALL], Control, Custody;
-    147: Reclaim [LIST] => Option<Vec<PartId>> [LIST], Call, Custody;
+    147: ReclaimUpTo [LIST] => Option<Vec<PartId>> [LIST], Call, Custody;
     150: AskHeld [LIST] => Held [LIST], Call, Custody;
     151: Second [LIST] => Option<Seconded> [2 * SMALL], Call, Custody;
     152: AskContents [SMALL] => Option<Contents> [LIST], Call, Custody;

@@ -120,7 +120,7 @@ impl Rpc for CheckOrder {
     const METHOD: u8 = 160;
     const CLASS: Class = Class::Control;
     const PURPOSE: Purpose = Purpose::Dht;
-    const BYTES_MAX: usize = 512;
+    const BYTES_MAX: usize = 640;
     const REPLY_BYTES_MAX: usize = 8;
 }
 
@@ -408,7 +408,13 @@ fn the_largest_order_can_be_checked() {
     use hivemesh_custody::{Manifests, SnapshotId};
 
     let (snapshot, manifests) = (SnapshotId(u64::MAX), Manifests([u64::MAX; _]));
-    let rollback = Order::RollbackTo { snapshot, manifests, rate_scale: 1.0, partial: true };
+    let rollback = Order::RollbackFor {
+        snapshot,
+        manifests,
+        rate_scale: 1.0,
+        partial: true,
+        generations: [u32::MAX; _],
+    };
     for order in [rollback, Order::Message("a".repeat(400).parse().unwrap())] {
         let signed = hivemesh_run::Organiser::from_seed([1; 32]).order(order, u64::MAX);
         assert!(postcard::to_stdvec(&CheckOrder(Some(signed))).unwrap().len() <= CheckOrder::BYTES_MAX);

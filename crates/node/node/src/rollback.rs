@@ -49,6 +49,10 @@ pub enum SnapshotError {
     StillRollingBack(u32),
     #[error("a later rollback has overtaken this one, and the swarm goes on from that one's snapshot")]
     Overtaken,
+    #[error(
+        "a council began a new generation during the rollback, and may have passed the order over; give it again"
+    )]
+    OtherGeneration,
     #[error("a rollback came before snapshot {0} was complete, and no more parts are added to it")]
     CutShort(SnapshotId),
 }
@@ -162,7 +166,8 @@ impl Guest {
         partial: bool,
     ) -> Result<SnapshotInfo, SnapshotError> {
         let name = name.into();
-        let (_, snapshot) = self.archive.snapshots().await?.resolve(name)?;
+        let list = self.archive.snapshots().await?;
+        let ((_, snapshot), generations) = (list.resolve(name)?, list.generations);
         let SnapshotInfo { id, manifests, rate_scale, .. } = snapshot;
         if !(snapshot.is_complete() || partial) {
             return Err(SnapshotError::Incomplete { id, missing: snapshot.missing });
@@ -180,7 +185,7 @@ impl Guest {
         let side = snapshot.stamps.map(|stamps| stamps.rollback);
         self.orders.merge(vec![organiser.order(Order::NoteOrigin { after, snapshot: id, side }, after)]);
         self.net.world().record(Event::Order { kind: "rollback", part: None });
-        let order = Order::RollbackTo { snapshot: id, manifests, rate_scale, partial };
+        let order = Order::RollbackFor { snapshot: id, manifests, rate_scale, partial, generations };
         self.give_to_councils(organiser, order).await?;
         let standing = self.orders.read(OrderSet::snapshot_orders).rollback;
         let own =
@@ -190,9 +195,12 @@ impl Guest {
         let is_overtaken = |list: &SnapshotList| {
             self.last_rollback() > number || list.rolled_back.keys().any(|&other| other > number)
         };
-        let list = self.watch(|list| left(list) == 0 || is_overtaken(list)).await?;
+        let list = self
+            .watch(|list| left(list) == 0 || is_overtaken(list) || list.generations != generations)
+            .await?;
         match left(&list) {
             _ if is_overtaken(&list) => Err(SnapshotError::Overtaken),
+            _ if list.generations != generations => Err(SnapshotError::OtherGeneration),
             0 => Ok(snapshot),
             parts => Err(SnapshotError::StillRollingBack(parts)),
         }
@@ -229,8 +237,13 @@ impl Guest {
 #[test]
 fn a_rollback_has_parts_behind_until_the_last_has_gone_back() {
     let behind = |rolled_back: [(u64, u32); 2]| {
-        let list =
-            SnapshotList { now_s: 0, since_s: 0, snapshots: Vec::new(), rolled_back: rolled_back.into() };
+        let list = SnapshotList {
+            now_s: 0,
+            since_s: 0,
+            snapshots: Vec::new(),
+            rolled_back: rolled_back.into(),
+            generations: [0; _],
+        };
         parts_behind(&list, 7, 10)
     };
     // A part that has gone back and is yet to be saved is under no number.

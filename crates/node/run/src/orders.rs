@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hivemesh_corpus::{Digest, Mix, MixChange, SOURCES_MAX};
-use hivemesh_custody::{Manifests, Rollback, SnapshotId, SnapshotOrders};
+use hivemesh_custody::{Generations, Manifests, Rollback, SnapshotId, SnapshotOrders};
 use hivemesh_ids::PeerId;
 use hivemesh_net::{AccessPolicy, Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,7 @@ pub enum Order {
     SnapshotAfter(SnapshotId, [u32; 32]),
     /// Sets how often each source is trained on, whatever was ordered before.
     Mix(Mix),
-    /// Takes every part back to a snapshot, and the rate with them, so that no node can hear of one without the other.
+    /// A `RollbackFor` as earlier releases gave it, to whichever generation heard it.
     RollbackTo {
         snapshot: SnapshotId,
         /// With the id, they make the snapshot's name.
@@ -92,6 +92,15 @@ pub enum Order {
     ChangeMix(MixChange),
     /// Says which of the chains that could be signed for a council is its own. No new key takes it over.
     Anchor { council: u16, generation: u32, anchor: [u8; 16] },
+    /// Takes every part back to a snapshot, and the rate with them, so that no node can hear of one without the other.
+    RollbackFor {
+        snapshot: SnapshotId,
+        manifests: Manifests,
+        rate_scale: f32,
+        partial: bool,
+        /// A council that has gone its own way in another generation passes the order over.
+        generations: Generations,
+    },
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -129,6 +138,10 @@ enum Subject {
 }
 
 impl Order {
+    pub fn is_rollback(&self) -> bool {
+        self.subject(0) == Subject::Rollback
+    }
+
     fn subject(&self, stamp: u64) -> Subject {
         match *self {
             Self::Pause(_) => Subject::Pause,
@@ -137,7 +150,7 @@ impl Order {
             Self::Ban(peer) | Self::Admit(peer) => Subject::Peer(peer),
             Self::ReplaceKey(replacement) => Subject::Key(replacement.number),
             Self::Snapshot(_) | Self::SnapshotAfter(..) => Subject::Snapshot,
-            Self::Rollback { .. } | Self::RollbackTo { .. } => Subject::Rollback,
+            Self::Rollback { .. } | Self::RollbackTo { .. } | Self::RollbackFor { .. } => Subject::Rollback,
             Self::AddData(_) => Subject::Data,
             Self::KeepData(manifest) => Subject::EarlierData(manifest),
             Self::Extend(_) | Self::Finish(_) => Subject::Length,
@@ -352,7 +365,7 @@ impl OrderSet {
         let is_later = |subject| self.newest.get(&subject).is_some_and(|other| other.stamp > signed.stamp);
         let is_overridden = match signed.order {
             Order::ScaleRate(_) => is_later(Subject::Rollback),
-            Order::Rollback { .. } | Order::RollbackTo { .. } => is_later(Subject::Rate),
+            order if order.is_rollback() => is_later(Subject::Rate),
             Order::ReplaceKey(replacement) => self.replacement() != Some(replacement),
             _ => false,
         };
@@ -434,7 +447,8 @@ impl OrderSet {
             Some(
                 Order::ScaleRate(scale)
                 | Order::Rollback { rate_scale: scale, .. }
-                | Order::RollbackTo { rate_scale: scale, .. },
+                | Order::RollbackTo { rate_scale: scale, .. }
+                | Order::RollbackFor { rate_scale: scale, .. },
             ) if (0.0..=RATE_SCALE_MAX).contains(&scale) => scale,
             _ => 1.0,
         }
@@ -464,18 +478,22 @@ impl OrderSet {
         for signed in
             [Subject::Snapshot, Subject::Rollback].iter().filter_map(|subject| self.newest.get(subject))
         {
-            match signed.order {
-                Order::Snapshot(id) | Order::SnapshotAfter(id, _) => orders.snapshot = Some(id),
-                Order::Rollback { snapshot, partial, .. } => {
-                    orders.rollback =
-                        Some(Rollback { number: signed.stamp, snapshot, manifests: None, partial });
+            let (snapshot, manifests, partial, generations) = match signed.order {
+                Order::Snapshot(id) | Order::SnapshotAfter(id, _) => {
+                    orders.snapshot = Some(id);
+                    continue;
                 }
+                Order::Rollback { snapshot, partial, .. } => (snapshot, None, partial, None),
                 Order::RollbackTo { snapshot, manifests, partial, .. } => {
-                    let manifests = Some(manifests);
-                    orders.rollback = Some(Rollback { number: signed.stamp, snapshot, manifests, partial });
+                    (snapshot, Some(manifests), partial, None)
                 }
-                _ => {}
-            }
+                Order::RollbackFor { snapshot, manifests, partial, generations, .. } => {
+                    (snapshot, Some(manifests), partial, Some(generations))
+                }
+                _ => continue,
+            };
+            orders.rollback =
+                Some(Rollback { number: signed.stamp, snapshot, manifests, partial, generations });
         }
         orders
     }

@@ -1,12 +1,12 @@
 //! The organiser's order to go back to saves that have turned up.
 
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, Version};
 use hivemesh_net::Identity;
 use hivemesh_world::history::Event;
 
 use super::{Archive, ArchiveError};
 use crate::config::council_of;
-use crate::wire::Reclaim;
+use crate::wire::{Reclaim, ReclaimUpTo};
 
 /// So many fit in one entry of a council's log.
 const RECLAIMED_AT_ONCE_MAX: usize = 512;
@@ -15,6 +15,16 @@ impl Archive {
     /// Has those of `parts` that went on without a save go back to it, if a running member has it, and returns them. Their
     /// present saves are kept and reported in turn, so the same order undoes this one.
     pub async fn reclaim(&self, organiser: &Identity, parts: &[PartId]) -> Result<Vec<PartId>, ArchiveError> {
+        self.reclaim_up_to(organiser, parts, None).await
+    }
+
+    /// The same, but it passes over any abandoned save that is later than `up_to`.
+    pub async fn reclaim_up_to(
+        &self,
+        organiser: &Identity,
+        parts: &[PartId],
+        up_to: Option<Version>,
+    ) -> Result<Vec<PartId>, ArchiveError> {
         if organiser.id() != self.directory.organiser.current() {
             return Err(ArchiveError::NotOrganiser);
         }
@@ -29,7 +39,7 @@ impl Archive {
                     self.directory.world().record(Event::Order { kind: "give_up", part: Some(part) });
                 }
                 let order = Reclaim::sign(organiser, council, branches.to_vec());
-                reclaimed.extend(self.ask_leader(council, &order).await?);
+                reclaimed.extend(self.ask_leader(council, &ReclaimUpTo { order, up_to }).await?);
             }
         }
         Ok(reclaimed)

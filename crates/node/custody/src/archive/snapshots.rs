@@ -12,7 +12,7 @@ use crate::directory::calendar::{own_date_s, recent_date_s};
 use crate::retrieve::FetchError;
 use crate::snapshots::{DATE_SLACK_S, Elsewhere, ManifestId};
 use crate::wire::{CheckListing, Contents, List, Listed, Summary};
-use crate::{Manifests, PartState, SnapshotId, SnapshotName, council_of};
+use crate::{Generations, Manifests, PartState, SnapshotId, SnapshotName, council_of};
 
 /// What all the councils say of their snapshots.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,6 +25,8 @@ pub struct SnapshotList {
     pub snapshots: Vec<SnapshotInfo>,
     /// For each rollback's number: the parts whose last rollback it is, and that have been saved since.
     pub rolled_back: BTreeMap<u64, u32>,
+    /// Those that said so.
+    pub generations: Generations,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -116,7 +118,8 @@ pub struct SnapshotReader {
 
 impl Archive {
     pub async fn snapshots(&self) -> Result<SnapshotList, ArchiveError> {
-        let all = try_join_all((0..self.councils).map(|council| self.list(council, None))).await?;
+        let answers = try_join_all((0..self.councils).map(|council| self.list_by(council, None))).await?;
+        let (all, listed_by): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
         let mut rolled_back = BTreeMap::<u64, u32>::new();
         for &(number, parts) in all.iter().flat_map(|listed| &listed.rolled_back) {
             let total = rolled_back.entry(number).or_default();
@@ -129,6 +132,7 @@ impl Archive {
             since_s: all.iter().map(|listed| listed.since_s).max().unwrap_or(0),
             snapshots: ids.into_iter().flat_map(|id| join_shares(id, &all, self.parts)).collect(),
             rolled_back,
+            generations: std::array::from_fn(|council| listed_by.get(council).copied().unwrap_or(0)),
         })
     }
 
@@ -160,6 +164,11 @@ impl Archive {
     }
 
     async fn list(&self, council: u16, locate: Option<ManifestId>) -> Result<Listed, ArchiveError> {
+        Ok(self.list_by(council, locate).await?.0)
+    }
+
+    /// With the generation that has borne it out.
+    async fn list_by(&self, council: u16, locate: Option<ManifestId>) -> Result<(Listed, u32), ArchiveError> {
         // An honest leader is doubted when its catalog has changed since it answered.
         for _ in 0..ARCHIVE_ATTEMPTS {
             let mut listed = self.ask_leader(council, &List { council, locate }).await?;
@@ -176,7 +185,7 @@ impl Archive {
                 rolled_back: listed.rolled_back.clone(),
             };
             if self.bears_out(council, &question).await {
-                return Ok(listed);
+                return Ok((listed, question.generation));
             }
         }
         Err(ArchiveError::DisputedSnapshots(council))

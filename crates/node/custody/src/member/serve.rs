@@ -14,7 +14,7 @@ use crate::wire::{
     AskContents, AskDate, AskGiven, AskHeld, AskRecorded, AskSaveStatus, AskStance, Audit, BeginEra, Certify,
     CheckItems, CheckListing, CheckReplica, CheckSaves, Commit, Complain, Confirm, ConfirmOwner, Cosign,
     Countersign, CreateReplica, Discard, DiskInventory, Enrol, FetchState, FindLeader, GiveUp, Held, List,
-    ListWaiting, Opinion, Ping, Promise, RaftCall, RaftCallReply, Reclaim, Search, Second, SignManifest,
+    ListWaiting, Opinion, Ping, Promise, RaftCall, RaftCallReply, ReclaimUpTo, Search, Second, SignManifest,
     Survey, Unseat, Witness,
 };
 
@@ -189,9 +189,9 @@ impl Member {
         self.on(
             |member, _, order: Discard| async move { member.replica(order.council)?.discard(order).await },
         );
-        self.on(
-            |member, _, order: Reclaim| async move { member.replica(order.council)?.reclaim(order).await },
-        );
+        self.on(|member, _, ReclaimUpTo { order, up_to }| async move {
+            member.replica(order.council)?.reclaim(order, up_to).await
+        });
         self.on(|member, _, list: List| async move {
             let orders = *member.context.orders.lock();
             member.replica(list.council)?.list_snapshots(&member.context.config, orders, list).await

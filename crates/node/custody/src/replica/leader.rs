@@ -18,13 +18,13 @@ use super::receipt_check::ReceiptCheck;
 use super::snapshots::Snapshots;
 use super::{Replica, ReplicaState};
 use crate::Gathering;
-use crate::checkpoint::Copies;
+use crate::checkpoint::{Copies, Label};
 use crate::codec::encode;
 use crate::consensus::{Configuration, RaftNode};
 use crate::limits::{COPIES_MIN, MEMBERS_MAX, POLL_EVERY, SEARCH_EVERY, SLOW_CALL_TIME, TICK};
 use crate::receipt::Voucher;
 use crate::scheduler::{Scheduler, SearchResults};
-use crate::snapshots::{Change, Target};
+use crate::snapshots::{Change, Rollback, Target};
 use crate::state_machine::{Command, CouncilState, Effect, PartRecord, SignedCommand};
 use crate::wire::{FirstCouncil, Search};
 
@@ -86,12 +86,18 @@ impl LeaderState {
         relayed: Option<SignedCommand>,
         own: Vec<Command>,
     ) -> oneshot::Receiver<()> {
-        // An order doesn't say for which generation it was given. It may be for the other half of a split, or have been
-        // obeyed long ago by a council that has since been given up.
-        let generation = self.leader_certificate.chain.scope.generation;
-        let is_earlier = |to: &Target| matches!(to, Target::Checkpoint(copies) if copies.label.version.generation < generation);
+        // What an order undoes is kept, unless it is known to have been given to this generation.
+        let scope = self.leader_certificate.chain.scope;
+        let may_be_for_another = |to: &Target| match self.snapshots.orders.rollback {
+            Some(order) if order.generations.is_some() => order.given_to_another(scope).is_some(),
+            _ => {
+                matches!(to, Target::Checkpoint(copies) if copies.label.version.generation < scope.generation)
+            }
+        };
         let keep_undone = |command: &Command| match command {
-            Command::Snapshots(Change::RollBack { part, to, .. }) if self.holds_out || is_earlier(to) => {
+            Command::Snapshots(Change::RollBack { part, to, .. })
+                if self.holds_out || may_be_for_another(to) =>
+            {
                 Some(Command::KeepUndone { part: *part })
             }
             _ => None,
@@ -398,19 +404,32 @@ impl Replica {
         let is_from_a_member = |voucher: &Voucher| voucher.is_from_a_member(&self.directory.net);
         let orders = leader_state.snapshots.orders;
         let (rollback, ordered) = (orders.rollback, orders.rollback_number());
-        let commands = parts_to_search.flat_map(|sought @ (part, record)| {
-            let resume = results.resume(sought, council_state, ordered, is_from_a_member);
-            let given_up = record.saved_version().filter(|_| record.given_up && resume.is_some());
-            let is_passed =
-                |&rollback: &_| resume.is_some() && !results.can_roll_back(*part, rollback, council_state);
+        let resume = |sought @ (part, record): &(PartId, PartRecord)| {
+            let resume = results.resume(sought, council_state, ordered, is_from_a_member)?;
+            let Command::Resume { from, .. } = &resume else { return None };
+            let label = from.as_ref().map(|copies| copies.label);
+            let is_spared = |order: &Rollback| {
+                order.spares(council_state.authority.chain.scope, label.map(|one| one.version))
+            };
             let passed = rollback
-                .filter(is_passed)
-                .map(|one| Command::PassRollback { part: *part, number: one.number });
-            resume
-                .into_iter()
-                .chain(given_up.map(|save| Command::KeepGivenUp { part: *part, save }))
-                .chain(passed)
-        });
+                .filter(|order| is_spared(order) || !results.can_roll_back(*part, *order, council_state));
+            // A census goes on from weights that the organiser has thrown away only if the part is given up.
+            let is_thrown_away = |order: Rollback| {
+                let is_left =
+                    |label: Label| record.previous == Some(label.digest) && record.rollback >= order.number;
+                !order.partial
+                    && !is_spared(&order)
+                    && label.is_some_and(|label| label.rollback < order.number && !is_left(label))
+            };
+            if record.in_census && !record.given_up && passed.is_some_and(is_thrown_away) {
+                return None;
+            }
+            let given_up = record.saved_version().filter(|_| record.given_up);
+            let kept = given_up.map(|save| Command::KeepGivenUp { part: *part, save });
+            let passed = passed.map(|order| Command::PassRollback { part: *part, number: order.number });
+            Some([Some(resume), kept, passed])
+        };
+        let commands = parts_to_search.filter_map(resume).flatten().flatten();
         let findings = results.findings(council_state, self.directory.net.id());
         Some(leader_state.submit(findings.into_iter().chain(commands).collect()))
     }

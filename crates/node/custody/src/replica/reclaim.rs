@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, Version};
 
 use super::Replica;
 use crate::limits::CALL_TIME;
@@ -12,9 +12,9 @@ use crate::state_machine::{Command, CouncilState, PartRecord};
 use crate::wire::{Reclaim, Search};
 
 impl Replica {
-    /// Each part goes back to its newest abandoned copy that a search believes. Returns those that have, now or by an earlier
-    /// call with this order.
-    pub async fn reclaim(self: &Arc<Self>, order: Reclaim) -> Option<Vec<PartId>> {
+    /// Each part goes back to its newest abandoned copy, `up_to` that version, that a search believes. Returns those that have, now
+    /// or by an earlier call with this order.
+    pub async fn reclaim(self: &Arc<Self>, order: Reclaim, up_to: Option<Version>) -> Option<Vec<PartId>> {
         order.is_from(self.directory.organiser.current()).then_some(())?;
         let (search, mut members, ordered) = self.state.lock().leader_state.as_ref().map(|led| {
             let search = Search { leader_certificate: led.leader_certificate.clone() };
@@ -29,9 +29,10 @@ impl Replica {
         let propose = |_: &Scheduler, council_state: &CouncilState| {
             let mut results = SearchResults::default();
             for (member, mut inventory) in answers.into_iter().flatten() {
-                inventory
-                    .held
-                    .retain(|&(part, label)| council_state.may_reclaim(&order, part, label.version));
+                inventory.held.retain(|&(part, label)| {
+                    up_to.is_none_or(|last| label.version <= last)
+                        && council_state.may_reclaim(&order, part, label.version)
+                });
                 inventory.in_snapshots.clear();
                 results.add(member, inventory);
             }

@@ -5,9 +5,22 @@ use hivemesh_ids::PartId;
 
 use super::{Planner, View};
 use crate::checkpoint::Copies;
+use crate::lineage::Lineage;
 use crate::snapshots::{CHANGES_MAX, Change, Header, Item, KeptOrder, Rollback, SnapshotId, Target};
-use crate::state_machine::PartRecord;
+use crate::state_machine::{CouncilState, PartRecord};
 use crate::wire::Proposal;
+
+/// Whether a council that has only now heard of the order has gone its own way. A successor that knows of the order from its start
+/// finishes it.
+fn is_for_another_history(rollback: Rollback, council_state: &CouncilState) -> bool {
+    let (scope, records) = (council_state.authority.chain.scope, || council_state.records.values());
+    let Some(given_to) = rollback.given_to_another(scope) else { return false };
+    let has_left_it =
+        |record: &PartRecord| !record.in_census && record.lineage.has_abandoned(Lineage::end_of(given_to));
+    let is_due = |record: &PartRecord| record.rollback < rollback.number;
+    records().any(|record| is_due(record) && rollback.spares(scope, record.saved_version()))
+        || (records().any(has_left_it) && records().all(is_due))
+}
 
 impl Planner {
     /// The changes of the catalog that are due. Another replica must second them.
@@ -38,6 +51,15 @@ impl Planner {
         let kept = view.catalog().order.as_ref();
         if kept.is_some_and(|kept| kept.number > number) {
             return Vec::new();
+        }
+        if kept.is_none_or(|kept| kept.number < number)
+            && is_for_another_history(rollback, view.council_state)
+        {
+            tracing::warn!(
+                council = view.council(),
+                "a rollback for another generation of this council is passed over"
+            );
+            return vec![Change::Pass(order)];
         }
         let order = (kept != Some(&order)).then_some(Change::Order(order));
         // A snapshot that is yet to be inherited would seem to lack parts that it has.

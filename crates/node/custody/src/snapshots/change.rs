@@ -57,6 +57,8 @@ pub enum Change {
     Inherit(Manifest),
     /// It comes before the first part goes back.
     Order(KeptOrder),
+    /// In its place, for an order that was given to another generation. No part goes back, but for those in a census.
+    Pass(KeptOrder),
 }
 
 /// What a rollback makes of one part.
@@ -76,14 +78,14 @@ impl Change {
             Self::Begin { header, .. } => Some(header.id.0),
             Self::Expire(id) => Some(retention.expiry_s(*id)),
             Self::Enter(_) | Self::RollBack { .. } => Some(0),
-            Self::Order(order) => (order.signed.len() <= ORDER_BYTES_MAX).then_some(0),
+            Self::Order(order) | Self::Pass(order) => (order.signed.len() <= ORDER_BYTES_MAX).then_some(0),
             _ => None,
         }
     }
 
     /// Such a change needs the organiser's order, which each follower checks, and no second signature.
     pub fn is_of_a_rollback(&self) -> bool {
-        matches!(self, Self::RollBack { .. } | Self::Order(_))
+        matches!(self, Self::RollBack { .. } | Self::Order(_) | Self::Pass(_))
     }
 }
 

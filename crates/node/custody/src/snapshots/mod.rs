@@ -16,7 +16,8 @@ mod retention;
 use std::collections::BTreeSet;
 use std::fmt;
 
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, Version};
+use hivemesh_trust::Scope;
 use serde::{Deserialize, Serialize};
 
 pub use ancestry::{Ancestry, Best, Origin};
@@ -27,6 +28,7 @@ pub use name::{Manifests, NameError, SnapshotName};
 pub use retention::{Retention, RetentionError, Tier};
 
 use crate::checkpoint::Label;
+use crate::limits::COUNCILS_MAX;
 
 /// With only three copies, nearly half of the week-old snapshots of a full-size run would have a hole.
 pub const SNAPSHOT_COPIES: usize = 5;
@@ -125,9 +127,26 @@ pub struct Rollback {
     pub manifests: Option<Manifests>,
     /// Whether a part that the snapshot lacks goes on as it is. Otherwise its copies are waited for.
     pub partial: bool,
+    /// Those that it was given to. An earlier release's order doesn't say.
+    pub generations: Option<Generations>,
 }
 
+/// The generation of each council.
+pub type Generations = [u32; COUNCILS_MAX as usize];
+
 impl Rollback {
+    /// The generation of this council that it was given to, if that is not `own`.
+    pub(crate) fn given_to_another(&self, Scope { council, generation: own, .. }: Scope) -> Option<u32> {
+        self.generations?.get(usize::from(council)).copied().filter(|&given_to| given_to != own)
+    }
+
+    /// Whether this save is of a history that the organiser didn't have in sight: one that began later, or an older half.
+    pub(crate) fn spares(&self, scope: Scope, save: Option<Version>) -> bool {
+        self.given_to_another(scope).is_some_and(|given_to| {
+            scope.generation < given_to || save.is_some_and(|save| save.generation > given_to)
+        })
+    }
+
     /// The hash of the manifest that this council is to go back to.
     pub(crate) fn hash_for(&self, council: u16) -> Option<u64> {
         self.manifests.map(|manifests| manifests.of(council))

@@ -62,11 +62,14 @@ impl Command {
                     *number < order.number || (*number == order.number && is_as_ordered)
                 })
             }
-            Self::Snapshots(Change::Order(kept)) => orders.rollback.is_some_and(|order| {
-                let is_as_ordered =
-                    (kept.snapshot, kept.hash) == (order.snapshot, order.hash_for(scope.council));
-                kept.number < order.number || (kept.number == order.number && is_as_ordered)
-            }),
+            Self::Snapshots(change @ (Change::Order(kept) | Change::Pass(kept))) => {
+                orders.rollback.is_some_and(|order| {
+                    let is_as_ordered = (kept.snapshot, kept.hash)
+                        == (order.snapshot, order.hash_for(scope.council))
+                        && (matches!(change, Change::Order(_)) || order.given_to_another(scope).is_some());
+                    kept.number < order.number || (kept.number == order.number && is_as_ordered)
+                })
+            }
             _ => true,
         }
     }

@@ -80,3 +80,10 @@ impl Reclaim {
         verify(organiser, Self::DOMAIN, &encode(&self.branches), &self.signature)
     }
 }
+
+/// The order, and the latest version that a part is to go back to.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReclaimUpTo {
+    pub order: Reclaim,
+    pub up_to: Option<Version>,
+}

@@ -89,7 +89,8 @@ pub fn council_state(swarm: &Swarm) -> CouncilState {
 
 pub fn sign_rollback(swarm: &mut Swarm, id: SnapshotId, states: &States) {
     let number = swarm.orders.rollback_number() + 1;
-    swarm.orders.rollback = Some(Rollback { number, snapshot: id, manifests: None, partial: false });
+    swarm.orders.rollback =
+        Some(Rollback { number, snapshot: id, manifests: None, partial: false, generations: None });
     for (part, history) in swarm.histories.lock().iter_mut() {
         history.ordered_back_to = Some(states[part].version);
     }

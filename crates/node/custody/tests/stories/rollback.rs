@@ -8,7 +8,7 @@ use hivemesh_testbed::{Testbed, run};
 
 use crate::swarm::Swarm;
 
-type Snapshot = (SnapshotId, BTreeMap<PartId, PartState>);
+pub type Snapshot = (SnapshotId, BTreeMap<PartId, PartState>);
 
 /// A swarm that has trained on, and saved, since its snapshot.
 async fn ruined(bed: Testbed, nodes: usize) -> (Swarm, Snapshot) {
@@ -19,10 +19,18 @@ async fn ruined(bed: Testbed, nodes: usize) -> (Swarm, Snapshot) {
 }
 
 impl Swarm {
-    /// No node has heard of it yet.
-    pub fn sign_rollback(&mut self, (id, states): &Snapshot, partial: bool) {
+    /// It is given to the newest generation that has a leader. No node has heard of it yet.
+    pub fn sign_rollback(&mut self, snapshot: &Snapshot, partial: bool) {
+        let generation = self.leaders().iter().map(|(_, replica)| replica.generation).max();
+        self.sign_rollback_for(snapshot, partial, generation);
+    }
+
+    /// With no generation, it is an earlier release's order.
+    pub fn sign_rollback_for(&mut self, (id, states): &Snapshot, partial: bool, generation: Option<u32>) {
+        let generations = generation.map(|generation| [generation; _]);
         let number = self.orders.rollback.map_or(1, |last| last.number + 1);
-        self.orders.rollback = Some(Rollback { number, snapshot: *id, manifests: None, partial });
+        self.orders.rollback =
+            Some(Rollback { number, snapshot: *id, manifests: None, partial, generations });
         for (part, history) in self.histories.lock().iter_mut() {
             history.ordered_back_to = Some(states[part].version);
         }
@@ -32,7 +40,7 @@ impl Swarm {
         self.parts().map(|part| self.history(part).rollbacks).collect()
     }
 
-    async fn all_go_back(&self, times: usize, limit_s: u64) {
+    pub async fn all_go_back(&self, times: usize, limit_s: u64) {
         self.until("every part has gone back", limit_s, |swarm| {
             swarm.rollbacks().iter().all(|&n| n == times)
         })

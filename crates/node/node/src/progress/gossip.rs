@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use hivemesh_custody::Ancestry;
 use hivemesh_dht::Dht;
 use hivemesh_net::{Class, Net, Purpose, Rpc};
-use hivemesh_run::{Order, OrderSet, RunFile, Schedule, SignedOrder, Validation};
+use hivemesh_run::{OrderSet, RunFile, Schedule, SignedOrder, Validation};
 use hivemesh_world::Disk;
 use hivemesh_world::format::Format;
 use parking_lot::Mutex;
@@ -69,8 +69,7 @@ pub async fn stored_curve(disks: &[Arc<dyn Disk>], run: &RunFile) -> Vec<Point> 
         let file = disk.read(FILE.name).await.ok().flatten().unwrap_or_default();
         scores.merge(FILE.format.decode(&file).unwrap_or_default(), u64::MAX - 1, |_, _| true);
     }
-    let is_rollback =
-        |signed: &&SignedOrder| matches!(signed.order(), Order::Rollback { .. } | Order::RollbackTo { .. });
+    let is_rollback = |signed: &&SignedOrder| signed.order().is_rollback();
     let rollback = orders.iter().filter(is_rollback).map(SignedOrder::stamp).max().unwrap_or(0);
     let ancestry = ancestry_of(rollback, orders.iter().map(SignedOrder::order));
     Progress::new(run.schedule, None, standing(scores.points(validation.every_s, disks.len()), ancestry))

@@ -99,6 +99,9 @@ enum OrderCommand {
         /// Every part of which such a save has turned up
         #[arg(long, conflicts_with = "parts")]
         all: bool,
+        /// Pass over such saves that are later than this, as `hivemesh status` writes versions: 0.2.6
+        #[arg(long, value_name = "VERSION", value_parser = reclaim::parse_version)]
+        up_to: Option<hivemesh_ids::Version>,
     },
     /// Let holders delete the saves that these parts went on without, for good, and end the warning about them
     Discard {
@@ -181,9 +184,9 @@ pub fn main(args: Args) -> Result<()> {
                 give_up::give_up(guest, folder.organiser()?, parts, all).await
             });
         }
-        OrderCommand::Reclaim { ref parts, all } => {
+        OrderCommand::Reclaim { ref parts, all, up_to } => {
             return visit(&folder, &args.target, async |guest| {
-                reclaim::reclaim(guest, folder.organiser()?, parts, all).await
+                reclaim::reclaim(guest, folder.organiser()?, parts, all, up_to).await
             });
         }
         OrderCommand::Discard { ref parts, all } => {

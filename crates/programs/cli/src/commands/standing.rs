@@ -46,13 +46,7 @@ pub fn record(guest: &Guest, folder: &OrganiserFolder) -> Result<()> {
 pub fn recall(guest: &Guest, folder: &OrganiserFolder) -> bool {
     let recorded = on_record(guest, folder);
     let is_weighty = |order: &Order| {
-        matches!(
-            order,
-            Order::Rollback { .. }
-                | Order::RollbackTo { .. }
-                | Order::NoteOrigin { .. }
-                | Order::ReplaceKey(_)
-        )
+        order.is_rollback() || matches!(order, Order::NoteOrigin { .. } | Order::ReplaceKey(_))
     };
     let lacking = guest.orders(OrderSet::clone).merge(recorded.clone());
     let is_undone = |signed: &&SignedOrder| is_weighty(&signed.order()) && lacking.contains(&signed.order());

@@ -210,6 +210,12 @@ impl Catalog {
             Change::Order(order) if self.order.as_ref().is_none_or(|kept| kept.number <= order.number) => {
                 self.order = Some(order);
             }
+            Change::Pass(order) if self.order.as_ref().is_none_or(|kept| kept.number < order.number) => {
+                for record in records.values_mut().filter(|record| !record.in_census) {
+                    roll_back(record, order.number, Target::Unchanged, epoch_floor);
+                }
+                self.order = Some(order);
+            }
             Change::RollBack { number, snapshot, part, to } => {
                 let order =
                     self.order.as_ref().filter(|kept| (kept.number, kept.snapshot) == (number, snapshot));

@@ -1,7 +1,7 @@
 //! What the organiser's orders must leave of the saves and the work that they don't go on from.
 
 use hivemesh_custody::{AbandonedCopy, FoundOnDisk};
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, Version};
 use hivemesh_testbed::{Testbed, run};
 use hivemesh_trust::FoundingKey;
 
@@ -9,6 +9,7 @@ use super::orders::given_up_while_it_works;
 use super::replicas;
 use crate::lone_founder::saves_at;
 use crate::offline::open;
+use crate::rollback::Snapshot;
 use crate::stale::last_saves;
 use crate::swarm::{Swarm, seconds};
 
@@ -50,55 +51,108 @@ fn keeping_the_older_half_keeps_and_reports_the_newer_halfs_saves() {
     });
 }
 
-#[test]
-fn a_rollback_in_the_newer_half_leaves_the_older_halfs_saves_kept_and_listed() {
-    roll_back_the_newer_half(true, false);
+/// Nodes 0 to 2 are cut off and found generation 1. Returns a snapshot from before that, and each half's last saves, the older first.
+async fn split_after_a_snapshot(bed: Testbed) -> (Swarm, Snapshot, [Vec<Version>; 2]) {
+    let mut swarm = Swarm::training(bed, 8, 16).await;
+    let snapshot = swarm.take_snapshot().await;
+    swarm.isolate(&[0, 1, 2]);
+    swarm.wait(70).await;
+    swarm.give_up_council(0, 1).await.unwrap();
+    swarm.wait(90).await;
+    swarm.train(false);
+    swarm.wait(30).await;
+    let saves = [saves_at(&swarm, 3).await, Vec::from_iter(last_saves(&swarm).into_iter().flatten())];
+    swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+    (swarm, snapshot, saves)
 }
 
-/// The order takes the newest abandoned copy, which is the newer half's.
-#[test]
-#[should_panic(expected = "is not reclaimed")]
-fn known_bug_the_older_halfs_saves_can_be_reclaimed_after_a_rollback_in_the_newer_half() {
-    roll_back_the_newer_half(true, true);
+/// The older half hears of the order as soon as its leader has reached the organiser's node, or else before that. Then it is kept.
+async fn roll_back_the_newer_half(
+    bed: Testbed,
+    has_met: bool,
+    generation: Option<u32>,
+) -> (Swarm, Vec<Version>) {
+    let (mut swarm, snapshot, [saves, _]) = split_after_a_snapshot(bed).await;
+    swarm.sign_rollback_for(&snapshot, false, generation);
+    swarm.bed.heal();
+    if has_met {
+        let leader = swarm.leaders().into_iter().find(|one| one.1.generation == 0).unwrap().0;
+        let (net, organiser) = (&swarm.life(leader).net, &swarm.life(0).net);
+        net.learn(organiser.contact());
+        net.warm(organiser.id());
+        swarm
+            .until("they meet", 60, |_| net.is_connected(organiser.id()) && !net.is_silent(organiser.id()))
+            .await;
+    }
+    swarm.spread_orders();
+    swarm.wait(200).await;
+    swarm.recover(3, &swarm.organiser, 2).await.unwrap();
+    swarm.wait(180).await;
+    (swarm, saves)
 }
 
-/// An order doesn't say for which generation it was given.
-#[test]
-#[should_panic(expected = "is not kept")]
-fn known_bug_a_rollback_that_outruns_the_news_of_a_split_leaves_the_older_halfs_saves() {
-    roll_back_the_newer_half(false, false);
-}
-
-/// The older half hears of the order as soon as its leader has reached the organiser's node, or else before that.
-fn roll_back_the_newer_half(has_met: bool, reclaims: bool) {
-    run(671, async |bed| {
-        let mut swarm = Swarm::training(bed, 8, 16).await;
-        let snapshot = swarm.take_snapshot().await;
-        swarm.isolate(&[0, 1, 2]);
-        swarm.wait(70).await;
-        swarm.give_up_council(0, 1).await.unwrap();
-        swarm.wait(90).await;
-        swarm.train(false);
-        swarm.wait(30).await;
-        let saves = saves_at(&swarm, 3).await;
-        swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
-        swarm.sign_rollback(&snapshot, false);
-        swarm.bed.heal();
-        if has_met {
-            let leader = swarm.leaders().into_iter().find(|one| one.1.generation == 0).unwrap().0;
-            let (net, organiser) = (&swarm.life(leader).net, &swarm.life(0).net);
-            net.learn(organiser.contact());
-            net.warm(organiser.id());
-            swarm
-                .until("they meet", 60, |_| {
-                    net.is_connected(organiser.id()) && !net.is_silent(organiser.id())
-                })
-                .await;
+fn assert_goes_on_from(swarm: &Swarm, saves: impl IntoIterator<Item = (PartId, Version)>) {
+    for (part, save) in saves {
+        let history = swarm.history(part);
+        for now in [Some(swarm.served()[&part].0), swarm.saved(part)] {
+            assert!(history.descends(now, save), "{part:?} is at {now:?}, without {save}");
         }
-        swarm.spread_orders();
+    }
+}
+
+#[test]
+fn a_rollback_in_the_newer_half_leaves_the_older_half_as_it_is() {
+    run(671, async |bed| {
+        let (swarm, saves) = roll_back_the_newer_half(bed, true, Some(1)).await;
+        assert_goes_on_from(&swarm, swarm.parts().zip(saves));
+    });
+}
+
+#[test]
+fn a_rollback_that_outruns_the_news_of_a_split_leaves_the_older_halfs_saves() {
+    run(671, async |bed| {
+        let (swarm, saves) = roll_back_the_newer_half(bed, false, Some(1)).await;
+        assert_goes_on_from(&swarm, swarm.parts().zip(saves));
+    });
+}
+
+#[test]
+fn a_rollback_in_the_newer_half_that_is_heard_of_after_the_choice_leaves_the_older_halfs_saves() {
+    run(671, async |bed| {
+        let (mut swarm, snapshot, [saves, _]) = split_after_a_snapshot(bed).await;
+        swarm.bed.heal();
         swarm.wait(200).await;
         swarm.recover(3, &swarm.organiser, 2).await.unwrap();
+        swarm.sign_rollback_for(&snapshot, false, Some(1));
+        swarm.spread_orders();
         swarm.wait(180).await;
+        assert_goes_on_from(&swarm, swarm.parts().zip(saves));
+    });
+}
+
+#[test]
+fn a_rollback_in_the_older_half_leaves_the_newer_halfs_saves() {
+    run(671, async |bed| {
+        let (mut swarm, snapshot, [_, saves]) = split_after_a_snapshot(bed).await;
+        swarm.sign_rollback_for(&snapshot, false, Some(0));
+        (3..8).for_each(|node| swarm.life(node).custody.set_orders(swarm.orders));
+        swarm.wait(60).await;
+        swarm.bed.heal();
+        swarm.wait(200).await;
+        swarm.spread_orders();
+        swarm.give_up_council(0, 2).await.unwrap();
+        swarm.wait(180).await;
+        let newer = Vec::from_iter(swarm.parts().zip(saves).filter(|(_, save)| save.generation == 1));
+        assert!(!newer.is_empty());
+        assert_goes_on_from(&swarm, newer);
+    });
+}
+
+/// An earlier release's order names no generation, so the older half obeys it. The newer half's saves are abandoned too, and later.
+#[test]
+fn the_older_halfs_saves_can_be_reclaimed_after_a_rollback_in_the_newer_half() {
+    run(671, async |bed| {
+        let (swarm, saves) = roll_back_the_newer_half(bed, true, None).await;
         let listed = listed(&swarm);
         for (part, save) in swarm.parts().zip(saves.clone()) {
             assert!(
@@ -106,12 +160,12 @@ fn roll_back_the_newer_half(has_met: bool, reclaims: bool) {
                 "{part:?} {save} is not kept"
             );
         }
-        if reclaims {
-            reclaim(&swarm, 3, &Vec::from_iter(swarm.parts())).await;
-            swarm.wait(60).await;
-            for (part, save) in swarm.parts().zip(saves) {
-                assert_eq!(swarm.history(part).restored(), Some(save), "{part:?} is not reclaimed");
-            }
+        let (parts, up_to) = (Vec::from_iter(swarm.parts()), saves.iter().copied().max());
+        let order = swarm.life(3).archive.reclaim_up_to(&swarm.organiser, &parts, up_to);
+        swarm.machine(3).run(order).await.unwrap().unwrap();
+        swarm.wait(60).await;
+        for (part, save) in swarm.parts().zip(saves) {
+            assert_eq!(swarm.history(part).restored(), Some(save), "{part:?} is not reclaimed");
         }
     });
 }
@@ -262,30 +316,87 @@ fn the_folders_of_a_split_are_told_apart_until_the_organiser_has_chosen() {
     });
 }
 
+/// Three of nine give their council up and train on. Then the others return, with an order that the three had missed.
+async fn hear_of_a_rollback_late(bed: Testbed, generation: Option<u32>) -> (Swarm, Vec<Version>) {
+    let mut swarm = Swarm::training(bed, 9, 16).await;
+    let snapshot = swarm.take_snapshot().await;
+    swarm.kill(&Vec::from_iter(3..9));
+    swarm.wait(40).await;
+    swarm.give_up_council(0, 1).await.unwrap();
+    swarm.wait(60).await;
+    give_up_what_waits(&swarm, 0).await;
+    swarm.wait(90).await;
+    swarm.rest().await;
+    let saves = Vec::from_iter(last_saves(&swarm).into_iter().flatten());
+    swarm.sign_rollback_for(&snapshot, false, generation);
+    for node in 3..9 {
+        swarm.restart(node).await;
+    }
+    swarm.spread_orders();
+    swarm.wait(180).await;
+    (swarm, saves)
+}
+
+#[test]
+fn a_new_generation_passes_over_its_predecessors_rollback_and_obeys_its_own() {
+    run(690, async |bed| {
+        let (mut swarm, saves) = hear_of_a_rollback_late(bed, Some(0)).await;
+        assert_goes_on_from(&swarm, swarm.parts().zip(saves));
+        let snapshot = swarm.take_snapshot().await;
+        swarm.train(true);
+        swarm.save_all(60).await;
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm.all_go_back(1, 60).await;
+    });
+}
+
+/// That is an earlier release's order.
 #[test]
 fn a_rollback_that_a_new_generation_hears_of_late_leaves_its_saves_to_be_reclaimed() {
     run(690, async |bed| {
-        let mut swarm = Swarm::training(bed, 9, 16).await;
-        let snapshot = swarm.take_snapshot().await;
-        swarm.kill(&Vec::from_iter(3..9));
-        swarm.wait(40).await;
-        swarm.give_up_council(0, 1).await.unwrap();
-        swarm.wait(60).await;
-        give_up_what_waits(&swarm, 0).await;
-        swarm.wait(90).await;
-        swarm.rest().await;
-        let saves = Vec::from_iter(last_saves(&swarm).into_iter().flatten());
-        swarm.sign_rollback(&snapshot, false);
-        for node in 3..9 {
-            swarm.restart(node).await;
-        }
-        swarm.spread_orders();
-        swarm.wait(180).await;
+        let (swarm, saves) = hear_of_a_rollback_late(bed, None).await;
         let parts = Vec::from_iter(swarm.parts());
         assert_eq!(reclaim(&swarm, 0, &parts).await, parts);
         swarm.wait(60).await;
         for (part, save) in swarm.parts().zip(saves) {
             assert_eq!(swarm.history(part).restored(), Some(save), "{part:?} is not reclaimed");
         }
+    });
+}
+
+#[test]
+fn a_census_leaves_no_part_out_of_a_rollback() {
+    run(693, async |bed| {
+        let mut swarm = Swarm::training(bed, 24, 26).await;
+        let snapshot = swarm.take_snapshot().await;
+        swarm.save_all(30).await;
+        swarm.rest().await;
+        swarm.wait(60).await;
+        let keepers = |part| swarm.snapshot_holders(snapshot.0, part);
+        let has_another_copy =
+            |&part: &PartId| swarm.holders(part).iter().any(|node| !keepers(part).contains(node));
+        let part = swarm.parts().find(has_another_copy).unwrap();
+        let away = keepers(part);
+        swarm.kill(&swarm.up());
+        for node in 0..24 {
+            swarm.machine(node).disk().remove_where(|name| name == "council-0");
+        }
+        swarm.sign_rollback_for(&snapshot, false, Some(0));
+        for node in (0..24).filter(|node| !away.contains(node)) {
+            swarm.restart(node).await;
+        }
+        swarm.spread_orders();
+        swarm.wait(30).await;
+        swarm.give_up_council(swarm.up()[0], 1).await.unwrap();
+        swarm.wait(120).await;
+        assert!(!swarm.served().contains_key(&part), "weights that were thrown away are served");
+        let waiting = swarm.up().into_iter().flat_map(|node| swarm.life(node).custody.status().waiting);
+        assert!(Vec::from_iter(waiting.map(|one| one.part)).contains(&part));
+        for node in away {
+            swarm.restart(node).await;
+        }
+        swarm.spread_orders();
+        swarm.all_go_back(1, 180).await;
     });
 }
