@@ -11,3 +11,11 @@
 **The test.** `newcomers_reach_every_expert_during_a_rollback`.
 
 **The cost.** Both sets of weights are in memory for a few seconds, unless that runs short.
+
+## A program's calls still failed
+
+A tester of that fix saw 166 forward passes raise `Moved` or `Unavailable` in three rollbacks. The owners did answer, but in a new epoch, for which the client had no certificate. It refused the answer, and left
+the part out for 2 s. It also left a part out while the listing and the certificate were of different epochs.
+
+A program's client now asks for the certificate within the call, and keeps to an owner that is still the newest claimant. A node's trainer drops such answers as before, since its gradients are held back then anyway.
+`a_programs_forward_calls_are_answered_all_through_a_rollback` failed before. The cost is a second round trip in the first call of each new epoch.

@@ -6,12 +6,16 @@ the parameters still the ruined ones. So it did with no fault, in the first seco
 **Cause.** It raised only if every shard failed. One that failed kept its last values, of any age or epoch.
 
 **Fix.** `pull` raises unless every shard answers. `step` must bear a missed shard, so it raises only if that shard's values
-are no newer than the last pull that found some shard in a new epoch.
+are from before a rollback that others have been through.
 
-**Tests.** `test_a_pull_that_lacks_a_shard_raises` and `test_a_step_raises_if_it_keeps_a_shard_from_before_anothers_new_epoch`.
+A version doesn't tell a rollback from a new owner. We first took every new epoch for a rollback, and a tester saw `step` raise after two plain crashes. And while a
+rollback was under way every shard could answer, some from each side. So after a new epoch the client now asks the owners which rollback their answers had been through. If those differ,
+it loads nothing and raises `Moved`.
 
-**Cost.** A version doesn't tell a rollback from a new owner, so `step` may also raise while a dead node's shards come back
-one by one. While a rollback is still under way, every shard may answer and some not yet have been through it.
+**Tests.** `test_a_pull_that_lacks_a_shard_raises`, `test_a_step_raises_if_it_keeps_a_shard_from_before_a_rollback`,
+`test_a_step_bears_a_missed_shard_though_another_has_a_new_owner` and `test_a_pull_is_never_from_both_sides_of_a_rollback`.
+
+**Cost.** One more round trip in the first pull, and from a new epoch until every shard has answered. While a shard waits for its copy in the snapshot, every `step` raises. A rollback with `--partial` ends that.
 
 ## Two threads
 

@@ -50,8 +50,8 @@ def test_a_pull_that_lacks_a_shard_raises(sharing: Sharing) -> None:
         shared.pull()
 
 
-def test_a_step_raises_if_it_keeps_a_shard_from_before_anothers_new_epoch(sharing: Sharing) -> None:
-    """A rollback and a new owner both begin an epoch."""
+def test_a_step_bears_a_missed_shard_though_another_has_a_new_owner(sharing: Sharing) -> None:
+    """A new owner begins an epoch, as a rollback does."""
     local, swarm, shared = sharing
     before = owners(swarm)
     moved = next(shard for shard, host in enumerate(before) if host != before[0])
@@ -60,8 +60,9 @@ def test_a_step_raises_if_it_keeps_a_shard_from_before_anothers_new_epoch(sharin
         eventually(lambda shard=shard: swarm.pull(shard))
     after = owners(swarm)
     kill_all_but(local, after[0], after[moved])
+    shared.step(tokens=4096)
     with pytest.raises(hivemesh.CallError, match="still have older values"):
-        shared.step(tokens=4096)
+        shared.pull()
 
 
 def test_threads_take_turns_at_shared_parameters() -> None:

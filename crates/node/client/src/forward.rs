@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Quantized;
 use hivemesh_protocol::calls::{
-    BOOKMARKS_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, ForwardOutput, ForwardReply,
-    OutputBody, Refusal,
+    BOOKMARKS_MAX, CERTIFICATES_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, ForwardOutput,
+    ForwardReply, OutputBody, Refusal,
 };
 use hivemesh_protocol::programs::ProgramForward;
 use hivemesh_world::history::Op;
@@ -68,7 +68,7 @@ impl Client {
         let (count, asked, now) = (calls.len(), self.asked(), self.world().now());
         let addressed = calls.map(|call| {
             let part = call.item.part;
-            let owner = self.shared.owners.lock().owner(part, now);
+            let owner = self.shared.owners.lock().owner_for(part, now, self.is_program);
             let to = owner.map_or(Destination::Unknown(part), |host| self.destination(part, host));
             (to, call.bytes, call)
         });
@@ -133,6 +133,17 @@ impl Client {
                 }
             }
         };
+        let reply = async {
+            let (host, challenged, results) = reply.await?;
+            if self.is_program && !challenged {
+                let parts = calls.iter().map(|&(_, part, ..)| part);
+                let answered = parts
+                    .zip(&results)
+                    .filter_map(|(part, result)| Some((part, result.as_ref().ok()?.version)));
+                Box::pin(self.prove_new_epochs(host, answered.collect(), deadline)).await;
+            }
+            Ok((host, challenged, results))
+        };
         let reply = self.in_time(timing, reply).await;
         let mut reply = reply.map(|(host, challenged, results)| (host, challenged, results.into_iter()));
 
@@ -171,6 +182,22 @@ impl Client {
         let arrival = (first_number..).zip(calls).map(finish).collect();
         self.record_ends(&ends, timing);
         arrival
+    }
+
+    /// An owner that keeps a part through a rollback answers in a new epoch. A trainer drops such an answer, but a program would fail.
+    async fn prove_new_epochs(&self, host: PeerId, mut answered: Vec<(PartId, Version)>, deadline: Instant) {
+        {
+            let owners = self.shared.owners.lock();
+            answered.retain(|&(part, version)| {
+                !owners.is_proven(part, host, version) && !owners.is_deposed(part, version)
+            });
+        }
+        let parts = Vec::from_iter(BTreeSet::from_iter(answered.into_iter().map(|(part, _)| part)));
+        let requests = parts
+            .chunks(CERTIFICATES_MAX)
+            .map(|some| Forward { certificates_wanted: some.to_vec(), ..self.keepalive() });
+        let asked = Vec::from_iter(requests.map(|request| self.exchange(host, request, 0, deadline)));
+        futures::future::join_all(asked).await;
     }
 
     /// Looks the part up and calls its likeliest owner. Returns that host, whether it was asked for

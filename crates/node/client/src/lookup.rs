@@ -196,7 +196,7 @@ impl Client {
         let now = self.world().now();
         let owners = self.shared.owners.lock();
         let available = |part| {
-            let (host, bias) = owners.available(part, now)?;
+            let (host, bias) = owners.available(part, now, self.is_program)?;
             (!self.net().is_silent(host)).then_some((part, bias))
         };
         (0..self.spec().experts()).map(PartId).filter_map(available).collect()
@@ -208,7 +208,10 @@ impl Client {
         let experts: Vec<_> = {
             let (experts, now) = (self.available_experts(), self.world().now());
             let owners = self.shared.owners.lock();
-            experts.into_iter().filter_map(|(part, _)| Some((part, owners.owner(part, now)?))).collect()
+            experts
+                .into_iter()
+                .filter_map(|(part, _)| Some((part, owners.owner_for(part, now, self.is_program)?)))
+                .collect()
         };
         let deadline = self.world().now() + GIVE_UP_AFTER;
         let hosts = experts.iter().map(|&(_, host)| host).collect();

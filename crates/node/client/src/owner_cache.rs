@@ -204,6 +204,20 @@ impl OwnerCache {
         entry.is_usable(claim, now).then_some(claim.host)
     }
 
+    /// For a program, also the proven owner whose listing and certificate are of different epochs, as they are for some seconds after a
+    /// rollback.
+    pub fn owner_for(&self, part: PartId, now: Instant, is_program: bool) -> Option<PeerId> {
+        let in_another_epoch = || {
+            let entry = self.parts.get(part.0 as usize).filter(|_| is_program)?;
+            let ((host, epoch), newest) =
+                (entry.proven?, entry.claims.iter().max_by_key(|claim| claim.epoch)?);
+            let is_deposed = epoch.max(newest.epoch) < entry.newest_epoch();
+            (newest.host == host && now < newest.expires && !is_deposed && !entry.blocked.has(host, now))
+                .then_some(host)
+        };
+        self.owner(part, now).or_else(in_another_epoch)
+    }
+
     /// The newest epoch that any host has proven.
     pub fn epoch(&self, part: PartId) -> Option<Version> {
         Some(self.parts.get(part.0 as usize)?.proven?.1)
@@ -267,8 +281,8 @@ impl OwnerCache {
 
     /// The part's owner and selection bias, if the gate may choose it. A host under pressure sheds load by its
     /// experts' own biases alone: they are saved, and would learn to cancel anything that only trainers added.
-    pub fn available(&self, part: PartId, now: Instant) -> Option<(PeerId, f32)> {
-        let host = self.owner(part, now)?;
+    pub fn available(&self, part: PartId, now: Instant, is_program: bool) -> Option<(PeerId, f32)> {
+        let host = self.owner_for(part, now, is_program)?;
         self.hosts.get(&host).filter(|entry| entry.answers)?;
         let PartEntry { bias, discount, fair_rows, .. } = self.parts[part.0 as usize];
         Some((host, discount.discounted(bias, fair_rows)))
@@ -602,7 +616,7 @@ mod tests {
         }
 
         fn biases(&self) -> Vec<Option<f32>> {
-            (0..6).map(|part| Some(self.owners.available(PartId(part), self.now)?.1)).collect()
+            (0..6).map(|part| Some(self.owners.available(PartId(part), self.now, false)?.1)).collect()
         }
 
         /// What each host takes for an expert's share in each layer, of so many rows to each expert.

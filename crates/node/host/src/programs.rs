@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use hivemesh_protocol::calls::Refusal;
-use hivemesh_protocol::programs::{AgreeOnStart, AgreedStart, StartMark};
+use hivemesh_protocol::programs::{AgreeOnStart, AgreedStart, AskRollbacks, StartMark};
 
 use crate::Host;
 
@@ -23,6 +23,15 @@ impl Host {
         for tickets in [&self.expert_tickets, &self.shard_tickets] {
             tickets.lock().set_going_back(is_going_back);
         }
+    }
+
+    pub(crate) fn rollbacks_of(&self, AskRollbacks(served): AskRollbacks) -> Vec<Result<u64, Refusal>> {
+        let rollback_of = |(part, version)| {
+            let part = self.part(part).ok_or(Refusal::Moved)?;
+            let summary = part.summary.lock();
+            summary.version.same_epoch(version).then_some(summary.rollback).ok_or(Refusal::Moved)
+        };
+        served.into_iter().map(rollback_of).collect()
     }
 
     pub(crate) async fn agree_on_start(

@@ -13,7 +13,7 @@ use hivemesh_protocol::calls::{
     Backward, CALL_BYTES_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, Push, Refusal,
     WereTaken,
 };
-use hivemesh_protocol::programs::{AgreeOnStart, ProgramForward};
+use hivemesh_protocol::programs::{AgreeOnStart, AskRollbacks, ProgramForward};
 use hivemesh_protocol::provenance::{Pull, Served};
 use hivemesh_world::Lane;
 use hivemesh_world::history::{Event, Op};
@@ -68,6 +68,7 @@ impl Host {
         serve!(Forward, |host, from, message| host.forward(from, message, false));
         serve!(ProgramForward, |host, from, message| host.forward(from, message.0, true));
         serve!(AgreeOnStart, |host, _from, message| host.agree_on_start(message));
+        serve!(AskRollbacks, |host, _from, message| async { host.rollbacks_of(message) });
         serve!(Pull, |host, from, message| async {
             let parts = message.parts();
             let reply = host.forward(from, message.0, false).await;

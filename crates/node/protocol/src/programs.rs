@@ -1,8 +1,8 @@
 //! The calls of a researcher's own program, as from Python. Unlike a node's trainer, it follows no orders and has no
 //! model in common with others, so its hosts must see to both.
 
-use hivemesh_ids::PartId;
-use hivemesh_net::{Class, Purpose, Rpc};
+use hivemesh_ids::{PartId, Version};
+use hivemesh_net::{Class, Purpose, Rpc, at_most};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::{Forward, ForwardReply, Refusal};
@@ -62,8 +62,25 @@ impl Rpc for AgreeOnStart {
     const REPLY_BYTES_MAX: usize = 16;
 }
 
+/// Asks a host which rollbacks these weights, which it has just served, have been through.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskRollbacks(#[serde(deserialize_with = "at_most::<ASKED_MAX, _, _>")] pub Vec<(PartId, Version)>);
+
+pub const ASKED_MAX: usize = 256;
+
+impl Rpc for AskRollbacks {
+    /// The number of each one's last. `Moved` if the host no longer has that epoch.
+    type Reply = Vec<Result<u64, Refusal>>;
+    const METHOD: u8 = 75;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Trunk;
+    const BYTES_MAX: usize = 32 * ASKED_MAX;
+    const REPLY_BYTES_MAX: usize = 16 * ASKED_MAX;
+}
+
 #[test]
 fn golden() {
     hivemesh_testbed::golden::call::<ProgramForward>();
     hivemesh_testbed::golden::call::<AgreeOnStart>();
+    hivemesh_testbed::golden::call::<AskRollbacks>();
 }

@@ -1,11 +1,12 @@
 //! A researcher's own parameters, kept in the trunk's shards.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Instant;
 
-use hivemesh_client::{CallError, Gradient, Payload, StartMark, Ticket};
+use hivemesh_client::{Answer, CallError, Gradient, Payload, StartMark, Ticket};
 use hivemesh_ids::{PartId, Version};
-use hivemesh_model::ErrorFeedback;
+use hivemesh_model::{ErrorFeedback, Quantized};
 use numpy::{PyArray1, PyArrayMethods, PyReadonlyArray1};
 use pyo3::prelude::*;
 
@@ -36,6 +37,8 @@ pub struct DenseParameters {
     first_pulled: Option<Ticket>,
     /// An epoch of the first shard in which that owner had learned from this start.
     start_settled_in: Option<Version>,
+    /// Whether the epochs that were last `pulled` are known to have been through the same rollback.
+    is_of_one_side: bool,
 }
 
 struct DenseShard {
@@ -45,8 +48,8 @@ struct DenseShard {
     pulled: Option<Version>,
     /// Why the last pull left it with older ones.
     failure: Option<CallError>,
-    /// Whether no later pull has renewed them than one which found some shard in a new epoch, as a rollback leaves it.
-    may_be_undone: bool,
+    /// The last rollback that they had been through.
+    rollback: u64,
     /// Of the pull that `values` came from, until a gradient spends it. Then why there is no other.
     ticket: Result<Ticket, CallError>,
     feedback: ErrorFeedback,
@@ -66,7 +69,7 @@ impl DenseParameters {
                 range,
                 pulled: None,
                 failure: None,
-                may_be_undone: false,
+                rollback: 0,
                 ticket: Err(CallError::Unavailable),
                 feedback: ErrorFeedback::new(1),
             }
@@ -82,6 +85,7 @@ impl DenseParameters {
             start: StartMark(start),
             first_pulled: None,
             start_settled_in: None,
+            is_of_one_side: false,
         }
     }
 
@@ -91,8 +95,9 @@ impl DenseParameters {
         let Connection { worker, client, backpressure, .. } = self.connection.get();
         let (client, parts) = (client.clone(), self.shards.iter().map(|shard| shard.part).collect());
         let send = move |parts| client.pull(parts).all();
-        let answers = worker.run(py, in_rounds(worker.world.clone(), backpressure.clone(), parts, send))?;
-        let mut is_epoch_new = false;
+        let mut answers =
+            worker.run(py, in_rounds(worker.world.clone(), backpressure.clone(), parts, send))?;
+        self.check_sides(py, &mut answers)?;
         for (shard, answer) in self.shards.iter_mut().zip(&answers) {
             let read = answer.as_ref().map_err(Clone::clone).and_then(|answer| {
                 let values = answer.output.dequantize_row(shard.range.len());
@@ -101,8 +106,7 @@ impl DenseParameters {
             match read {
                 Ok((answer, values)) => {
                     self.values[shard.range.clone()].copy_from_slice(&values);
-                    is_epoch_new |= shard.pulled.is_some_and(|last| !last.same_epoch(answer.version));
-                    (shard.pulled, shard.failure, shard.may_be_undone) = (Some(answer.version), None, false);
+                    (shard.pulled, shard.failure) = (Some(answer.version), None);
                     if !has_gradient {
                         shard.ticket = Ok(answer.ticket.clone());
                     }
@@ -113,7 +117,6 @@ impl DenseParameters {
                 }
             }
         }
-        self.shards.iter_mut().for_each(|shard| shard.may_be_undone |= is_epoch_new);
         if let Some(Ok(first)) = unless_all_failed(answers)?.into_iter().next() {
             self.first_pulled = Some(first.ticket);
         }
@@ -124,7 +127,8 @@ impl DenseParameters {
     /// Raises if the last pull left a shard with older values. Unless it `must_be_whole`, only if a rollback may have
     /// undone those.
     fn check_pull(&self, must_be_whole: bool) -> PyResult<()> {
-        let wanted = self.shards.iter().filter(|shard| must_be_whole || shard.may_be_undone);
+        let last = self.shards.iter().map(|shard| shard.rollback).max().unwrap_or(0);
+        let wanted = self.shards.iter().filter(|shard| must_be_whole || shard.rollback < last);
         let failures = Vec::from_iter(wanted.filter_map(|shard| shard.failure.as_ref()));
         let Some(why) = failures.first() else { return Ok(()) };
         let (count, shards) = (failures.len(), self.shards.len());
@@ -189,6 +193,40 @@ impl DenseParameters {
 }
 
 impl DenseParameters {
+    /// Raises if the answers are from both sides of a rollback. One whose owner doesn't say which becomes a failure.
+    fn check_sides(
+        &mut self,
+        py: Python<'_>,
+        answers: &mut [Result<Answer<Quantized>, CallError>],
+    ) -> PyResult<()> {
+        let is_new = |(shard, answer): (&DenseShard, &Result<Answer<_>, _>)| {
+            answer
+                .as_ref()
+                .is_ok_and(|answer| !shard.pulled.is_some_and(|last| last.same_epoch(answer.version)))
+        };
+        if self.is_of_one_side && !self.shards.iter().zip(&*answers).any(is_new) {
+            return Ok(());
+        }
+        self.is_of_one_side = false;
+        let Connection { worker, client, .. } = self.connection.get();
+        let (client, tickets) =
+            (client.clone(), Vec::from_iter(answers.iter().flatten().map(|answer| answer.ticket.clone())));
+        let rollbacks = worker.run(py, async move { client.rollbacks_of(&tickets).await })?;
+        if BTreeSet::from_iter(rollbacks.values().flatten()).len() > 1 {
+            let words = "a rollback has reached only some shards of the shared parameters, so none was loaded; pull again";
+            return Err(raise_in_words(&CallError::Moved, words.into()));
+        }
+        for (shard, answer) in self.shards.iter_mut().zip(&mut *answers) {
+            match rollbacks.get(&shard.part) {
+                Some(Ok(number)) => shard.rollback = *number,
+                Some(Err(error)) => *answer = Err(error.clone()),
+                None => {}
+            }
+        }
+        self.is_of_one_side = answers.iter().all(Result::is_ok);
+        Ok(())
+    }
+
     /// It asks until the start is settled, and again in each epoch, which may begin from a save that had none.
     fn agree_on_start(&mut self, py: Python<'_>) -> PyResult<Result<(), CallError>> {
         let Some(pulled) = self.first_pulled.clone() else { return Ok(Err(CallError::Unavailable)) };
