@@ -8,10 +8,12 @@ mod snapshots;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use futures::future::{join, try_join_all};
+use futures::future::{join, select, try_join_all};
 use hivemesh_dht::Dht;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Identity, Net, Rpc};
@@ -181,12 +183,39 @@ impl Archive {
         self.fetch_avoiding(part, bytes_max, None).await
     }
 
-    /// The same, without asking one of the holders.
+    /// The same, for someone who is waiting. It fails once it has spent 40 s on the council, however often that restarts.
+    pub async fn download(&self, part: PartId, bytes_max: usize) -> Result<Option<PartState>, ArchiveError> {
+        let is_transferring = AtomicBool::new(false);
+        let lose_patience = async {
+            let mut waited = Duration::ZERO;
+            // Any single wait ends first, and says what it was for.
+            while waited <= ARCHIVE_PATIENCE {
+                self.directory.world().sleep(TICK).await;
+                waited += TICK * u32::from(!is_transferring.load(Ordering::Relaxed));
+            }
+            Err(self.blame_link(part, ArchiveError::NoCouncil(council_of(part, self.councils))))
+        };
+        let fetch = self.fetch_noting(part, bytes_max, None, &is_transferring);
+        select(pin!(fetch), pin!(lose_patience)).await.factor_first().0
+    }
+
+    /// As [`Self::fetch`], without asking one of the holders.
     pub async fn fetch_avoiding(
         &self,
         part: PartId,
         bytes_max: usize,
         avoided: Option<PeerId>,
+    ) -> Result<Option<PartState>, ArchiveError> {
+        self.fetch_noting(part, bytes_max, avoided, &AtomicBool::new(false)).await
+    }
+
+    /// `is_transferring` is set while it waits for the link or for a holder.
+    async fn fetch_noting(
+        &self,
+        part: PartId,
+        bytes_max: usize,
+        avoided: Option<PeerId>,
+        is_transferring: &AtomicBool,
     ) -> Result<Option<PartState>, ArchiveError> {
         let (mut turn, mut miss, mut disputed) = (None, FetchError::Away, 0);
         let mut was_overtaken = false;
@@ -206,11 +235,16 @@ impl Archive {
             turn = turn.or_else(|| self.window.try_enter(bytes_max));
             if turn.is_none() {
                 // The holders may have dropped this save during the wait, so the council is asked again.
-                turn = self.window.enter(bytes_max).await;
+                turn = flagged(is_transferring, self.window.enter(bytes_max)).await;
                 continue;
             }
             let is_seconded = self.is_seconded(part, Some(copies.label));
-            match join(self.retriever.retrieve(part, &copies, bytes_max), is_seconded).await {
+            match join(
+                flagged(is_transferring, self.retriever.retrieve(part, &copies, bytes_max)),
+                is_seconded,
+            )
+            .await
+            {
                 (Ok(checkpoint), true) => {
                     self.window.widen(checkpoint.bytes.len(), self.directory.net.downlink_bytes_per_s());
                     if self.seen.show(part, Some(copies.label.version)) {
@@ -468,7 +502,7 @@ impl Archive {
                 }
             }
         };
-        let mut ask = std::pin::pin!(ask);
+        let mut ask = pin!(ask);
         let reply = match world.before(deadline, &mut ask).await {
             // A restart takes much of the time, and its leader answers some questions only once it has heard from its members.
             None if first.get().is_some_and(|&first| directory.rank(council) > Some(first)) => {
@@ -478,6 +512,13 @@ impl Archive {
         };
         reply.ok_or(ArchiveError::NoCouncil(council))
     }
+}
+
+async fn flagged<T>(flag: &AtomicBool, task: impl Future<Output = T>) -> T {
+    flag.store(true, Ordering::Relaxed);
+    let outcome = task.await;
+    flag.store(false, Ordering::Relaxed);
+    outcome
 }
 
 impl From<Copies> for Saved {

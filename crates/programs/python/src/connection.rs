@@ -195,8 +195,8 @@ impl Connection {
     fn weights<'py>(&self, py: Python<'py>, part: &str) -> PyResult<(Numbers<'py>, f32, Option<Triple>)> {
         let (part, spec) = (self.part(part)?, self.client.spec());
         let saved = loop {
-            let guest = self.guest.clone();
-            let saved = self.worker.run(py, async move { guest.fetch(part).await })?;
+            let (archive, bytes_max) = (self.guest.archive.clone(), spec.checkpoint_bytes(part));
+            let saved = self.worker.run(py, async move { archive.download(part, bytes_max).await })?;
             let saved = saved.map_err(|error| Unavailable::new_err(error.to_string()))?;
             if self.shown.show_save(part, saved.as_ref().map(|saved| saved.version)) {
                 break saved;

@@ -262,6 +262,31 @@ fn owners_that_run_keep_their_unsaved_steps_through_a_recovery() {
     });
 }
 
+#[test]
+fn a_download_waits_no_more_than_40_s_during_a_recovery() {
+    run(692, async |bed| {
+        let (swarm, left, _) = without_a_second_signer(bed).await;
+        let reader = swarm.up().into_iter().find(|&node| node != left).unwrap();
+        let download = async |after_s| {
+            swarm.wait(after_s).await;
+            let (began, life) = (swarm.bed.now(), swarm.life(reader));
+            let download = life
+                .archive
+                .download(PartId(0), swarm.config.checkpoint_bytes.0.max(swarm.config.checkpoint_bytes.1));
+            (swarm.machine(reader).run(download).await.unwrap().is_ok(), swarm.bed.now() - began)
+        };
+        let recover = async {
+            swarm.wait(45).await;
+            swarm.recover(left, &swarm.organiser, 1).await.unwrap();
+        };
+        let (downloads, ()) =
+            futures::future::join(futures::future::join_all((0..150).map(download)), recover).await;
+        assert!(!downloads[0].0 && downloads[149].0);
+        let longest = downloads.iter().map(|&(_, took)| took).max().unwrap();
+        assert!(longest <= seconds(41), "a download waited for {longest:?}");
+    });
+}
+
 /// The witnesses promise the order's generation, but their answers are lost, and so is the organiser's node. Then all return.
 async fn after_a_recovery_that_was_cut_off(bed: Testbed) -> (Swarm, usize) {
     let (mut swarm, left, dead) = without_a_second_signer(bed).await;
