@@ -36,6 +36,6 @@ The cost is that an export of a swarm that trains fetches nearly everything agai
 with `--partial` or without. No export can both keep week-old parts and have only the last saves, so the guide sends large exports to a snapshot. `known_bug_an_export_of_a_swarm_that_trains_ends_though_every_attempt_is_cut_off` shows it, and `an_export_of_a_run_at_rest_ends_though_every_attempt_is_cut_off` the way round. The error after a failed fetch no longer says that the next attempt goes on from there.
 
 We tried keeping what earlier attempts had fetched. The export then ends, but that is the rule which broke the promise above. No rule does both. If every part has been saved again since the last attempt, an attempt that ends with the last saves
-must fetch them all, and one that is cut off sooner can't. The cost is only time, since the folder's earlier export stays whole.
+must fetch them all, and one that is cut off sooner can't: it would have to write weights of which it has never been sent a byte. The cost is only time, since the folder's earlier export stays whole.
 
 The refusal of folders from both halves of a split has `folders_of_both_halves_of_a_split_are_refused_and_all_of_the_later_half_are_named`. It tests the words alone, and `the_folders_of_a_second_council_are_told_from_the_first_ones` which folders they are.

@@ -58,7 +58,9 @@ into incomplete ones.
 - **A bare id is less safe in one case.** If every running disk forgets a snapshot that is still due, the fence used to
   keep its id from being taken again. Now it is taken again, under another name if the weights differ. Those disks are just as if the swarm had been
   off when it fell due, and it must then be taken late. So only whoever saw the first name can tell. The organiser's folder keeps the names that it has ordered, and `order rollback`
-  goes by them (`a_rollback_to_an_id_that_a_restored_swarm_has_taken_again_is_refused`). For other snapshots and for `export`, `known_bug_a_snapshots_bare_id_never_gives_other_weights` still fails.
+  goes by them (`a_rollback_to_an_id_that_a_restored_swarm_has_taken_again_is_refused`). `export` goes by the name in its folder's `snapshot.json`, so it no longer
+  replaces what may be the last copy of a forgotten snapshot, as it did in the same test. For a reader with no record, `known_bug_a_snapshots_bare_id_never_gives_other_weights` still fails. Its disks and the swarm's
+  are the same whether the id was taken once or twice, so it must answer both alike. Only refusing every bare id would help, and earlier releases' users rely on those.
 
 ## What went wrong on the way
 

@@ -130,6 +130,17 @@ impl Args {
         }
     }
 
+    /// A bare id means the snapshot of that date that is in the folder already, since the swarm may have forgotten it and taken another.
+    fn snapshot_meant(&self) -> Option<SnapshotName> {
+        let asked = self.snapshot?;
+        let origin = serde_json::from_slice::<serde_json::Value>(
+            &std::fs::read(self.out.join(SNAPSHOT_FILE)).unwrap_or_default(),
+        )
+        .ok();
+        let exported = origin.and_then(|origin| origin["name"].as_str()?.parse::<SnapshotName>().ok());
+        Some(exported.filter(|exported| asked.hash.is_none() && exported.id == asked.id).unwrap_or(asked))
+    }
+
     fn check_out(&self) -> Result<()> {
         ensure!(
             is_free_for_export(&self.out),
@@ -142,7 +153,7 @@ impl Args {
 
 async fn export_from_swarm(guest: &Guest, invite: &Invite, args: &Args) -> Result<Outcome> {
     args.download_mbps.into_iter().for_each(|mbps| guest.net.assume_downlink(f64::from(mbps) * 1e6 / 8.0));
-    if let Some(name) = args.snapshot {
+    if let Some(name) = args.snapshot_meant() {
         return export(&SnapshotSource::open(guest, invite, name).await?, args).await;
     }
     for _ in 0..BEGINNINGS_MAX {
