@@ -7,6 +7,7 @@ mod excerpt;
 pub mod limits;
 mod losses;
 mod manifest;
+mod merging;
 mod mix;
 mod originals;
 mod piece;

@@ -62,7 +62,7 @@ pub enum Order {
     Admit(PeerId),
     /// Only the run file's recovery key can give this order.
     ReplaceKey(Replacement),
-    /// Names a manifest that an `AddData` adds to. All stand, and a node keeps to the latest that has reached it.
+    /// Names a manifest that an `AddData` adds or adds to. All stand, and a node keeps to the latest that has reached it.
     KeepData(Digest),
     /// A `Snapshot` as 1.0.0-rc.2 gave it. The numbers mean nothing now, but its signature covers them.
     SnapshotAfter(SnapshotId, [u32; 32]),

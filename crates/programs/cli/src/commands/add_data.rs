@@ -2,20 +2,22 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use hivemesh_corpus::{Attachment, Digest, Manifest, SOURCES_MAX, Source, TooLarge, is_lacked_by_all};
+use hivemesh_corpus::{
+    Attachment, Digest, Manifest, MixChange, SOURCES_MAX, Source, TooLarge, is_lacked_by_all,
+};
 use hivemesh_dataset::{BuildJob, Input, Tokenizer};
 use hivemesh_node::{Guest, OrderError};
 use hivemesh_run::{Order, RunFile};
 
 use super::order::{send_order, visit};
-use super::{data, mix, standing};
+use super::{data, missed_text, mix, standing};
 use crate::files;
 use crate::guest::{self, Target};
 use crate::organiser_folder::{CORPUS, OrganiserFolder, STAGING};
 
 const NO_CORPUS: &str = "this run has no corpus; its trainers bring their own";
 const LACKING: &str = "no member in touch has the run's corpus; start your node with `hivemesh join --key`";
-const KEEP_RUNNING: &str =
+pub(super) const KEEP_RUNNING: &str =
     "Keep `hivemesh join --key` running until `hivemesh status` says that it is safe for you to leave.";
 
 #[derive(clap::Args)]
@@ -99,22 +101,37 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
         }
         let change = mix::with_added(guest, &built.manifest, &args.data);
         data::explain(&built, guest.mix().changed(&[change]), &corpus, urls);
-        // The mix goes first, since a node ignores its weights for sources that it doesn't have yet.
-        mix::prepare_addition(guest, folder, change, old.len()).await?;
-        guest.give(folder.organiser()?, Order::KeepData(current.digest)).await;
-        send_order(guest, folder, Order::AddData(built.digest)).await?;
-        ensure!(guest.meets_every_council_quorum().await, OrderError::Unconfirmed);
-        Ok(())
+        order_addition(guest, folder, change, old.len(), [current.digest, built.digest]).await
     })?;
     println!("{KEEP_RUNNING}");
+    Ok(())
+}
+
+/// The manifest that is `added` has the sources of the `base`, and others from the place `first_added` on.
+pub(super) async fn order_addition(
+    guest: &Guest,
+    folder: &OrganiserFolder,
+    change: MixChange,
+    first_added: usize,
+    [base, added]: [Digest; 2],
+) -> Result<()> {
+    // The mix goes first, since a node ignores its weights for sources that it doesn't have yet.
+    mix::prepare_addition(guest, folder, change, first_added).await?;
+    guest.give(folder.organiser()?, Order::KeepData(base)).await;
+    send_order(guest, folder, Order::AddData(added)).await?;
+    // This order outlasts an addition that has missed it.
+    guest.give(folder.organiser()?, Order::KeepData(added)).await;
+    ensure!(guest.meets_every_council_quorum().await, OrderError::Unconfirmed);
     Ok(())
 }
 
 impl Current {
     async fn fetch(guest: &Guest, folder: &OrganiserFolder) -> Result<Self> {
         standing::learn_additions(guest, folder).await?;
-        let ((digest, manifest), ordered) =
-            (current_manifest(guest, folder).await?, guest.manifest().context(NO_CORPUS)?);
+        let ((digest, manifest), ordered) = (
+            missed_text::take_back(guest, folder, current_manifest(guest, folder).await?).await?,
+            guest.manifest().context(NO_CORPUS)?,
+        );
         let attachment = |attachment| manifest.attachment(attachment, |digest| piece(guest, folder, digest));
         let tokenizer =
             Tokenizer::of_corpus(attachment(Attachment::Tokenizer).await.context(LACKING)?, &manifest)

@@ -12,7 +12,7 @@ use hivemesh_run::OrderSet;
 use super::add_data::{current_manifest, manifest_of};
 use super::manifests::{StoredManifest, manifests_in};
 use super::order::send_order;
-use super::standing;
+use super::{missed_text, standing};
 use crate::organiser_folder::{CORPUS, OrganiserFolder};
 use crate::words;
 
@@ -41,7 +41,7 @@ impl FromStr for Weight {
 
 pub async fn main(guest: &Guest, folder: &OrganiserFolder, args: &Args) -> Result<()> {
     standing::learn(guest, folder).await?;
-    let (_, manifest) = current_manifest(guest, folder).await?;
+    let (_, manifest) = missed_text::take_back(guest, folder, current_manifest(guest, folder).await?).await?;
     let change = reweighted(guest, &manifest, &args.weights)?;
     date_earlier_additions(guest, folder).await?;
     send_order(guest, folder, guest.mix_order(folder.organiser()?, change, None).await).await?;

@@ -14,6 +14,7 @@ pub mod key;
 mod length;
 pub mod local;
 mod manifests;
+mod missed_text;
 mod mix;
 pub mod monitor;
 pub mod open;

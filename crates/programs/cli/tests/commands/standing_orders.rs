@@ -205,12 +205,18 @@ fn an_addition_from_a_backup_keeps_a_missed_mix() {
     assert_eq!(mix_after("mix text:0", "add-data d:1"), "#1 text 0.0%, #2 b 50.0%, #3 c 16.7%, #4 d 33.3%");
 }
 
-/// See `journal/bug-orders-through-stale-members.md`.
 #[test]
-#[should_panic(expected = "the confirmed text was dropped")]
-fn known_bug_an_addition_through_members_with_old_disks_drops_no_text() {
+fn an_addition_through_members_with_old_disks_drops_no_text() {
     let mix = mix_after("add-data d:1", "add-data e:1");
     assert!(mix.contains(" d ") && mix.contains(" e "), "the confirmed text was dropped: {mix}");
+}
+
+/// See `journal/bug-orders-through-stale-members.md`.
+#[test]
+#[should_panic(expected = "it is no longer trained on")]
+fn known_bug_text_that_an_addition_has_missed_keeps_its_weight() {
+    let mix = mix_after("add-data d:1", "add-data e:1");
+    assert!(!mix.contains(" d 0.0%"), "it is no longer trained on: {mix}");
 }
 
 #[test]
@@ -257,6 +263,8 @@ fn a_rollback_to_an_id_that_a_restored_swarm_has_taken_again_is_refused() {
     let said = order("snapshot");
     let name = said.split_whitespace().last().unwrap();
     let (id, _) = name.split_once('-').unwrap();
+    let export = format!("export kept --dir founder --snapshot {id}");
+    workspace.run(&export);
     drop(nodes);
     for [folder, backup] in &folders {
         fs::remove_dir_all(folder).unwrap();
@@ -273,6 +281,7 @@ fn a_rollback_to_an_id_that_a_restored_swarm_has_taken_again_is_refused() {
         nodes[0].json("snapshots").as_array().unwrap().iter().any(is_other)
     });
     workspace.refuses(&format!("order --key run rollback {id}"), name);
+    workspace.refuses(&export, name);
 }
 
 #[test]
