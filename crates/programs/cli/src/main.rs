@@ -24,6 +24,7 @@ mod console;
 mod control;
 mod doctor;
 mod files;
+mod front;
 mod graphics;
 mod guest;
 mod home;
@@ -150,6 +151,10 @@ fn main() -> ExitCode {
         Command::Open(args) => open::main(args),
         Command::Watch(home) => open::watch(&home),
         Command::Background(args) => join::in_background(args),
+        Command::Join(args) if join::needs_a_front(&args) => match front::run() {
+            Ok(code) => return code,
+            Err(error) => Err(error),
+        },
         Command::Join(args) => join::main(args),
         Command::Status(args) => local::status(args),
         Command::Pause(args) => local::pause(args),

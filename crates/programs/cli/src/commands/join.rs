@@ -1,5 +1,6 @@
 //! `hivemesh join`: runs a node until it is told to leave.
 
+use std::io::IsTerminal;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use crate::limits::DEFAULT_PORT;
 use crate::organiser_folder::{CORPUS, KEY, OrganiserFolder, WEIGHTS};
 use crate::page::welcome::{self, Choice};
 use crate::volunteer::{self, LimitFlags, NodePlan, Volunteer};
-use crate::{autostart, console, guest, in_one_line, mirror, page};
+use crate::{autostart, console, front, guest, in_one_line, mirror, page};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,6 +60,16 @@ pub struct Args {
     back_off: Option<volunteer::BackOffPolicy>,
     #[command(flatten)]
     limits: LimitFlags,
+    /// Do as at a console of Windows
+    #[arg(long, hide = true)]
+    with_a_front: bool,
+}
+
+/// The organiser's node has none, since it may have to ask for a passphrase or a confirmation.
+pub fn needs_a_front(args: &Args) -> bool {
+    (args.with_a_front || cfg!(windows) && std::io::stderr().is_terminal())
+        && !front::is_behind()
+        && choose(args).is_ok_and(|choices| choices.folder.is_none())
 }
 
 pub fn main(args: Args) -> Result<()> {

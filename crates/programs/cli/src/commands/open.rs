@@ -123,13 +123,13 @@ fn keep_short(log: &Path) -> ! {
 
 /// Signals for the terminal's programs don't reach another process group.
 #[cfg(unix)]
-fn detach(command: &mut Command) -> &mut Command {
+pub fn detach(command: &mut Command) -> &mut Command {
     std::os::unix::process::CommandExt::process_group(command, 0)
 }
 
 /// The child gets a hidden console of its own, so this process's window closes when it exits.
 #[cfg(windows)]
-fn detach(command: &mut Command) -> &mut Command {
+pub fn detach(command: &mut Command) -> &mut Command {
     const CREATE_NO_WINDOW: u32 = 0x0800_0000;
     std::os::windows::process::CommandExt::creation_flags(command, CREATE_NO_WINDOW)
 }

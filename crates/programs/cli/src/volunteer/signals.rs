@@ -1,11 +1,21 @@
 //! What a node does when it is told to stop, and when its terminal closes.
 
 use anyhow::Result;
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Volunteer;
+use crate::front;
 
 /// The first signal to stop starts a handover. It returns on the second.
 pub async fn handle_signals(volunteer: &Volunteer) -> Result<()> {
+    let mut presses = front::presses();
+    let mut stop_signal = async || {
+        tokio::select! {
+            biased;
+            is_pressed = stop_signal() => is_pressed,
+            () = pressed_at_the_front(volunteer, presses.as_mut()) => Ok(true),
+        }
+    };
     let stop = async {
         let is_pressed = stop_signal().await?;
         eprintln!("Leaving. Press Ctrl-C again to stop at once, and lose only what is not yet saved.");
@@ -21,6 +31,17 @@ pub async fn handle_signals(volunteer: &Volunteer) -> Result<()> {
         outcome = stop => outcome,
         outcome = leave_on_hangup(volunteer) => outcome,
     }
+}
+
+/// A front that has gone is a hangup.
+async fn pressed_at_the_front(volunteer: &Volunteer, presses: Option<&mut UnboundedReceiver<()>>) {
+    if let Some(presses) = presses {
+        match presses.recv().await {
+            Some(()) => return,
+            None => volunteer.leave(),
+        }
+    }
+    std::future::pending().await
 }
 
 /// Returns whether it was Ctrl-C.

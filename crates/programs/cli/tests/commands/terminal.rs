@@ -73,3 +73,46 @@ fn a_lone_founder_in_a_shells_background_is_not_stopped_by_its_own_question() {
     workspace.run("order recover --dir v");
     node.until("it hosts again", |status| parts(status) > 0);
 }
+
+/// Starts the node `v` as at a console of Windows, and returns once it holds saves.
+fn at_a_console<'a>(workspace: &'a Workspace, flags: &str) -> Node<'a> {
+    let console = workspace.join("v", &format!("{flags} --with-a-front"));
+    console.until("it holds saves", |status| status["node"]["custody"]["copies_held"].as_u64() > Some(0));
+    console
+}
+
+/// Windows kills a console's processes a few seconds after it is closed.
+fn hands_over_when_killed(workspace: &Workspace, console: Node) -> bool {
+    drop(console);
+    until("it has exited", || !runs(workspace));
+    workspace.path("v/handed-over").exists()
+}
+
+#[test]
+fn a_node_hands_over_though_its_consoles_process_is_killed() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(3);
+    let console = at_a_console(&workspace, &format!("{} --port 0", nodes[0].invite()));
+    assert!(hands_over_when_killed(&workspace, console));
+}
+
+#[test]
+#[should_panic(expected = "it did not hand over")]
+fn known_bug_the_organisers_node_hands_over_though_its_consoles_process_is_killed() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(3);
+    let console = at_a_console(&workspace, &format!("{} --port 0 --key run", nodes[0].invite()));
+    assert!(hands_over_when_killed(&workspace, console), "it did not hand over");
+}
+
+#[test]
+fn a_console_passes_on_ctrl_c_and_shows_how_its_node_ended() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(3);
+    let mut console = at_a_console(&workspace, &format!("{} --port 0", nodes[0].invite()));
+    workspace.refuses("join --dir v --with-a-front", "another node is running");
+    Command::new("sh").args(["-c", &format!("kill -INT {}", console.process.id())]).status().unwrap();
+    assert!(console.process.wait().unwrap().success());
+    assert!(console.log().contains("Leaving. Press Ctrl-C again"), "{}", console.log());
+    assert!(!runs(&workspace) && workspace.path("v/handed-over").exists());
+}
