@@ -9,6 +9,7 @@ mod floats;
 mod gguf;
 mod hashes;
 mod nemotron_h;
+mod origin;
 mod reader;
 mod safetensors;
 mod swap;

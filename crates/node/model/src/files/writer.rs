@@ -10,7 +10,7 @@ use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use hivemesh_durable::write_synced;
-use hivemesh_ids::{PartId, Version};
+use hivemesh_ids::{FoundingId, PartId, Version};
 use serde_json::json;
 
 use super::config::{self, CONFIG, TRANSFORMERS_FILES, VERSIONS};
@@ -18,6 +18,7 @@ use super::floats::q8_blocks;
 use super::gguf::seal;
 use super::hashes::{self, Hashes};
 use super::nemotron_h::{self, Dialect};
+use super::origin::Origin;
 use super::safetensors::{FACTORS, INDEX, Storage, is_weights_file, read_span};
 use super::tensors::{self, FileLayout, Location, Saved};
 use super::{
@@ -37,6 +38,8 @@ const UNSYNCED_BYTES_MAX: usize = 32 << 20;
 
 pub struct ExportWriter {
     pub vocabulary: Vocabulary,
+    /// That of the run whose saves these are.
+    pub founding: Option<FoundingId>,
     dir: PathBuf,
     spec: ModelSpec,
     float_type: FloatType,
@@ -122,6 +125,7 @@ impl ExportWriter {
         let versions = resumed.unwrap_or_default();
         Ok(Self {
             vocabulary: Vocabulary::default(),
+            founding: None,
             dir: dir.into(),
             spec: spec.clone(),
             float_type,
@@ -147,9 +151,16 @@ impl ExportWriter {
         if !names(&self.dir).iter().any(is_replaced) {
             return Ok(Vec::new());
         }
-        let mut earlier = config::read_versions(&self.dir, &self.spec)?;
+        let noted = Origin::read(&self.dir, is_gguf(&self.layout))?.and_then(|origin| origin.versions);
+        let mut earlier = noted.map_or_else(|| config::read_versions(&self.dir, &self.spec), Ok)?;
         earlier.retain(|part, version| self.versions.get(part) < Some(version));
         Ok(earlier.into_keys().collect())
+    }
+
+    /// Whether the export that it would replace says that it is another run's.
+    pub fn replaces_another_run(&self) -> Result<bool, FileError> {
+        let origin = Origin::read(&self.dir, is_gguf(&self.layout))?;
+        Ok(origin.zip(self.founding).is_some_and(|(origin, founding)| origin.founding != founding))
     }
 
     pub fn put(&mut self, part: PartId, version: Version, checkpoint: &[u8]) -> Result<(), FileError> {
@@ -261,6 +272,9 @@ impl ExportWriter {
         if is_gguf && locate(&self.dir, CONFIG).exists() {
             small_files.clear();
         }
+        let origin = |founding| json!(Origin { founding, versions: is_gguf.then(|| self.versions.clone()) });
+        let origin = self.founding.map(|founding| origin(founding).to_string()).unwrap_or_default();
+        small_files.push((Origin::file(is_gguf), origin.as_bytes()));
         let is_weights =
             |name: &str| if is_gguf { name == GGUF_FILE } else { is_weights_file(name) || name == FACTORS };
         self.check_has_folder()?;
@@ -380,6 +394,30 @@ fn publish(
 mod tests {
     use super::super::SYNCED;
     use super::*;
+
+    #[test]
+    fn a_gguf_beside_safetensors_is_judged_by_its_own_saves() {
+        let out = tempfile::tempdir().unwrap();
+        let spec = std::sync::Arc::new(ModelSpec::tiny_nemotron_h());
+        let tokenizer = super::super::byte_tokenizer_json(3);
+        let (tokenizer, float_type) = (tokenizer.as_bytes(), FloatType::Q8);
+        let gguf =
+            Gguf { name: "", licence: None, tokenizer, held_out: &[], end_of_text: Some(3), float_type };
+        let at_step = |writer: Result<ExportWriter, _>, step| {
+            let mut writer = writer.unwrap();
+            let checkpoint = crate::TrainablePart::initial(&spec, PartId(0)).checkpoint();
+            writer.put(PartId(0), Version { generation: 0, epoch: 1, step }, &checkpoint).unwrap();
+            writer.founding = Some(FoundingId(7.try_into().unwrap()));
+            writer
+        };
+        let as_gguf = |step| at_step(ExportWriter::open_gguf(out.path(), &spec, &gguf, None), step);
+        let as_tensors = |step| at_step(ExportWriter::open(out.path(), &spec, Storage::COMPACT, None), step);
+        as_tensors(10).finish(&[]).and_then(|_| as_gguf(30).finish(&[])).unwrap();
+        assert_eq!(as_gguf(20).behind_the_folder().unwrap(), [PartId(0)]);
+        assert_eq!(as_tensors(20).behind_the_folder().unwrap(), []);
+        as_tensors(50).finish(&[]).unwrap();
+        assert_eq!(as_gguf(40).behind_the_folder().unwrap(), []);
+    }
 
     #[test]
     fn an_export_whose_file_was_cut_off_is_replaced() {

@@ -155,7 +155,7 @@ fn an_early_backup_replaces_no_later_export() {
         let copy = workspace.path("backup").join(path.strip_prefix(workspace.path("founder")).unwrap());
         fs::create_dir_all(copy.parent().unwrap()).and_then(|()| fs::write(copy, bytes)).unwrap();
     }
-    let _founder = workspace.join("founder", "--key run");
+    let founder = workspace.join("founder", "--key run");
     until("it goes on", || workspace.output("order recover --dir founder").status.success());
     let nodes = ["v0", "v1", "v2"].map(|name| workspace.join(name, &format!("{invite} --port 0")));
     until("something is saved", || {
@@ -170,4 +170,16 @@ fn an_early_backup_replaces_no_later_export() {
     workspace.refuses("export model --from-folders backup", "has later saves");
     assert_eq!(versions(&workspace, "model"), exported);
     assert_eq!(workspace.json("export early --from-folders backup")["saved"], 0);
+
+    drop(founder);
+    let _restored = workspace.join("backup", "--key run");
+    until("it goes on", || workspace.output("order recover --dir backup").status.success());
+    workspace.refuses("export model --dir backup", "has later saves");
+    assert_eq!(versions(&workspace, "model"), exported);
+
+    let other = Workspace::new();
+    other.init("--data text");
+    let _founder = other.join("founder", "--key run --found --host-only");
+    other.run(&format!("export {} --dir founder", workspace.path("model").display()));
+    assert!(versions(&workspace, "model").is_empty());
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hivemesh_corpus::{Digest, Manifest, Mix};
 use hivemesh_custody::{FoundOnDisk, OfflineArchive};
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{FoundingId, PartId, PeerId};
 use hivemesh_node::{Credit, stored_curve, stored_manifests, stored_run_file};
 use hivemesh_run::{RunFile, SignedRunFile};
 use hivemesh_world::Disk;
@@ -22,6 +22,7 @@ use crate::words;
 
 pub struct FolderSource {
     run: RunFile,
+    founding: FoundingId,
     disks: Vec<Arc<dyn Disk>>,
     archive: OfflineArchive,
     /// A disk gains nothing from many reads at once, and each holds a checkpoint in memory.
@@ -43,15 +44,21 @@ impl FolderSource {
             );
             disks.push(disk);
         }
-        let run = first.context("give at least one folder")?.1.open_unverified()?;
+        let (_, signed) = first.context("give at least one folder")?;
+        let (run, founding) = (signed.open_unverified()?, signed.founding());
         let archive = OfflineArchive::open_with_keys(
             disks.clone(),
             &Vec::from_iter(dirs.iter().map(|dir| key_of(dir))),
             run.councils(),
         )
         .await;
-        let folders =
-            Self { run, disks, archive: archive.context("can't read the folders")?, reading: Mutex::new(()) };
+        let folders = Self {
+            run,
+            founding,
+            disks,
+            archive: archive.context("can't read the folders")?,
+            reading: Mutex::new(()),
+        };
 
         refuse_a_split(dirs, &folders.archive.split_off())?;
         let missing =
@@ -127,6 +134,10 @@ fn key_of(dir: &Path) -> Option<PeerId> {
 }
 
 impl ExportSource for FolderSource {
+    fn founding(&self) -> Option<FoundingId> {
+        Some(self.founding)
+    }
+
     fn run(&self) -> &RunFile {
         &self.run
     }

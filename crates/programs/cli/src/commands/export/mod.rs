@@ -17,7 +17,6 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use hivemesh_custody::SnapshotName;
 use hivemesh_ids::PartId;
-use hivemesh_model::ModelSpec;
 use hivemesh_model::files::{
     ExportWriter, FileError, FloatType, GGUF_FILE, Gguf, Storage, is_free_for_export,
 };
@@ -195,7 +194,8 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
     writer.sync()?;
     fetched?;
     ensure!(source.is_unchanged().await?, RolledBack);
-    outcome.check_loses_no_save(&writer, spec, !args.from_folders.is_empty())?;
+    writer.founding = source.founding();
+    outcome.check_loses_no_save(&writer, source, !args.from_folders.is_empty())?;
     let attachments = Attachments::fetch(source).await;
     if attachments.lacks_tokenizer {
         ensure!(
@@ -303,12 +303,12 @@ async fn fetch_into(
 }
 
 impl Outcome {
-    /// The folder's export may have the last copies of the saves that can't be had. Nodes' folders may be a backup from
-    /// before it, and can't show that themselves.
+    /// The folder's export may have the last copies of the saves that can't be had. Nodes' folders, and a swarm that was
+    /// started from them, may be a backup from before it, and can't show that themselves.
     fn check_loses_no_save(
         &self,
         writer: &ExportWriter,
-        spec: &ModelSpec,
+        source: &impl ExportSource,
         is_from_folders: bool,
     ) -> Result<()> {
         let is_partial = !self.older.is_empty() || !self.missed.is_empty();
@@ -317,8 +317,13 @@ impl Outcome {
             // An export whose parts have other names is another model's.
             behind => behind.unwrap_or_default(),
         };
-        let mut lost = Vec::from_iter(behind.into_iter().map(|part| spec.part_name(part)));
-        lost.retain(|name| is_from_folders || self.older.contains(name) || self.missed.contains(name));
+        let is_meant = !is_from_folders && (self.snapshot.is_some() || writer.replaces_another_run()?);
+        let lost = Vec::from_iter(behind.into_iter().filter_map(|part| {
+            let name = source.run().model.part_name(part);
+            let is_undone = source.was_rolled_back() && !writer.versions().contains_key(&part);
+            let is_stand_in = self.older.contains(&name) || self.missed.contains(&name);
+            (is_stand_in || !(is_meant || is_undone)).then_some(name)
+        }));
         ensure!(
             lost.is_empty(),
             "{} has later saves of {} than can be had now, which may be their last copies; name another folder",

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use hivemesh_corpus::{Digest, Manifest, SourceShare};
 use hivemesh_custody::{ArchiveError, PartState, SnapshotName, SnapshotReader};
-use hivemesh_ids::{PartId, Version};
+use hivemesh_ids::{FoundingId, PartId, Version};
 use hivemesh_node::{Credit, Guest, Point, RollbackState};
 use hivemesh_run::{Invite, RunFile};
 
@@ -36,6 +36,13 @@ pub struct Training {
 
 pub trait ExportSource {
     fn run(&self) -> &RunFile;
+
+    fn founding(&self) -> Option<FoundingId>;
+
+    /// A rollback may have taken a part back to its initial weights, which have no version.
+    fn was_rolled_back(&self) -> bool {
+        false
+    }
 
     /// An export that was cut off is resumed only from a source with the same identity.
     fn identity(&self) -> Option<String>;
@@ -127,6 +134,14 @@ impl<'a> SwarmSource<'a> {
 }
 
 impl ExportSource for SwarmSource<'_> {
+    fn founding(&self) -> Option<FoundingId> {
+        self.guest.net.founding()
+    }
+
+    fn was_rolled_back(&self) -> bool {
+        self.rollback.last > 0
+    }
+
     fn run(&self) -> &RunFile {
         &self.guest.run
     }
@@ -215,6 +230,10 @@ impl<'a> SnapshotSource<'a> {
 }
 
 impl ExportSource for SnapshotSource<'_> {
+    fn founding(&self) -> Option<FoundingId> {
+        self.guest.net.founding()
+    }
+
     fn run(&self) -> &RunFile {
         &self.guest.run
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use clap::{Args as _, FromArgMatches as _};
 use hivemesh_corpus::Digest;
 use hivemesh_custody::PartState;
-use hivemesh_ids::{Fingerprint, Version};
+use hivemesh_ids::{Fingerprint, FoundingId, Version};
 use hivemesh_model::{ModelSpec, TrainablePart};
 use hivemesh_node::Credit;
 use hivemesh_run::RunFile;
@@ -19,6 +19,10 @@ struct BriefSource {
 }
 
 impl ExportSource for BriefSource {
+    fn founding(&self) -> Option<FoundingId> {
+        None
+    }
+
     fn run(&self) -> &RunFile {
         &self.run
     }
