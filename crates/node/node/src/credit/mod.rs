@@ -10,8 +10,7 @@ mod table;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::{join, join_all};
 use hivemesh_ids::PeerId;
@@ -34,6 +33,7 @@ const WITHHELD_FILE: StateFile<Withheld> = StateFile::new("withheld-credit", 1);
 
 /// For each kind of work. With the node's own table that makes seven votes.
 const PEERS_ASKED: usize = 6;
+const DISKS_HEARD: usize = 4 * PEERS_ASKED;
 /// A node that has seen fewer at work asks any peers, so that two members can't make themselves its only voters.
 const WORKERS_SEEN_MIN: usize = 3;
 /// A longer table is compared less often, so the traffic is the same in a swarm of any size.
@@ -41,6 +41,8 @@ const GAP_PER_ACCOUNT: Duration = Duration::from_millis(500);
 const GAP_MIN: Duration = Duration::from_secs(10);
 /// Time for a dozen tables of 4,000 members to cross a busy link.
 const PULL_TIMEOUT: Duration = Duration::from_secs(30);
+/// So long past its time, a comparison would have ended even if both of its pulls had timed out.
+const AWAY_AFTER: Duration = Duration::from_secs(2 * PULL_TIMEOUT.as_secs() + 5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// When the whole swarm has restarted, nobody answers until someone goes on from its own disk.
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(30);
@@ -72,13 +74,14 @@ pub struct CreditCounter {
     /// The rows that all hosts together have answered, by the swarm's count of tokens.
     rows_due: Mutex<u64>,
     withheld: Mutex<Withheld>,
-    has_caught_up: AtomicBool,
+    /// It passes only if the node has been away, and must catch up.
+    current_until: Mutex<Option<Instant>>,
 }
 
 impl CreditCounter {
     pub fn new(node: Node) -> Arc<Self> {
-        let (settled, rows_due, withheld, has_caught_up) = Default::default();
-        Arc::new(Self { node, settled, rows_due, withheld, has_caught_up })
+        let (settled, rows_due, withheld, current_until) = Default::default();
+        Arc::new(Self { node, settled, rows_due, withheld, current_until })
     }
 
     /// Without the banned.
@@ -97,11 +100,11 @@ impl CreditCounter {
             let ban = net.issuer_of(member).into_iter().chain([member]).find(is_banned);
             withheld.extend(ban.map(|ban| (member, ban)));
         }
-        Statement {
-            credit,
-            withheld: withheld.clone(),
-            is_current: self.has_caught_up.load(Ordering::Relaxed),
-        }
+        Statement { credit, withheld: withheld.clone(), is_current: self.is_current() }
+    }
+
+    fn is_current(&self) -> bool {
+        self.current_until.lock().is_some_and(|until| self.node.net().world().now() < until)
     }
 
     fn count(&self) -> Option<Count> {
@@ -158,11 +161,17 @@ impl CreditCounter {
             self.catch_up().await;
         }
         world.take_work_seen();
-        self.has_caught_up.store(true, Ordering::Relaxed);
 
         let mut stored = Credit::default();
         loop {
             self.wait_to_compare().await;
+            if !self.is_current() {
+                // The others have shared out what the count has gained meanwhile.
+                self.settled.lock().1 = None;
+                self.catch_up().await;
+                world.take_work_seen();
+                continue;
+            }
             let table = self.compare().await;
             if table != stored && FILE.write(world, &(net.id(), table.clone())).await.is_ok() {
                 stored = table;
@@ -174,17 +183,21 @@ impl CreditCounter {
         let (net, began) = (self.node.net(), self.node.net().world().now());
         let mut from_disks = BTreeMap::new();
         while net.world().since(began) < CATCH_UP_PATIENCE {
-            let mut unasked = self.node.dht().peers();
-            unasked.retain(|peer| !from_disks.contains_key(peer));
             let (current, old): (Vec<_>, Vec<_>) =
-                pull(net, &unasked).await.into_iter().partition(|(_, said)| said.is_current);
+                pull(net, &self.node.dht().peers()).await.into_iter().partition(|(_, said)| said.is_current);
             if !current.is_empty() {
                 let agreed = Credit::agreed_by(&self.votes(current));
-                return self.settled.lock().0.raise_to(agreed);
+                self.settled.lock().0.raise_to(agreed);
+                break;
             }
-            from_disks.extend(old.into_iter().take(PEERS_ASKED.saturating_sub(from_disks.len())));
+            from_disks.extend(old.into_iter().take(DISKS_HEARD.saturating_sub(from_disks.len())));
             net.world().sleep(RETRY_AFTER).await;
         }
+        // Most of those who have restarted together may have been away for long, and their old tables would win a vote.
+        let table = &mut self.settled.lock().0;
+        let others = from_disks.into_iter().map(|(voter, said)| (voter, said.credit));
+
+        table.raise_to(Credit::latest_of(&Vec::from_iter(others.chain([(net.id(), table.clone())]))));
     }
 
     /// It also learns whose issuers are banned, since this node may never have met those members.
@@ -199,6 +212,7 @@ impl CreditCounter {
         let world = self.node.net().world();
         let accounts = self.settled.lock().0.0.len() as u32;
         let due = world.now() + GAP_MIN.max(GAP_PER_ACCOUNT * accounts);
+        *self.current_until.lock() = Some(due + AWAY_AFTER);
         while world.now() < due && self.settled.lock().1.is_none() {
             self.settled.lock().1 = self.count();
             world.sleep(RETRY_AFTER).await;

@@ -133,3 +133,67 @@ fn folders_withhold_the_credit_of_a_member_that_was_banned_just_before_they_stop
         }
     });
 }
+
+/// Six of eleven go `away` one by one, and three others train. `come_back` must cost those three nothing.
+fn assert_credit_outlasts_old_tables(away: fn(&Member), come_back: impl AsyncFnOnce(&mut Swarm)) {
+    run(6, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 11).await;
+        swarm.members.iter().for_each(|member| member.count_credit(true));
+        bed.sleep(seconds(30)).await;
+        for member in &swarm.members[5..] {
+            away(member);
+            bed.sleep(seconds(60)).await;
+        }
+        for (trains, time_s) in [(true, 120), (false, 60)] {
+            swarm.members[..3].iter().for_each(|member| member.node.set_training(trains));
+            bed.sleep(seconds(time_s)).await;
+        }
+        let before = swarm.credit().await;
+        come_back(&mut swarm).await;
+        bed.sleep(seconds(180)).await;
+        let after = swarm.credit().await;
+        for member in &swarm.members[..3] {
+            let (earned, shown) = (total_of(&before, member), total_of(&after, member));
+            assert!(earned > 0, "nothing was earned");
+            assert!(percent(shown, earned) >= 95, "credit was lost: {shown} of {earned}");
+        }
+    });
+}
+
+/// Four of those who stayed come `later_s` after the rest.
+async fn restart_all(swarm: &mut Swarm, later_s: u64) {
+    swarm.members[..5].iter().for_each(|member| member.machine.power_loss());
+    for places in [&[0, 5, 6, 7, 8, 9, 10][..], &[1, 2, 3, 4]] {
+        for &place in places {
+            swarm.members[place].restart().await;
+            swarm.members[place].count_credit(false);
+        }
+        swarm.bed.sleep(seconds(later_s)).await;
+    }
+}
+
+#[test]
+fn old_tables_outvote_no_credit_when_all_restart_together() {
+    assert_credit_outlasts_old_tables(
+        |member| member.machine.power_loss(),
+        async |swarm| restart_all(swarm, 0).await,
+    );
+}
+
+#[test]
+fn old_tables_outvote_no_credit_when_most_members_wake_together() {
+    assert_credit_outlasts_old_tables(
+        |member| member.machine.pause(false),
+        async |swarm| swarm.members[5..].iter().for_each(|member| member.machine.resume()),
+    );
+}
+
+/// See `journal/bug-credit-outvoted-after-a-restart.md`.
+#[test]
+#[should_panic(expected = "credit was lost")]
+fn known_bug_old_tables_outvote_no_credit_though_they_are_back_first() {
+    assert_credit_outlasts_old_tables(
+        |member| member.machine.power_loss(),
+        async |swarm| restart_all(swarm, 90).await,
+    );
+}

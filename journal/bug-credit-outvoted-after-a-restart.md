@@ -1,0 +1,15 @@
+# Returning members' old tables erased credit
+
+**Found by** the fourth tester of the operator's tools.
+
+**How it showed.** Six of eleven members left, five worked on, and all then restarted together. One member's 1,230,979 became 993. So it went when the six had only slept. Four newcomers that joined three members just after a restart took all credit to nothing.
+
+**Cause.** Each went on from its own disk, and the old tables won the next median. A sleeper never caught up, and a newcomer never asked again those who had answered from their disks.
+
+**Fix.** A member that has heard only tables from disks first raises its own to the highest figures that two of them bear out. One whose comparison is over a minute late catches up again, and anyone may be asked twice.
+
+**Test.** `old_tables_outvote_no_credit_when_all_restart_together` and `old_tables_outvote_no_credit_when_most_members_wake_together`.
+
+**Cost.** Just after a blackout, two liars among the 24 tables that a member hears can inflate a figure for it.
+
+**What stays open.** If the old tables are back over 30 s before the others, they count as current, and the later figures look like a minority's lie. The same rule at every comparison would let any two members give a friend what they like: `known_bug_old_tables_outvote_no_credit_though_they_are_back_first`.
