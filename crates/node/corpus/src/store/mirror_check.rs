@@ -68,7 +68,10 @@ impl StoreInner {
 
     /// Returns once a mirror has given each of its pieces.
     async fn read_volume_back(&self, corpus: &Corpus, index: Digest) {
+        // Requests that share a slow link may all time out, so those that have failed take turns.
+        let retries = &futures::lock::Mutex::new(());
         let fetch = |digest| async move {
+            let mut turn = None;
             loop {
                 if let Some(piece) =
                     transfer::from_mirror(self.mirror.as_deref(), digest, Digest::nested_name).await
@@ -77,7 +80,9 @@ impl StoreInner {
                     return piece;
                 }
                 corpus.mirror_check.lock().missing.insert(digest);
+                drop(turn);
                 self.net.world().sleep(ASK_AGAIN_AFTER).await;
+                turn = Some(retries.lock().await);
             }
         };
         let Ok(chunks) = INDEX.decode(&fetch(index).await) else { return std::future::pending().await };

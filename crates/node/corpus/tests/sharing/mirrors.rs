@@ -55,6 +55,50 @@ fn it_is_safe_to_leave_only_once_the_mirror_has_given_every_chunk_and_a_restart_
     });
 }
 
+/// A mirror that sends a chunk in 9 s, and shares that among its requests, which time out after 30.
+struct Slow {
+    whole: Arc<Server>,
+    bed: Testbed,
+    requests: AtomicUsize,
+}
+
+#[async_trait]
+impl Mirror for Slow {
+    async fn fetch(&self, path: &str) -> Option<Bytes> {
+        let file = self.whole.fetch(path).await?;
+        let (mut left, mut ticks) = (file.len(), 0..300);
+        self.requests.fetch_add(1, Ordering::Relaxed);
+        while left > 0 && ticks.next().is_some() {
+            self.bed.sleep(Duration::from_millis(100)).await;
+            left = left.saturating_sub((1 << 18) / 90 / self.requests.load(Ordering::Relaxed));
+        }
+        self.requests.fetch_sub(1, Ordering::Relaxed);
+        (left == 0).then_some(file)
+    }
+}
+
+#[test]
+fn a_mirror_that_is_too_slow_for_four_chunks_at_once_is_still_read_back() {
+    hivemesh_testbed::run(12, |bed| async move {
+        let ((manifest, whole), machine) = (mirrored(&[(1.0, 1)]), bed.machine());
+        let originals = Arc::new(bed.machine().disk().clone());
+        for (path, piece) in &whole.site.0 {
+            originals.write(path, piece.clone()).await.unwrap();
+        }
+        let slow = Slow { whole: whole.clone(), bed: bed.clone(), requests: 0.into() };
+        let config = CorpusStoreConfig {
+            originals: Some(originals),
+            mirror: Some(Arc::new(slow)),
+            ..through(&whole, manifest, 0)
+        };
+        let first = member(&bed, machine, None, config).await;
+        let join = |_| member(&bed, bed.machine(), Some(&first.machine), through(&whole, manifest, PLENTY));
+        let _others = join_all((0..4).map(join)).await;
+        // Its 32 chunks take 288 s.
+        until_safe_to_leave(&bed, &first, Duration::from_secs(600)).await;
+    });
+}
+
 struct Silent;
 
 #[async_trait]

@@ -112,6 +112,7 @@ pub fn main(mut args: Args) -> Result<()> {
     if !args.address.is_empty() {
         invite = address::leading_to(&invite, &args.address)?;
     }
+    check_mirror_is_reachable(&args, &invite)?;
     let mut run = draft_run_file(&args, &dir)?;
     let export =
         args.from.as_deref().map(|from| import::open(from, &args.set, run.model.context)).transpose()?;
@@ -152,6 +153,25 @@ fn is_open(args: &Args, invite: &Invite) -> bool {
         && args.address.iter().all(|place| address::is_literal(place))
         && invite.addresses().iter().all(is_private);
     args.open || (is_at_home && !args.invite_only)
+}
+
+/// The organiser's node would reach such a mirror, and so call the text safe, though nobody else could get it.
+fn check_mirror_is_reachable(args: &Args, invite: &Invite) -> Result<()> {
+    let is_local = |url: &String| {
+        let url = url.parse::<ureq::http::Uri>().unwrap_or_default();
+        let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
+        host.eq_ignore_ascii_case("localhost")
+            || host.parse().is_ok_and(|ip| is_private(&SocketAddr::new(ip, 0)))
+    };
+    ensure!(
+        args.url.is_empty()
+            || !args.url.iter().all(is_local)
+            || args.address.is_empty()
+            || invite.resolved().addresses().iter().all(is_private),
+        "volunteers elsewhere can't reach a mirror at {}; give --url a public address or a host name",
+        args.url.join(" or ")
+    );
+    Ok(())
 }
 
 fn is_private(address: &SocketAddr) -> bool {
