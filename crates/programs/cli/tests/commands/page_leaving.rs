@@ -133,3 +133,18 @@ fn a_removal_that_was_clicked_twice_is_not_begun_again_once_it_is_cancelled() {
     );
     assert_eq!(begun_again, 0);
 }
+
+#[test]
+fn a_removal_is_cancelled_on_a_page_that_was_loaded_after_it_began() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(2);
+    nodes.iter().for_each(|node| node.until("it holds saves", holds_saves));
+    let mut browser = Browser::showing(&nodes[2]);
+    browser.until("$('#mine').textContent != ''");
+    browser.eval("$('#leave').click(); $('#remove').click()");
+    browser.until("$('#anyway') != null");
+    browser.go(nodes[2].json("status")["page"].as_str().unwrap());
+    browser.until("$('#mine').textContent != '' && $('#anyway') == null");
+    browser.eval("$('#leave').click(); $('#leaving form button').click()");
+    nodes[2].until("it is back", |status| status["paused"] == false && holds_saves(status));
+}

@@ -69,6 +69,7 @@ fn what_is_typed_is_what_is_set_or_else_it_is_refused() {
     for (name, typed) in [
         ("disk_mb", "20 GB"),
         ("monthly_gb", "1,000"),
+        ("disk_mb", "20.000"),
         ("monthly_gb", "lots"),
         ("from", "1:5"),
         ("billing_day", "1,5"),

@@ -50,13 +50,19 @@ export async function removeFiles({ folder, folder_needed, shortfalls = [] }) {
   find("leaving-note").replaceChildren(warning([NEEDED, ...shortfalls, "Nothing has been removed."].join(" ")), anyway);
 }
 
-// The node removes its files by itself once others have taken over everything.
-export async function handOverAndRemove(dialog) {
+// Closing the dialog calls a removal off, even one that was begun before this page was loaded.
+export function cancelOnClose(dialog) {
   const cancel = () => {
     dialog.onclose = null;
     if (dialog.isConnected) ask("cancel-removal", {}).catch(() => {});
   };
   dialog.onclose = cancel;
+  return cancel;
+}
+
+// The node removes its files by itself once others have taken over everything.
+export async function handOverAndRemove(dialog) {
+  const cancel = cancelOnClose(dialog);
   // A second click takes over from the first.
   const isWanted = () => dialog.onclose === cancel;
   find("leaving-note").textContent = HANDING_OVER;

@@ -10,7 +10,7 @@ const isFlipped = (field) => field.checked !== field.defaultChecked;
 export function numberIn(field) {
   const text = field.value.trim();
   if (text === "") return null;
-  const isPlain = /^(\d+[.,]?\d*|[.,]\d+)$/.test(text) && !/^[1-9]\d{0,2},\d{3}$/.test(text);
+  const isPlain = /^(\d+[.,]?\d*|[.,]\d+)$/.test(text) && !/^[1-9]\d{0,2}(,\d{3}|\.\d\d0)$/.test(text);
   return isPlain ? Number(text.replace(",", ".")) : NaN;
 }
 

@@ -4,7 +4,7 @@ import { ask, isUnsaved } from "./ask.js";
 import { drawCurve } from "./curve.js";
 import { drawGrid } from "./grid.js";
 import { sendOnSubmit, showInvitation } from "./joining.js";
-import { NEEDED, handOverAndRemove, stop } from "./leave.js";
+import { NEEDED, cancelOnClose, handOverAndRemove, stop } from "./leave.js";
 import { inFormsWords, readChanges, showLimits, showText } from "./limits.js";
 import { bytes, count, duration, find, make, moment, nameOf } from "./words.js";
 
@@ -187,6 +187,7 @@ find("pause").onclick = () => ask(status.paused ? "resume" : "pause", {}).then(r
 
 find("leave").onclick = () => {
   find("leaving-note").textContent = "";
+  cancelOnClose(find("leaving"));
   find("leaving").showModal();
 };
 
