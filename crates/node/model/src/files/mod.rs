@@ -47,6 +47,8 @@ pub enum FileError {
     OtherSettings { path: PathBuf },
     #[error("{} holds two models, in model.safetensors and in numbered files, and `transformers` reads the first; move the older one away", path.display())]
     TwoModels { path: PathBuf },
+    #[error("{} holds an adapter, such as a LoRA, which `transformers` puts on top of its weights; merge that, or move its files away", path.display())]
+    Adapter { path: PathBuf },
     #[error("can't read {}: {source}; give a folder that `hivemesh export` wrote", path.display())]
     Read { path: PathBuf, source: io::Error },
     #[error("{} can't be used ({why}); export the model again, to another folder", path.display())]
@@ -88,6 +90,14 @@ pub fn load(dir: &Path) -> Result<(Model, PartVersions), FileError> {
 
 /// A failure whose only use is to be shown, inside a [`FileError`].
 type Why = Box<dyn std::error::Error>;
+
+/// With one, the folder's model is not its weights, and the adapter is of use only with those.
+fn check_has_no_adapter(dir: &Path) -> Result<(), FileError> {
+    match dir.join("adapter_config.json").exists() {
+        true => Err(FileError::Adapter { path: dir.into() }),
+        false => Ok(()),
+    }
+}
 
 fn damaged(path: &Path, why: impl ToString) -> FileError {
     FileError::Damaged { path: path.into(), why: why.to_string() }

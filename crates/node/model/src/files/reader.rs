@@ -73,6 +73,7 @@ impl Export {
     }
 
     fn open_files(dir: &Path) -> Result<Self, FileError> {
+        super::check_has_no_adapter(dir)?;
         let (mut spec, vocabulary) = config::read_config(dir)?;
         let (versions, is_own) = (config::read_versions(dir, &spec)?, spec.architecture.is_hivemesh());
         let tensors =

@@ -320,6 +320,7 @@ fn check_replaceable(dir: &Path, spec: &ModelSpec, layout: &FileLayout) -> Resul
     if is_gguf(layout) {
         return seal::check_unchanged(dir);
     }
+    super::check_has_no_adapter(dir)?;
     hashes::check_unchanged(dir)?;
     nemotron_h::replacing::check_settings_fit(dir, spec)
 }
@@ -417,6 +418,16 @@ mod tests {
         assert_eq!(as_tensors(20).behind_the_folder().unwrap(), []);
         as_tensors(50).finish(&[]).unwrap();
         assert_eq!(as_gguf(40).behind_the_folder().unwrap(), []);
+    }
+
+    #[test]
+    fn an_export_with_an_adapter_is_neither_replaced_nor_read_without_it() {
+        let (out, spec) = (tempfile::tempdir().unwrap(), ModelSpec::tiny().with_layers(1));
+        let export = || ExportWriter::open(out.path(), &spec, Storage::COMPACT, None)?.finish(&[]);
+        export().unwrap();
+        fs::write(out.path().join("adapter_config.json"), "{}").unwrap();
+        assert!(matches!(export(), Err(FileError::Adapter { .. })));
+        assert!(matches!(super::super::Export::open(out.path()), Err(FileError::Adapter { .. })));
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# A swarm that came back from backups wrote over a later export
+
+**Found by** the fourth tester of the operator's tools.
+
+**How it showed.** After the nodes were started from early backups, `export model` took the folder from 2.73 to 8.31 bits a byte, and said nothing.
+
+**Cause.** A running swarm was believed never to be behind its own export, and an export didn't name its run.
+
+**Fix.** An export notes its founding. Only a snapshot or another run replaces later saves. A part that a rollback has taken back to its initial weights is not behind.
+
+**Test.** `an_early_backup_replaces_no_later_export`.
+
+**Cost.** An earlier release's export names no run, so another run needs another folder until it has passed those versions. So does a run with a part that was given up, until that is saved again. A restored swarm that has since saved every part in a later epoch can't be told from one that went on.
