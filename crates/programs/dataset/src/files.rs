@@ -138,8 +138,11 @@ impl DataFile {
 }
 
 fn words_of(name: &str) -> Vec<String> {
-    let words = name.split(|letter: char| !letter.is_alphabetic()).filter(|word| !word.is_empty());
-    words.map(str::to_lowercase).collect()
+    let letters = Vec::from_iter(name.chars());
+    let runs = letters.chunk_by(|last, next| {
+        last.is_alphabetic() && next.is_alphabetic() && !(last.is_lowercase() && next.is_uppercase())
+    });
+    runs.filter(|run| run[0].is_alphabetic()).map(|word| String::from_iter(word).to_lowercase()).collect()
 }
 
 /// The files to train on.

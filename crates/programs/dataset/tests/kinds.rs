@@ -117,6 +117,7 @@ fn no_test_split_is_trained_on() {
     // Files, and those of them that are read.
     let folders = [
         ("training.jsonl testing.jsonl evaluation.jsonl", "training.jsonl"),
+        ("trainData.jsonl testData.jsonl ValidationSet.jsonl", "trainData.jsonl"),
         ("Train/0.csv Test/0.csv Validation/0.csv", "Train/0.csv"),
         ("train_test_split/train.csv train_test_split/test.csv", "train_test_split/train.csv"),
         ("corpus.jsonl latest.jsonl test.jsonl", "corpus.jsonl latest.jsonl"),
