@@ -52,7 +52,7 @@ class Workspace:
         command = [self.binary, "join", *arguments, "--bind=127.0.0.1", "--page-port=0", "--no-port-mapping"]
         with subprocess.Popen(command, cwd=self.folder, stdout=subprocess.DEVNULL) as process:
             try:
-                yield
+                yield process
             finally:
                 process.kill()
 

@@ -4,12 +4,15 @@ import multiprocessing
 import os
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
+import torch
 from conftest import WIDTH, eventually
 
 import hivemesh
+from hivemesh.torch import RemoteMoE
 
 ROWS = np.random.default_rng(1).standard_normal((5, WIDTH))
 
@@ -87,6 +90,16 @@ def test_a_closed_connection_says_so(swarm):
     swarm.close()
     with pytest.raises(hivemesh.Closed):
         swarm.forward("0.0", ROWS)
+
+
+def test_a_layer_says_that_its_connection_is_closed_after_its_routes_have_lapsed(
+    swarm: hivemesh.Swarm,
+) -> None:
+    moe = RemoteMoE(swarm)
+    swarm.close()
+    time.sleep(40)
+    with pytest.raises(hivemesh.Closed):
+        moe(torch.zeros(4, WIDTH))
 
 
 def test_bad_invites_and_models_are_named(local):

@@ -13,7 +13,7 @@ import pytest
 import torch
 from commands import CORPUS, Workspace, free_port, nemotron_h
 from conftest import ROOT, TEXTS, eventually
-from tokenizers import Regex, Tokenizer, models, normalizers, pre_tokenizers, trainers
+from tokenizers import AddedToken, Regex, Tokenizer, models, normalizers, pre_tokenizers, trainers
 
 SPLITS = json.loads((ROOT / "crates/node/model/src/files/gguf/splits.json").read_text())
 SMALL = ["layers=2", "grid=[2,2]"]
@@ -215,6 +215,30 @@ def test_a_runs_name_does_not_pass_for_another_models(binary, tmp_path):
 def test_known_bug_llama_cpp_cuts_hindi_as_gpt_4o_does(binary, tmp_path):
     text = "बच्चे आज स्कूल में किताब पढ़ रहे हैं।"
     tokenizer = byte_level(next(one["splits"] for one in SPLITS if one["name"] == "gpt-4o"), False, text)
+    space = prepared(binary, tmp_path, tokenizer, nemotron_h())
+    with space.swarm("--host-only"):
+        space.run("export", "model", "--dir=founder", "--format=gguf")
+    with llama(tmp_path / "model/model.gguf") as ask:
+        if ask("tokenize", content=text)["tokens"] != tokenizer.encode(text).ids:
+            pytest.fail("the tokens differ")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a GGUF file can't say these")
+@pytest.mark.parametrize("text", [" The cat", "café", "a <mask> b"])
+def test_known_bug_llama_cpp_follows_a_tokenizer_in_its_corners(
+    binary: Path, tmp_path: Path, text: str
+) -> None:
+    end, small = "<|endoftext|>", dict(vocab_size=600, show_progress=False)
+    if text.startswith(" "):
+        tokenizer = Tokenizer(models.Unigram())
+        tokenizer.pre_tokenizer = pre_tokenizers.Metaspace()
+        trainer = trainers.UnigramTrainer(special_tokens=["<unk>", end], unk_token="<unk>", **small)
+    else:
+        tokenizer = Tokenizer(models.BPE(unk_token="[UNK]"))
+        tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
+        special = [end, "[UNK]", AddedToken("<mask>", lstrip=True, special=True)]
+        trainer = trainers.BpeTrainer(special_tokens=special, **small)
+    tokenizer.train_from_iterator([gzip.decompress(CORPUS.read_bytes()).decode("ascii", "ignore")], trainer)
     space = prepared(binary, tmp_path, tokenizer, nemotron_h())
     with space.swarm("--host-only"):
         space.run("export", "model", "--dir=founder", "--format=gguf")

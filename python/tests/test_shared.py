@@ -51,6 +51,9 @@ def test_a_model_too_large_for_the_run_and_a_bad_gradient_are_named(swarm):
     model.bias.grad = torch.full((50,), torch.nan, device=DEVICE)
     with pytest.raises(ValueError, match="NaN"):
         shared.step(tokens=1)
+    model.bias.grad = torch.full((50,), 500.0, device=DEVICE)
+    with pytest.raises(ValueError, match="taken as a mean"):
+        shared.step(tokens=4096)
 
 
 @pytest.mark.parametrize(("text", "most"), [("prose.txt", 4), ("short.txt", 1)])

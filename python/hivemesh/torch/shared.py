@@ -91,7 +91,9 @@ class SharedParameters:
                 if parameter.grad is not None:
                     place.numpy()[:] = to_numpy(parameter.grad.to_dense()).ravel() * count
                 parameter.grad = None
-            self._dense.push(as_rows(gradient, self._room, "the gradient times `tokens`")[0], count)
+            self._dense.push(
+                as_rows(gradient, self._room, "the gradient, taken as a mean, times `tokens`")[0], count
+            )
             self._pull()
             self._dense.check_learning()
             self._dense.check_pull(False)

@@ -49,6 +49,8 @@ pub struct Connection {
     pub bits: Bits,
     guest: Arc<Guest>,
     shown: ShownVersions,
+    /// A later time means that it has slept, or been cut off.
+    pub first_online: Option<std::time::Instant>,
 }
 
 #[pymethods]
@@ -78,6 +80,7 @@ impl Connection {
         let guest = Arc::new(guest.map_err(ConnectError::new_err)?);
         let backpressure = Backpressure::new(guest.client.clone());
         Ok(Self {
+            first_online: guest.net.online_since(),
             worker,
             client: guest.client.for_program().with_bits(bits),
             backpressure,

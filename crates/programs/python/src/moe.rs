@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use hivemesh_client::{Answer, CallError, Gradient, GradientAck, InputGradient, Payload, Ticket};
 use hivemesh_ids::PartId;
@@ -14,6 +15,20 @@ use pyo3::prelude::*;
 use crate::connection::{Connection, Numbers};
 use crate::errors::{Unavailable, bad_value, raise, raise_in_words};
 use crate::worker::TaskHandle;
+
+/// How long a client that has woken may take to hear from every host again.
+const HEARING_MAX: Duration = Duration::from_secs(10);
+
+/// Until then, experts that it hasn't heard of may well be alive, and no token may go to others in their place.
+fn is_still_hearing(connection: &Connection, layer: usize) -> bool {
+    let (client, since) = (&connection.client, connection.client.net().online_since());
+    let has_just_woken = since != connection.first_online
+        && since.is_none_or(|since| client.world().since(since) < HEARING_MAX);
+    let experts = client.spec().experts_in(layer);
+    has_just_woken
+        && client.available_experts().iter().filter(|(part, _)| experts.contains(&part.0)).count()
+            < experts.len()
+}
 
 /// One result for each expert that was called.
 type Results<T> = Vec<Result<T, CallError>>;
@@ -69,6 +84,7 @@ impl ForwardCalls {
             return Err(bad_value(format!("each token needs {width} inputs and {gate_width} scores")));
         }
 
+        let is_hearing = is_still_hearing(connection.get(), layer);
         let (chosen, calls) = py.detach(|| {
             let routes = if is_training { client.routes() } else { client.published_routes() };
             let mut chosen = BTreeMap::<PartId, Vec<usize>>::new();
@@ -86,8 +102,15 @@ impl ForwardCalls {
             (chosen, calls)
         });
         chosen.values().try_for_each(|slots| connection.get().check_call_size(slots.len() * width))?;
-        if calls.is_empty() && tokens > 0 {
-            return Err(Unavailable::new_err(format!("no running node serves an expert of layer {layer}")));
+        if (calls.is_empty() || is_hearing) && tokens > 0 {
+            // A closed connection's routes lapse too, and this says so.
+            worker.run(py, async {})?;
+            return Err(Unavailable::new_err(match is_hearing {
+                true => {
+                    format!("after a sleep or an outage, not all hosts of layer {layer} have answered yet")
+                }
+                false => format!("no running node serves an expert of layer {layer}"),
+            }));
         }
 
         let client = client.asked_at(asked);
