@@ -271,6 +271,8 @@ def _kill_as_it_writes(node):
 
 
 def leave(rig, node, kill_after_s):
+    # One that has only just been started has no page yet, and the command would rightly find no node.
+    rig.wait(node.look, 10)
     process, node.process, parts = node.process, None, (node.status or {}).get("parts", [])
     node.fault("leaving")
     result = rig.command("leave", "--json", on=node, kill_after_s=kill_after_s)
