@@ -19,6 +19,9 @@ We didn't store the best on each member. A newcomer that leads would lack it, an
 one further snapshot (`the_best_snapshot_outlasts_the_ban_of_its_only_scorer`). Members pass the scores that date it on to newcomers, which take them if that very key is banned
 (`members_that_joined_after_its_only_scorer_was_banned_keep_the_best_snapshot`). Any other stranger's key may be made up.
 
+**A banned delegate.** A reading found that newcomers refused the scores of its members, whose own keys are not banned, and so let the best snapshot go. They now take a score whose certificate is from a banned issuer that the organiser had certified
+(`members_that_joined_after_the_ban_of_its_only_scorers_issuer_keep_the_best_snapshot`, which lost it before). That costs one more check of a certificate for each such score.
+
 **A run that ends a little above its lowest loss** had no best snapshot, or a much worse one, since only those from before the lowest reading counted. Two lone trainers' runs of five
 ended 5 and 8% above it. A later snapshot is now the best if both readings around it are lower than both around the earlier one, and within 15% of the lowest
 (`the_last_snapshot_is_the_best_though_a_run_ends_a_little_above_its_lowest_loss`).

@@ -345,6 +345,11 @@ impl Net {
         self.read(|transport| transport.peers.is_member(id, certificate))
     }
 
+    /// As [`Self::is_banned`], but a certificate can also show that `id` was invited by an issuer who is now banned.
+    pub fn is_outcast(&self, id: PeerId, certificate: Option<&Certificate>) -> bool {
+        self.read(|transport| transport.peers.is_outcast(id, certificate))
+    }
+
     pub(crate) fn replacements(&self) -> Vec<(u32, PeerId)> {
         self.read(|transport| transport.peers.policy().replacements.clone())
     }

@@ -121,16 +121,21 @@ impl Peers {
     }
 
     pub fn is_member(&self, id: PeerId, certificate: Option<&Certificate>) -> bool {
-        let policy = &self.policy;
-        let is_valid = |verified: VerifiedCertificate| {
-            verified.member == id
-                && verified.is_invited(policy)
-                && !policy.banned.contains_key(&verified.certificate.issuer())
-        };
-        !policy.invite_only
-            || certificate
-                .and_then(|shown| VerifiedCertificate::new(id, shown.clone(), policy))
-                .is_some_and(is_valid)
+        let is_in_good_standing = |shown: &Certificate| !self.policy.banned.contains_key(&shown.issuer());
+        !self.policy.invite_only
+            || certificate.is_some_and(|shown| is_in_good_standing(shown) && self.invites(id, shown))
+    }
+
+    pub fn is_outcast(&self, id: PeerId, certificate: Option<&Certificate>) -> bool {
+        let is_of_a_banned_batch =
+            |shown: &Certificate| self.policy.banned.contains_key(&shown.issuer()) && self.invites(id, shown);
+        self.why_refused(id).is_some() || certificate.is_some_and(is_of_a_banned_batch)
+    }
+
+    /// Whether the certificate makes `id` a member, bans aside.
+    fn invites(&self, id: PeerId, certificate: &Certificate) -> bool {
+        VerifiedCertificate::new(id, certificate.clone(), &self.policy)
+            .is_some_and(|verified| verified.member == id && verified.is_invited(&self.policy))
     }
 
     pub fn member_behind(&self, id: PeerId) -> PeerId {

@@ -227,7 +227,7 @@ impl ScoreGossip {
     pub async fn merge(&self, scores: Vec<SignedScore>) {
         let has_banned = AtomicBool::new(false);
         let is_member = |id, shown: Option<&_>| {
-            let is_banned = self.net.is_banned(id);
+            let is_banned = self.net.is_outcast(id, shown);
             has_banned.fetch_or(is_banned, Ordering::Relaxed);
             !is_banned && self.net.is_member(id, shown)
         };
@@ -238,7 +238,9 @@ impl ScoreGossip {
             self.scores.lock().merge(some.iter().cloned(), interval, is_member);
             // Any other stranger's key may be made up.
             if has_banned.swap(false, Ordering::Relaxed) {
-                self.outcasts.lock().merge(some.iter().cloned(), interval, |id, _| self.net.is_banned(id));
+                self.outcasts
+                    .lock()
+                    .merge(some.iter().cloned(), interval, |id, shown| self.net.is_outcast(id, shown));
             }
             self.net.world().give_way().await;
         }

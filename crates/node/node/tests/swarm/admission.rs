@@ -1,7 +1,8 @@
 //! Who gets into a run of personal invites.
 
+use hivemesh_custody::{Retention, Tier};
 use hivemesh_net::DialError;
-use hivemesh_run::{Carry, MemberKey, Order};
+use hivemesh_run::{Carry, MemberKey, Order, Schedule, Validation};
 use hivemesh_testbed::run;
 
 use crate::*;
@@ -22,12 +23,12 @@ fn invite(bed: &Testbed, signer: u8, issuer: &Identity) -> MemberKey {
 impl Swarm {
     /// Four members of one issuer.
     async fn invited(bed: &Testbed) -> Self {
+        Self::invited_to(bed, RunFile::new("test", Self::small_model())).await
+    }
+
+    async fn invited_to(bed: &Testbed, run: RunFile) -> Self {
         let (organiser, machine) = (key(FIRST), bed.machine());
-        let run = RunFile {
-            invite_only: true,
-            recovery_key: Some(key(RECOVERY).id().to_string()),
-            ..RunFile::new("test", Self::small_model())
-        };
+        let run = RunFile { invite_only: true, recovery_key: Some(key(RECOVERY).id().to_string()), ..run };
         let (steps, members, allowance) = Default::default();
         let bare = organiser.invite([machine.address()]);
         let mut swarm = Self { bed: bed.clone(), organiser, invite: bare, steps, members, allowance };
@@ -136,5 +137,43 @@ fn a_member_that_missed_a_replacement_returns_through_members_whom_the_new_key_i
         late.machine.run(late.node.fetch_orders_as_guest(world, socket, &late.config.invite)).await;
         bed.sleep(seconds(60)).await;
         assert_eq!((late.node.orders(|set| set.key().1), late.node.status().peers), (key(SECOND).id(), 2));
+    });
+}
+
+#[test]
+fn members_that_joined_after_the_ban_of_its_only_scorers_issuer_keep_the_best_snapshot() {
+    run(1, |bed| async move {
+        let run = RunFile {
+            schedule: Schedule { rate: 10.0, ..Schedule::default() },
+            validation: Some(Validation { every_s: 10, tokens: 64 }),
+            snapshots: Retention { tiers: vec![Tier { every_s: 30, keep_s: 60 }], ..Retention::default() },
+            ..RunFile::new("test", Swarm::small_model())
+        };
+        let mut swarm = Swarm::invited_to(&bed, run).await;
+        swarm.steps = TrainConfig { step_tokens_max: Some(64) };
+        swarm.admit(&invite(&bed, FIRST, key(5).identity())).await;
+        swarm.order_by(FIRST, Order::ScaleRate(0.1)).await;
+        swarm.members[4].node.set_training(true);
+        bed.sleep(seconds(70)).await;
+        swarm.order_by(FIRST, Order::ScaleRate(10.0)).await;
+        let oldest_later = async |swarm: &Swarm| {
+            bed.sleep(seconds(200)).await;
+            let (machine, guest) = swarm.visit_by(FIRST, key(99).identity()).await.unwrap();
+            machine.run(guest.archive.snapshots()).await.unwrap().unwrap().snapshots[0].id
+        };
+        let best = oldest_later(&swarm).await;
+        swarm.members.remove(4).machine.kill();
+        swarm.order_by(FIRST, Order::Ban(key(5).id())).await;
+        for _ in 0..5 {
+            swarm.admit(&invite(&bed, FIRST, key(ISSUER).identity())).await;
+        }
+        bed.sleep(seconds(60)).await;
+        for member in Vec::from_iter(swarm.members.drain(..4)) {
+            member.machine.run(member.node.leave()).await;
+            member.machine.kill();
+            bed.sleep(seconds(20)).await;
+        }
+        swarm.invite = swarm.invite.with_addresses([swarm.members[0].machine.address()]);
+        assert_eq!(oldest_later(&swarm).await, best, "the best snapshot has gone");
     });
 }
