@@ -115,7 +115,10 @@ newcomer now trains, so those cases have only liars, who show true signatures.
 
 **Cost.** A signature and 64 bytes for each reply to a pull. A newcomer waits if an heir has saved and vanished before any trainer pulled from it.
 
-**Still open.** The last owner can lend what it likes, as it could serve what it liked. So can an earlier one, if no council answers and none of the 32 has a later copy. The hash has 64 bits.
+**A past owner as the lender.** If no council answered and none of the 32 had a later copy, an earlier owner could sign any weights for its own epoch and lend them. The lender must now be another member than the signer.
+In `a_shards_earlier_owner_cannot_lend_a_newcomer_false_weights` the newcomer made 101 steps on them before. The cost is that a newcomer waits for the save if only the past owner has a copy.
+
+**What is left.** A past owner with an accomplice sends just what an honest owner and trainer would if that epoch were the last. The hash has 64 bits.
 
 ## What no signature can do
 

@@ -329,7 +329,8 @@ impl CatchUp {
         Some(Loan { lender, copy: held })
     }
 
-    /// Trains on a copy whose hash the shard's owner has signed, in the latest epoch that any peer can prove.
+    /// Trains on a copy whose hash the shard's owner has signed, in the latest epoch that any peer can prove. A past owner can
+    /// sign anything, so the lender must be another member.
     async fn take_proven(&self, part: PartId, shard: &ShardState) -> Option<()> {
         let (client, _turn) = (&self.exchange.client, self.take_turn().await);
         let (net, world) = (client.net(), client.world());
@@ -337,13 +338,15 @@ impl CatchUp {
         let ask = |peer| async move {
             let proof =
                 net.call_expecting(peer, &AskProof(part), 0, world.now() + BORROW_TIMEOUT).await.ok()??;
-            Some((client.check_shard(part, &proof)?, peer))
+            let lender = Some(peer).filter(|&peer| net.member_behind(peer) != proof.served.host);
+            Some((client.check_shard(part, &proof)?, lender))
         };
         let mut offers = Vec::from_iter(join_all(peers.into_iter().map(ask)).await.into_iter().flatten());
         offers.sort_by_key(|&((version, _), _)| Reverse(version));
         let ((newest, _), _) = *offers.first()?;
         offers.retain(|&((version, _), _)| version.same_epoch(newest));
         for ((version, hash), lender) in offers {
+            let Some(lender) = lender else { continue };
             let (borrow, deadline) = (Borrow { part, at_least: version }, world.now() + BORROW_TIMEOUT);
             if let Ok(Some((_, weights))) =
                 net.call_expecting(lender, &borrow, shard.whole_bytes(), deadline).await

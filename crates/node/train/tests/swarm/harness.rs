@@ -24,7 +24,7 @@ pub fn epoch(epoch: u32, step: u64) -> Version {
     Version { generation: 0, epoch, step }
 }
 
-fn organiser() -> Identity {
+pub fn organiser() -> Identity {
     Identity::from_seed([9; 32])
 }
 

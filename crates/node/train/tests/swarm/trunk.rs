@@ -8,9 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use hivemesh_custody::PartHost;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::{ModelSpec, Quantized};
+use hivemesh_protocol::calls::{ForwardOutput, ForwardReply, OutputBody};
+use hivemesh_protocol::provenance::{Served, ShardProof};
 use hivemesh_protocol::trunk::{AskProof, Borrow};
 use hivemesh_testbed::Testbed;
 use hivemesh_train::{Activity, SavedParts, TrainConfig, Trainer};
+use hivemesh_trust::FoundingKey;
 
 use crate::harness::*;
 use crate::training::{TEXT, start_trainer};
@@ -327,6 +330,46 @@ fn a_lender_cannot_hide_a_few_enormous_weights_in_a_true_copy() {
 #[test]
 fn two_lenders_together_cannot_give_a_newcomer_a_false_shard() {
     assert!(!trains_on_loans(&[-1.0, -1.0]), "it trains on false weights");
+}
+
+/// The shard has had an heir since, which is away with all who have pulled from it.
+#[test]
+fn a_shards_earlier_owner_cannot_lend_a_newcomer_false_weights() {
+    hivemesh_testbed::run(12, |bed| async move {
+        let (spec, part) = (small_spec(), largest_shard(&small_spec()));
+        let swarm = Swarm::start(&bed, spec.clone(), HOSTS, 3).await;
+        let (heir, liar) = (&swarm.members[part.0 as usize % HOSTS], swarm.members[HOSTS + 1].client.net());
+        let mut loans = BTreeMap::new();
+        let trainer = train_briefly(&bed, &swarm.members[HOSTS + 2]).await;
+        for part in spec.shard_parts().filter(|other| other.0 as usize % HOSTS == part.0 as usize % HOSTS) {
+            let state = heir.state(part).await;
+            let true_weights = spec.weights_in(part, Some(&state.bytes)).unwrap();
+            heir.own(part, epoch(2, state.version.step), Some(state)).await;
+            let (version, width) = (epoch(1, 99), true_weights.width());
+            let weights = Quantized::new(&vec![9.0; width], width, true_weights.bits());
+            let body = OutputBody::Deltas(Vec::new());
+            let output = ForwardOutput { version, weights: weights.fingerprint(), ticket: 0, body };
+            let reply = ForwardReply { results: vec![Ok(output)], notice: Default::default() };
+            let served =
+                Served::new(liar.id(), &[part], &reply, Served::sign(liar.identity(), &[part], &reply));
+            let certificate = FoundingKey::founding(&organiser()).ownership_certificate(liar.id(), part, 1);
+            loans.insert(part, (ShardProof { served, certificate }, (version, Arc::new(weights))));
+        }
+        drop(trainer);
+        [heir, &swarm.members[HOSTS + 2]].iter().for_each(|member| member.machine.kill());
+        let proofs = loans.clone();
+        liar.serve(move |_, AskProof(part)| std::future::ready(proofs.get(&part).map(|one| one.0.clone())));
+        liar.serve(move |_, ask: Borrow| std::future::ready(loans.get(&ask.part).map(|one| one.1.clone())));
+        bed.sleep(seconds(40)).await;
+
+        let no_saves = SavedParts(Arc::new(|_| Box::pin(std::future::ready(None))));
+        let (client, text) = (swarm.members[HOSTS].client.clone(), Arc::new(bytes::Bytes::from(TEXT)));
+        let newcomer =
+            Trainer::start_with(client, text, TrainConfig { step_tokens_max: Some(128) }, Some(no_saves));
+        newcomer.set_running(true);
+        bed.sleep(seconds(90)).await;
+        assert_eq!(newcomer.status().steps, 0, "it trains on false weights");
+    });
 }
 
 #[test]
