@@ -24,4 +24,19 @@ A full table closes a connection of the member with the most pure clients, if it
 
 **Cost.** A full table is read once more for each new connection. While all places are taken, a crowd behind one router or relay gives way to others.
 
-**What is left.** Each handshake still costs processor and uplink, so this is no defence against a flood: at 500 a second a member's dial failed in our trial. Nor does it stop a member that can forge addresses.
+## A flood
+
+**How it showed.** At 500 handshakes a second from eight networks, a member's dial failed even on a link of 1,000 Mbps.
+
+**Cause.** The answers filled the uplink as the node estimated it, and a full uplink sent no Retry. QUIC's repeats of 640 answers were not paced at all, and queued for up to 2 s.
+
+**Fix.** A network with 16 unfinished handshakes is a *crowd*. While the uplink or the first 512 places are full, a crowd gets no new answer and no repeat, and others still get their Retry.
+
+**Test.** `a_flood_of_handshakes_from_a_few_networks_keeps_nobody_else_from_connecting`, on uplinks of 5 and 1,000 Mbps. Eight of its ten dials failed on the faster one before. All now take under a second.
+
+**What failed.** While a crowd could use the last 128 places, each one that came free drew a storm of Retries, and up to half of the dials failed. While QUIC's own repeats went on, dials took up to 2.5 s.
+
+**Cost.** An honest crowd behind one address has 512 places and not 640, and waits for its next try while the uplink is full.
+
+**What is left.** A flood from a hundred networks has no crowd (`known_bug_a_flood_of_handshakes_from_a_hundred_networks_keeps_nobody_else_from_connecting`). Until a handshake ends, it is just what a
+hundred households on lossy links send. Handshakes that do end are not limited, and cost their sender about as many bytes as the node.

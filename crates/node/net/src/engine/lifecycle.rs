@@ -66,6 +66,9 @@ impl Engine {
     }
 
     pub(super) fn accept(&mut self, incoming: Incoming, route: Route, preamble: Option<Preamble>) {
+        if self.transport.must_wait(route) {
+            return self.transport.connections.ignore(incoming);
+        }
         if let Some(displaced) = self.transport.connections.displaced_by(&incoming, route) {
             self.forget_connection(displaced, CloseReason::TimedOut);
         }
@@ -81,7 +84,9 @@ impl Engine {
     fn make_room(&mut self) -> bool {
         if self.transport.connections.is_full() {
             let member_behind = |peer| self.transport.peers.member_behind(peer);
-            let Some(victim) = self.transport.connections.eviction_candidate(member_behind) else {
+            let Some(victim) =
+                self.transport.connections.eviction_candidate(self.transport.now, member_behind)
+            else {
                 return false;
             };
             self.close_connection(victim, CloseCode::Idle.into());

@@ -87,6 +87,19 @@ impl ConnectionTable {
         self.incoming_handshakes.has_room(incoming.remote_address_validated())
     }
 
+    /// Whether `route`'s network has many unfinished handshakes.
+    pub(super) fn is_from_a_crowd(&self, route: Route) -> bool {
+        self.incoming_handshakes.is_crowd(route)
+    }
+
+    pub(super) fn has_an_ordinary_place(&self) -> bool {
+        self.incoming_handshakes.has_room(false)
+    }
+
+    pub(super) fn has_a_crowd(&self) -> bool {
+        self.incoming_handshakes.has_crowd()
+    }
+
     /// The handshake that must make way for this one. A recorded packet displaces none.
     pub fn displaced_by(&self, incoming: &Incoming, route: Route) -> Option<ConnectionNumber> {
         let has_a_claim = incoming.remote_address_validated() && !self.can_accept(incoming);
@@ -109,20 +122,29 @@ impl ConnectionTable {
         self.incoming_handshakes.taken()
     }
 
-    /// The least recently used of the idle connections. If none is idle it is a busy one, since otherwise calls that
-    /// never finish could lock everyone out. The member with the most pure clients, if they are many, loses one of those.
-    pub fn eviction_candidate(&self, member_behind: impl Fn(PeerId) -> PeerId) -> Option<ConnectionNumber> {
+    /// The newest of the connections that have been idle for at least half as long as any. Among peers that call in turn, the
+    /// least recently used is the next to be needed, so closing that one would cost every call a handshake.
+    ///
+    /// If none is idle it is a busy one, since otherwise calls that never finish could lock everyone out. The member with the
+    /// most pure clients, if they are many, loses one of those.
+    pub fn eviction_candidate(
+        &self,
+        now: Instant,
+        member_behind: impl Fn(PeerId) -> PeerId,
+    ) -> Option<ConnectionNumber> {
         let patron = |one: &Connection| Some(member_behind(one.peer()?)).filter(|&id| Some(id) != one.peer());
         let mut clients = BTreeMap::new();
         self.values().filter_map(patron).for_each(|member| *clients.entry(member).or_insert(0) += 1);
         let most = clients.into_iter().max_by_key(|&(_, count)| count);
         let greediest = most.filter(|&(_, count)| count > PURE_CLIENTS_USUAL).map(|(member, _)| member);
-        self.iter()
-            .filter(|(_, other)| {
-                other.peer().is_some() && (greediest.is_none() || patron(other) == greediest)
-            })
-            .min_by_key(|(_, other)| (!other.calls.is_idle(), other.last_used))
-            .map(|(number, _)| number)
+        let candidates = || {
+            self.iter()
+                .filter(|(_, one)| one.peer().is_some() && (greediest.is_none() || patron(one) == greediest))
+        };
+        let (stalest, longest) = candidates().min_by_key(|(_, one)| (!one.calls.is_idle(), one.last_used))?;
+        let is_long_idle =
+            |one: &Connection| one.calls.is_idle() && now - one.last_used >= (now - longest.last_used) / 2;
+        Some(candidates().filter(|(_, one)| is_long_idle(one)).last().map_or(stalest, |(number, _)| number))
     }
 
     pub fn clear(&mut self) {

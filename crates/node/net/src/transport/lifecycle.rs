@@ -10,7 +10,7 @@ use super::connection::Handshake;
 use super::{Connection, DialTarget, Transport};
 use crate::contact::RelayPath;
 use crate::handles::{CallNumber, ConnectionNumber};
-use crate::limits::{SILENCE_MAX, SIMULTANEOUS_DIAL_WINDOW};
+use crate::limits::{QUEUE_PROBING, SILENCE_MAX, SIMULTANEOUS_DIAL_WINDOW};
 use crate::wire::envelope::{Packet, Preamble, Route};
 use crate::wire::message::CloseCode;
 use crate::{CallError, DialError, Purpose, quic};
@@ -77,9 +77,17 @@ impl Transport {
         }
     }
 
-    /// There is no room for the handshake. Its sender may try again with a token, which needs a new MAC.
+    /// While the uplink or the ordinary places are full, a network with many unfinished handshakes gets no answer. Its dials are repeated.
+    pub fn must_wait(&self, route: Route) -> bool {
+        let is_uplink_full = self.link.up.delay(self.now, 0) > QUEUE_PROBING;
+        (is_uplink_full || !self.connections.has_an_ordinary_place())
+            && self.connections.is_from_a_crowd(route)
+    }
+
+    /// There is no room for the handshake. Its sender may try again with a token, which needs a new MAC. A crowd that has filled
+    /// the uplink as well doesn't keep that from others.
     pub fn turn_back(&mut self, incoming: Incoming, route: Route) {
-        if !self.may_answer_strangers() {
+        if !self.may_answer_strangers() && !self.connections.has_a_crowd() {
             self.connections.ignore(incoming);
         } else if let Some(quic) = &self.connections.retry(incoming, route) {
             let preamble = self.negotiation.preamble(false);

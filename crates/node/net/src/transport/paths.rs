@@ -244,6 +244,9 @@ impl Transport {
     /// The peer is repeating its dial, perhaps by a better route, so our answer was lost. We answer only when asked,
     /// so that a forged address can't draw more bytes from us than were sent.
     pub(super) fn repeat_handshake_answer(&mut self, number: ConnectionNumber, route: Route) {
+        if self.must_wait(route) {
+            return;
+        }
         let Some(connection) = self.connections.get_mut(number) else { return };
         let is_accepting = connection.peer().is_none() && connection.handshake.dial.is_none();
         if is_accepting && self.now - connection.path.last_sent > REDIAL_PERIOD / 2 {

@@ -4,7 +4,7 @@ use super::connection::HolePunch;
 use super::tail_loss::{HASTY_TIME, TAIL_PACKETS};
 use super::{DialTarget, Transport};
 use crate::handles::ConnectionNumber;
-use crate::limits::{PARITY_GROUP, QUEUE_FULL, QUEUE_PROBING, QUIC_PACKET_BYTES};
+use crate::limits::{PARITY_GROUP, QUEUE_FULL, QUEUE_PROBING, QUIC_PACKET_BYTES, TICK};
 use crate::quic::{self, is_handshake};
 use crate::wire::envelope::{Packet, Route};
 use crate::wire::parity;
@@ -42,6 +42,12 @@ impl Transport {
     /// Sends all that QUIC has ready. New data has been paced already, since the pacer decides what QUIC is given.
     /// Retransmissions have not, so they wait while the link is full or the peer is choked.
     pub fn flush(&mut self, number: ConnectionNumber) {
+        if self.has_answered_in_vain(number) {
+            if let Some(connection) = self.connections.get_mut(number) {
+                (connection.sending.dirty, connection.sending.flush_due) = (false, Some(self.now + TICK));
+            }
+            return self.connections.update_timer(number);
+        }
         let mut burst = std::mem::take(&mut self.burst);
         burst.bytes.clear();
         burst.ends.clear();
@@ -108,6 +114,14 @@ impl Transport {
             connection.sending.dirty = false;
             self.connections.update_timer(number);
         }
+    }
+
+    /// Whether this is a handshake that has had its answer, from a crowd that [must wait](Self::must_wait).
+    fn has_answered_in_vain(&self, number: ConnectionNumber) -> bool {
+        self.connections.get(number).is_some_and(|one| {
+            let is_accepting = one.peer().is_none() && one.handshake.dial.is_none();
+            is_accepting && !one.handshake.first_flight.is_empty() && self.must_wait(one.route())
+        })
     }
 
     /// Sends the parity of the burst's last `count` packets, if there are any.

@@ -54,10 +54,29 @@ fn trainers_kept(count: usize) -> usize {
     })
 }
 
-/// Beyond its bound it drops the longest idle connection, which is the next to be needed.
 /// See `journal/four-thousand-members.md`.
 #[test]
 fn a_host_stays_connected_to_five_thousand_trainers() {
     assert_eq!(trainers_kept(4000), 4000);
     assert_eq!(trainers_kept(5000), 5000, "trainers push each other out");
+}
+
+#[test]
+fn trainers_that_outnumber_a_hosts_connections_do_not_all_push_each_other_out() {
+    run(1, async |bed| {
+        let host = Node::boot(&bed, bed.machine(), |config| config.connections_max = 200);
+        let trainers = nodes(&bed, 220);
+        let train = async |(index, trainer): (u32, &Node)| {
+            bed.sleep(s(20.0) * index / 220).await;
+            trainer.learn(&host);
+            let was_connected = host.net.is_connected(trainer.net.id());
+            trainer.call(&host).await.unwrap();
+            was_connected
+        };
+        for round in 0..10 {
+            let kept =
+                join_all((0..).zip(&trainers).map(train)).await.into_iter().filter(|&kept| kept).count();
+            assert!(round == 0 || kept >= 165, "only {kept} trainers needed no handshake in round {round}");
+        }
+    });
 }
