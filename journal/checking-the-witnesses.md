@@ -27,6 +27,8 @@ Those hold vectors and hash each offer, which is too heavy to copy for each stat
 None loses a confirmed state or begins an era twice. Together they took under a minute on a machine that was three times oversubscribed. Seven members with one entry
 did not end in 25 s, and are left out, so no list of seven changes in any search. Each of nine weakenings is caught, in under a second.
 
+Its offers at first had no mark, and so took a shorter rule of the product's, which compares only places. A second reader found that. Each now has a mark and the entries before it, as a real one does.
+
 **Not covered:** Raft, the veto, unmarked logs, orders and progress. The leader's wait between two steps of the list is the model's own code, and not the product's.
 
 ## Old folders

@@ -9,7 +9,7 @@ use crate::witness::list::UNRELIABLE_MAX;
 
 const MEMBERS_MAX: usize = 7;
 const ERAS_MAX: usize = 4;
-const ENTRIES_MAX: usize = 6;
+pub const ENTRIES_MAX: usize = 6;
 
 /// The bounds of one search.
 #[derive(Clone, Copy, Debug)]

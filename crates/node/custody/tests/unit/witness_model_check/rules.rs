@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use hivemesh_ids::PeerId;
 
+use super::model::ENTRIES_MAX;
 use crate::witness::list::majority;
 use crate::witness::{Ballot, Descent, Mark, Offer, Place, SignedMark, WitnessList, WitnessRecord};
 
@@ -78,10 +79,11 @@ fn set_of(peers: &[PeerId]) -> Set {
     peers.iter().fold(0, |set, peer| set | 1 << peer.0[0])
 }
 
-/// A mark of an era whose log goes through the witness's own.
-fn on_one_line(record: &WitnessRecord, place: Place) -> (Mark, Descent) {
+/// A mark, and all the entries of its era before it.
+fn on_one_line(place: Place) -> (Mark, Descent) {
     let mark = Mark { place, digest: Default::default(), confirmed: Place::default(), epoch_floor: 0 };
-    (mark, Descent { mark, steps: vec![(record.place(), mark.digest)], endorsements: Vec::new() })
+    let steps = (1..place.index).map(|index| (Place { index, ..place }, mark.digest)).collect();
+    (mark, Descent { mark, steps, endorsements: Vec::new() })
 }
 
 impl Rules {
@@ -168,7 +170,7 @@ impl Rules {
         let mut record = self.records[usize::from(from)].clone();
         let agrees = match request {
             Request::Sign(place) => {
-                let (mark, descent) = on_one_line(&record, place);
+                let (mark, descent) = on_one_line(place);
                 let signs = record.sign(&SignedMark { mark, endorsements: Vec::new() }, Some(descent));
                 record.line.descent = None;
                 signs
@@ -183,17 +185,16 @@ impl Rules {
         (id as RecordId, agrees)
     }
 
-    fn promise(&self, record: &mut WitnessRecord, era: u32, from: Place, draw: u64) -> bool {
-        let (ballot, digest) = (ballot(era), Default::default());
-        // On one line only the places matter, as they do for an offer with no mark.
-        let (mark, descent) = (None, None);
+    fn promise(&self, record: &mut WitnessRecord, era: u32, mut from: Place, draw: u64) -> bool {
+        if self.lacks(Without::ComparingMarks) {
+            from.index = ENTRIES_MAX as u64 + 1;
+        }
+        let (ballot, (mark, descent)) = (ballot(era), on_one_line(from));
+        let (digest, mark, descent) = (mark.digest, Some(mark), Some(descent));
         let offer =
             Offer { ballot, from, digest, mark, descent, voters: Vec::new(), is_certain: false, draw };
         match self.without {
             Some(Without::KeepingPromises) => record.clone().promise(&offer),
-            Some(Without::ComparingMarks) => {
-                record.promise(&Offer { from: Place { index: u64::MAX, ..from }, ..offer })
-            }
             Some(Without::OneOfferAnEra) => {
                 record.promise(&offer) || (record.promised == ballot && record.place() <= from)
             }
