@@ -30,5 +30,6 @@ reached it only through some third member, and none ever directly, it counts as 
 
 **Its limit.** Three members, or one person with three public addresses, can hold back their direct packets until the node has written to them: `known_bug_one_person_with_many_addresses_closes_no_open_node`.
 The node then gets the very packets that it would behind such a router, so no rule can tell. It stays reachable, and the first honest stranger opens it again.
+We tried [counting no stranger's missed dial](bug-unproven-claims.md), which left a filtered node open. We also tried counting none until the node has had a connection for a minute, to give honest strangers time. The test failed as before.
 
 **Tried against it,** by reading. Honest members behind one carrier's address are now one witness in an open run, so a filtered node may count as open for longer. It takes relays at the first such dial all the same, and stays reachable.

@@ -51,4 +51,11 @@ The three tests were expected failures.
 **Cost.** A spare is sent the base and the delta, and not only the checkpoint. A leader makes a small call to each follower for each of its own batches. A leader with no copy of its own, which restarts with
 an uncommitted save whose other holders are all away, can't pass that entry on, so another voter must lead or a holder return. Work that is held back begins its wait again if all other replicas restart at once.
 
-**Still open.** Two liars do as before if one is a replica, which can confirm a false time, or if one leads and the other signs its receipt.
+## Two liars, of whom one is a replica
+
+Both cases are open. A patient owner can do as much alone within minutes, so neither rule was worth its cost to honest members.
+
+| still open | the rule that we tried | how it failed |
+| --- | --- | --- |
+| A replica confirms an owner's false time: `known_bug_an_owner_and_a_replica_together_cannot_claim_years_of_training`. | Two replicas must bear the time out. | The holder refused. But a leader already refuses such a save unless it is one of the two, and then they need no honest holder: the test below still failed. By our reading, held-back work would wait while one of three replicas is away. |
+| A leader and any other member, whichever owns the part: `known_bug_a_leader_and_one_other_member_cannot_save_noise`. | A follower appends a save only once two holders besides the leader have shown it. | The noise was refused. But every save then costs each follower a round of calls, and the log stands still while holders are away. Two of 22 stories of honest councils changed their outcome: in one a council no longer shrank within 90 s. |

@@ -39,3 +39,6 @@ It takes all three of a piece's other holders: `known_bug_holders_that_show_the_
 So it stops no liar who knows the rule, and it would make an honest leaver wait for a whole piece from each busy uplink. We didn't keep it.
 
 **No rule can mend it.** Until the folder is deleted, such holders send the very packets that honest ones do. Whatever lets a volunteer go among honest holders lets it go among these.
+
+**A second attempt.** We had the leaver wait for a fourth holder wherever it knows a fourth member. The test passed, since the leaver stayed. So did honest leavers beside a member that can't or won't hold the text, and
+`holders_that_leave_together_wait_until_newcomers_have_the_text` failed. Four liars would do what three did.

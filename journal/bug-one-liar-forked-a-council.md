@@ -28,6 +28,15 @@ Nothing is answered from such a state before it is confirmed, and a replica on t
 **The liar may be the only witness that two majorities share.** That takes an odd list, split into equal halves. Each half sees just what it would if the other had died, and we promise that five of
 nine then go on.
 
+## Two lines, and then a stall
+
+In `known_bug_a_council_goes_on_though_its_leader_has_had_two_lines_signed`, six of thirteen witnesses have signed each line, and the leader goes. Neither line has a quorum.
+`a_council_whose_leader_has_had_two_lines_signed_loses_no_save_by_being_given_up` shows the way out.
+
+**An attempt that failed.** We let a witness cross to another line whose last confirmed mark is no earlier than its own. The council then went on, but the model check found both lines confirmed, and a restart that passed over a confirmed entry.
+
+With the liar's signature either line has a majority, and it may have shown that to an owner who is now away. The witnesses hold the same records whichever it was, so no rule that goes by them can choose.
+
 ## A fork that a checker excused
 
 `voters_that_return_with_the_forgotten_entries_catch_up_and_vote` once reported a fork, and was then told to excuse every save that was under way when its leader was paused.

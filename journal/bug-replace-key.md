@@ -44,7 +44,9 @@ We tried what needs no new format: a new run's founding id, which invites alread
 With 16 bits to mark the new kind, both held, and the tests of foundings passed. But that leaves 48 bits, which by our estimate one graphics card matches within a day. It helps no existing run, and one of those in 65,536 would bear the mark by chance and be shut out. We kept neither.
 
 **The fix.** An invite now ends with 128 bits of the run file's hash, 34 characters in all, and a newcomer opens no other file. Every node adds that to the invites that it gives out, and `join --key` to the organiser's, so existing runs gain it too.
-Invites without it still open, and stay as weak as they were. The test was an expected failure, from a reading of the project's records.
+The test was an expected failure, from a reading of the project's records.
+
+**Its limit.** Invites without it still open. A newcomer with such an invite that hears only the thief gets the very packets of a run whose key was never replaced, and must join that one. Only refusing every older invite would stop it.
 
 ## A rival first council
 

@@ -10,3 +10,6 @@
 without a reason, so it names both causes. The old key works until `replace-key --force`, since no member knows better.
 
 **The test.** `a_key_that_restored_members_have_forgotten_is_not_called_replaced`.
+
+**Its limit.** Once every disk has gone back, the members are bit for bit those of a run whose key was never replaced, and those must obey it. One member that remembers is enough to void the old key again, with what it has
+ordered meanwhile: `one_member_that_remembers_a_replacement_voids_the_old_key_on_all_that_were_restored`.

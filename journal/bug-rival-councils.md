@@ -23,5 +23,15 @@ If the old key has recovered a council in a partition of which `replace-key` hea
 
 **What is left.** Until the ban, a newcomer that hears the founder first follows it
 (`known_bug_a_founder_cannot_mislead_a_newcomer_once_its_council_has_grown`). With only the founder's word, it sees just what it would if the council had never grown.
-A council that too few members confirm gets no anchor, and the command says so. A replacement that was cut off, and that a later order finishes, has none until it is repeated.
-A replaced key can pose as a generation that has ended, to a newcomer that has yet to meet the present one.
+
+## Where no anchor speaks
+
+A council that too few members confirm gets no anchor, and the command says so. A replacement that was cut off, and that a later order finishes, has none until it is repeated. No ended generation has one.
+In each case the thief's chain and the true one bear the same key's signature, so we could only refuse both.
+
+| still open | the rule that we tried | how it failed |
+| --- | --- | --- |
+| `known_bug_a_replaced_key_cannot_pose_as_a_council_that_has_no_anchor` | A generation that a replaced key recovered is void until it is anchored. | The true council stopped, and could then not be anchored. `a_council_that_a_replaced_key_had_recovered_goes_on_without_an_anchor` guards that. |
+| `known_bug_a_replaced_key_cannot_pose_as_a_generation_that_has_ended` | An anchor voids the earlier generations that a replaced key recovered. | The thief was refused, and so was the true chain, which the older half of a split needs (`an_anchor_leaves_the_true_chain_of_an_earlier_generation_good`). |
+
+If the organiser's folder recorded each recovery's founder, the new key could vouch for those that it had ordered itself. That was not built.

@@ -36,4 +36,7 @@ QUIC was given it, and nothing was charged until its header had been read.
 
 **Its limit.** One person with over 500 addresses fills the reserve too, and no rule can tell those from as many members: `known_bug_one_person_with_many_addresses_leaves_room_in_a_handler`. Other kinds of call are still answered.
 
+**An attempt that failed.** We kept the reserve for peers that had been connected for a minute. Such a caller was then served during the flood, until the flooders waited 70 s first. A newcomer was refused by only a hundred keys, so
+`a_hundred_keys_that_wait_in_one_handler_leave_room_for_another_caller_of_it` failed.
+
 **Tried against it.** Addresses count only in the reserve, which is room that there was not before, so members that share one are refused nothing new. On real processes, an open run of 98 nodes on one address hosted every part.

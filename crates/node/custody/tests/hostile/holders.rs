@@ -14,9 +14,10 @@ use super::swarm::Swarm;
 use crate::checkpoint::Checkpoint;
 use crate::limits::COPIES_PER_SENDER_AND_PART_MAX;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
+use crate::replica::attack::Usurper;
 use crate::state_machine::{Command, Owner};
-use crate::wire::{AskToVouch, Challenge, Commit, CopyOffer, LastSave, Save, SaveBatch};
-use crate::{PartState, read_checkpoint};
+use crate::wire::{AskToVouch, AskUnsaved, Challenge, Commit, CopyOffer, LastSave, Save, SaveBatch, Unsaved};
+use crate::{PartState, Training, read_checkpoint};
 
 /// A resting part whose last save is in no snapshot, its owner, and its other holders.
 async fn resting(bed: Testbed) -> (Swarm, PartId, usize, Vec<usize>) {
@@ -277,6 +278,18 @@ fn known_bug_a_holder_that_fetches_a_copy_only_when_it_is_challenged_is_replaced
     assert!(!still_counts(true), "a copy that it lacks still counts");
 }
 
+/// It answers later than one that fetches its copy.
+#[test]
+fn a_holder_whose_disk_is_slow_is_not_replaced() {
+    run(608, async |bed| {
+        let (swarm, part, _, holders) = resting(bed).await;
+        let slow = holders.into_iter().find(|&holder| holder != swarm.voters()[0]).unwrap();
+        swarm.machine(slow).disk().set_read_time(Duration::from_secs(1));
+        swarm.wait(900).await;
+        assert!(swarm.holders(part).contains(&slow), "an honest holder has been replaced");
+    });
+}
+
 #[test]
 fn an_owner_and_one_holder_together_cannot_save_noise() {
     run(72, async |bed| {
@@ -304,4 +317,71 @@ fn an_owner_and_one_holder_together_cannot_save_noise() {
         let refused = call(&swarm, owner, swarm.voters()[0], &commit).await.unwrap().refused;
         assert_eq!(refused, [part], "the noise is saved");
     });
+}
+
+/// The time that an owner claims lifts the bound on its save. See `journal/bug-claims-of-time.md`.
+#[test]
+#[should_panic(expected = "an honest holder has signed")]
+fn known_bug_an_owner_and_a_replica_together_cannot_claim_years_of_training() {
+    run(72, async |bed| {
+        let (swarm, part, owner, holders) = resting(bed).await;
+        let mut offer = offer(&swarm, forgery(part, swarm.saved(part).unwrap().next())).await;
+        offer.training = Some(Training { elapsed_s: u32::MAX, rate_scale: 1.0 });
+        let accomplice = swarm.voters()[0];
+        let honest = holders.into_iter().find(|&holder| holder != accomplice).unwrap();
+        assert_eq!(store_copy(&swarm, owner, honest, &offer, &[]).await, None);
+
+        let saved = offer.copy.base();
+        let lie = move |_, _: AskUnsaved| std::future::ready(vec![Unsaved { part, saved, time_s: u32::MAX }]);
+        swarm.life(accomplice).net.serve(lie);
+        assert!(
+            store_copy(&swarm, owner, honest, &offer, &[]).await.is_none(),
+            "an honest holder has signed"
+        );
+    });
+}
+
+/// Whether a follower records noise that no honest holder has seen, as the save of a part of the leader's or of its accomplice's.
+fn a_leader_and_an_accomplice_save_noise(is_the_leaders: bool) -> bool {
+    run(64, async |bed| {
+        let swarm = Swarm::invited(bed, 12, 48).await;
+        swarm.rest().await;
+        let voters = swarm.voters();
+        let (leader, accomplice) = (voters[0], swarm.ordinary_part().1);
+        let owner = if is_the_leaders { leader } else { accomplice };
+        let part = swarm.parts().find(|&part| swarm.owner(part) == owner).unwrap();
+        let version = swarm.saved(part).unwrap().next();
+        let noise =
+            Checkpoint::new(part, PartState { version, weights: NOISE, bytes: vec![9; 2000].into() }, 0);
+        let (label, entry) = (noise.label, offer(&swarm, noise).await.receipt_entry());
+        let vouchers = vec![Voucher::sign(&swarm.life(accomplice).net, vec![entry])];
+        swarm
+            .life(leader)
+            .net
+            .serve(move |_, _: crate::wire::AskReceipts| std::future::ready(vouchers.clone()));
+
+        let saves = vec![Save { part, serial: u32::MAX, label, held_by: vec![0, 1, 2], origin: None }];
+        let bystander = voters[1..].iter().copied().find(|&voter| voter != accomplice).unwrap();
+        // Or else the checker would end the story.
+        for node in [leader, accomplice, bystander] {
+            swarm.life(node).net.world().record(Event::Stored { part, version, weights: NOISE });
+        }
+        let holders = [leader, accomplice, bystander].map(|node| swarm.life(node).net.id()).into();
+        let life = swarm.life(owner);
+        let by = Owner { peer: life.net.id(), life: life.custody.life() };
+        let save = Command::Save { by, batch: SaveBatch { holders, saves } };
+        let save = save.signed(swarm.config.layout().scope(0, 0), life.net.identity());
+        let usurper = Usurper::new(&swarm.life(leader).custody.member()).unwrap();
+        swarm.machine(leader).run(usurper.relay(vec![save])).await.unwrap();
+        swarm.wait(3).await;
+        let follower = swarm.life(bystander).custody.member().memberships[0].replica().unwrap();
+        follower.council_state().unwrap().records[&part].saved_digest() == Some(label.digest)
+    })
+}
+
+/// Followers want one receipt for the leader's own saves, and none for others'.
+#[test]
+#[should_panic(expected = "noise is on record")]
+fn known_bug_a_leader_and_one_other_member_cannot_save_noise() {
+    assert_eq!([true, false].map(a_leader_and_an_accomplice_save_noise), [false; 2], "noise is on record");
 }

@@ -129,6 +129,57 @@ fn no_witness_signs_or_promises_a_later_mark_of_another_line() {
     });
 }
 
+/// The leader has half of the other witnesses sign a mark of another line, and the rest one of its own. Then it goes.
+async fn stall_between_two_lines(bed: Testbed) -> Swarm {
+    let swarm = Swarm::invited(bed, 13, 26).await;
+    swarm.rest().await;
+    let (voters, council) = (swarm.voters(), council_state(&swarm));
+    let (liar, chain) = (voters[0], council.authority.chain);
+    let last = own_state(&swarm, liar).await;
+    let (state, place) = without_saves(&last);
+    let mark = Mark { place, digest: state.digest(), confirmed: last.place, epoch_floor: 0 };
+    let endorse = |&node: &usize| {
+        mark.as_replica(|statement| chain.scope.endorse(swarm.life(node).net.identity(), statement))
+    };
+    let signed = SignedMark { mark, endorsements: voters[..2].iter().map(endorse).collect() };
+    let request = Witness { council: 0, signed, descent: None, chain: Some(chain.clone()) };
+    let mut witnesses = Vec::from_iter(council.witnesses.present().iter().map(|&peer| swarm.index(peer)));
+    witnesses.retain(|&node| node != liar);
+    assert_eq!(witnesses.len(), 12);
+    for &node in &witnesses[..6] {
+        assert!(call(&swarm, liar, node, &request).await.is_some());
+    }
+    swarm.train(true);
+    swarm.save_all(60).await;
+    swarm.kill(&[liar]);
+    swarm.wait(10).await;
+    swarm
+}
+
+/// Either line may have been confirmed, with the liar's signature. See `journal/bug-one-liar-forked-a-council.md`.
+#[test]
+#[should_panic(expected = "the council has stopped")]
+fn known_bug_a_council_goes_on_though_its_leader_has_had_two_lines_signed() {
+    run(627, async |bed| {
+        let swarm = stall_between_two_lines(bed).await;
+        let saves = || Vec::from_iter(swarm.parts().map(|part| swarm.saved(part)));
+        let before = saves();
+        swarm.wait(240).await;
+        assert!(saves().iter().zip(before).all(|(&now, before)| now > before), "the council has stopped");
+    });
+}
+
+#[test]
+fn a_council_whose_leader_has_had_two_lines_signed_loses_no_save_by_being_given_up() {
+    run(627, async |bed| {
+        let swarm = stall_between_two_lines(bed).await;
+        swarm.wait(60).await;
+        swarm.give_up_council(swarm.up()[0], 1).await.unwrap();
+        swarm.save_all(240).await;
+        assert_eq!(swarm.losses(), 0);
+    });
+}
+
 #[test]
 fn no_follower_signs_a_step_that_its_log_lacks_or_calls_an_unconfirmed_entry_confirmed() {
     run(626, async |bed| {

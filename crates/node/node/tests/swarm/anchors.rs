@@ -2,6 +2,7 @@
 
 use hivemesh_ids::PartId;
 use hivemesh_net::OrganiserKeys;
+use hivemesh_run::Order;
 use hivemesh_testbed::run;
 use hivemesh_trust::{Chain, FoundingKey, LeaderCertificate, Statement, TrustStore};
 
@@ -13,7 +14,7 @@ fn recovery() -> Organiser {
 
 /// What a newcomer has that knows the orders, and has yet to meet the councils.
 fn newcomer(swarm: &Swarm) -> TrustStore {
-    TrustStore::new(OrganiserKeys::new(swarm.organiser.id(), swarm.members[1].node.net()))
+    TrustStore::new(OrganiserKeys::new(swarm.invite.organiser(), swarm.members[1].node.net()))
 }
 
 /// Whether `trust` takes the only signer of `chain` for the leader.
@@ -88,6 +89,108 @@ fn a_replaced_key_founds_no_rival_of_a_council_that_it_had_recovered_and_superse
         }
         swarm.organiser = new;
         assert_the_run_goes_on(&mut swarm).await;
+    });
+}
+
+/// The stolen key has recovered the only council so many times, and is then replaced. Returns the last chain of each generation.
+async fn recover_and_replace(bed: &Testbed, times: u32) -> (Swarm, Organiser, Vec<Chain>) {
+    let edit = |run| RunFile { recovery_key: Some(recovery().id().to_string()), ..run };
+    let mut swarm = Swarm::of_run(bed, 6, edit, TrainConfig::default()).await;
+    let ((machine, guest), mut chains) = (swarm.guest().await, Vec::new());
+    machine.run(guest.take_snapshot(&swarm.organiser)).await.unwrap().unwrap();
+    for generation in 1..=times {
+        let Member { machine: own, node, .. } = &swarm.members[1];
+        let key = FoundingKey::recovery(swarm.organiser.identity(), 0, generation);
+        own.run(node.custody().give_up_council(key)).await.unwrap().unwrap();
+        bed.sleep(seconds(120)).await;
+        chains.push(machine.run(guest.archive.agreed_chain(0)).await.unwrap().unwrap());
+    }
+    let stolen = std::mem::replace(&mut swarm.organiser, Organiser::from_seed([8; 32]));
+    let signed = guest.sign_replacement(&recovery(), &swarm.organiser, (1, times), &[]);
+    machine.run(guest.replace_key(&signed, &[])).await.unwrap().unwrap();
+    bed.sleep(seconds(30)).await;
+    (swarm, stolen, chains)
+}
+
+async fn anchor(swarm: &Swarm) {
+    let (machine, guest) = swarm.guest().await;
+    assert!(machine.run(guest.anchor_councils(&swarm.organiser, None)).await.unwrap().is_empty());
+    swarm.bed.sleep(seconds(30)).await;
+}
+
+fn follows_a_thief(swarm: &Swarm, stolen: &Organiser) -> bool {
+    let thief = Identity::from_seed([9; 32]);
+    follows(
+        &mut newcomer(swarm),
+        &FoundingKey::recovery(stolen.identity(), 0, 1).found(0, 1, thief.id()),
+        &thief,
+    )
+}
+
+/// Nothing tells its chain from the true one. See `journal/bug-rival-councils.md`.
+#[test]
+#[should_panic(expected = "the newcomer follows the thief")]
+fn known_bug_a_replaced_key_cannot_pose_as_a_council_that_has_no_anchor() {
+    run(1, |bed| async move {
+        let (swarm, stolen, _) = recover_and_replace(&bed, 1).await;
+        assert!(!follows_a_thief(&swarm, &stolen), "the newcomer follows the thief");
+    });
+}
+
+#[test]
+fn a_council_that_a_replaced_key_had_recovered_goes_on_without_an_anchor() {
+    run(1, |bed| async move { assert_the_run_goes_on(&mut recover_and_replace(&bed, 1).await.0).await });
+}
+
+#[test]
+#[should_panic(expected = "the newcomer follows the thief")]
+fn known_bug_a_replaced_key_cannot_pose_as_a_generation_that_has_ended() {
+    run(1, |bed| async move {
+        let (swarm, stolen, _) = recover_and_replace(&bed, 2).await;
+        anchor(&swarm).await;
+        assert!(!follows_a_thief(&swarm, &stolen), "the newcomer follows the thief");
+    });
+}
+
+/// It may be the older half of a split, whose saves the organiser can still choose.
+#[test]
+fn an_anchor_leaves_the_true_chain_of_an_earlier_generation_good() {
+    run(1, |bed| async move {
+        let (swarm, _, chains) = recover_and_replace(&bed, 2).await;
+        anchor(&swarm).await;
+        let mut trust = newcomer(&swarm);
+        for chain in &chains {
+            trust.learn(chain);
+            assert_eq!(trust.newest(0), Some(chain), "a true chain is refused");
+        }
+    });
+}
+
+/// If all have gone back, none can know of it.
+#[test]
+fn one_member_that_remembers_a_replacement_voids_the_old_key_on_all_that_were_restored() {
+    run(1, |bed| async move {
+        let edit = |run| RunFile { recovery_key: Some(recovery().id().to_string()), ..run };
+        let mut swarm = Swarm::of_run(&bed, 5, edit, TrainConfig::default()).await;
+        let backups = Vec::from_iter(swarm.members.iter().map(|member| member.machine.disk().snapshot()));
+        let ((machine, guest), new) = (swarm.guest().await, Organiser::from_seed([8; 32]));
+        let signed = guest.sign_replacement(&recovery(), &new, (1, 0), &[]);
+        machine.run(guest.replace_key(&signed, &[])).await.unwrap().unwrap();
+        bed.sleep(seconds(30)).await;
+        machine.kill();
+        swarm.members.iter().for_each(|member| member.machine.kill());
+        for (member, backup) in swarm.members[..4].iter_mut().zip(&backups) {
+            member.machine.disk().restore(backup);
+            member.restart().await;
+        }
+        swarm.order(&swarm.organiser, Order::ScaleRate(0.5)).await;
+        assert_eq!(swarm.members[0].node.orders(|set| set.key().1), swarm.organiser.id());
+
+        swarm.members[4].restart().await;
+        bed.sleep(seconds(60)).await;
+        for Member { node, .. } in &swarm.members {
+            assert_eq!((node.orders(|set| set.key().1), node.status().rate_scale), (new.id(), 1.0));
+        }
     });
 }
 
