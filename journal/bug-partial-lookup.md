@@ -35,8 +35,12 @@ Among a thousand nodes it must also find them hop by hop, which we did not time.
 **Its limit.** The liar is still believed if it is the only member that a newcomer knows. That has no fix: a founder that nobody has joined says just the same.
 
 **When all three servers lie,** as one person's keys can in an open run, `lookup` finds nobody. It then asks the part's council who owns it, and that member for its own record (`client/src/inquiry.rs`).
-`one_persons_three_keys_hide_no_host_in_an_open_run` was an expected failure. It still failed while `lookup` answered at its deadline, since a newcomer needs longer to reach the leader and the owner. So a client's lookups of such a part now time out until its first inquiry has ended.
-Later ones don't, or a stopped council would stop them too, and so one of those can still miss a hidden host on slow links. The cost is that a lookup of a part with no host takes a few round trips more, and its whole deadline if the council is silent.
+`one_persons_three_keys_hide_no_host_in_an_open_run` was an expected failure. It still failed while `lookup` answered at its deadline, since a newcomer needs longer to reach the leader and the owner. So a lookup times out unless its inquiry has ended. At first that held only for a client's first inquiry, and later ones could miss a host on slow links, as could any beyond eight at once.
+Now the only exception is a council that didn't answer its last inquiry within 8 s. A call that finds no host begins an inquiry too, at most one a second, so that a later call finds it.
+`no_lookup_on_slow_links_leaves_out_a_host_that_all_three_servers_hide` and `calls_reach_a_host_that_all_three_servers_hide` both failed before.
+The cost is that a lookup of a part with no host takes a few round trips more, and its whole deadline if the council is silent. Of hundreds of such lookups at once, most time out.
+
+The exception has no fix. If a part's council has stopped and its servers list nobody, a host that has died looks just like one that they hide. The dead one must be gone from lookups, which must therefore be answered.
 
 **While the other two are silent.** The next nearest servers answered in their place, with none of their records, and so the liar was believed. Now a read without two witnesses gives no answer if two of the key's servers have fallen silent
 within 12 s, which is the time that writers need to find others, unless a successor calls its listing complete. `a_lying_server_hides_no_host_while_the_keys_other_servers_are_overdue` failed before, and its twin, which asks through one newcomer after another, passed before too.

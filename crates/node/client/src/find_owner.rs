@@ -109,7 +109,10 @@ impl Client {
             }
         }
         // A certificate ends its host's block, so a later call may find one.
-        last_resort.or_else(|| self.challenge_claimants(part)).ok_or(CallError::Unavailable)
+        last_resort.or_else(|| self.challenge_claimants(part)).ok_or_else(|| {
+            self.inquire_for_later_calls(part);
+            CallError::Unavailable
+        })
     }
 
     /// The claim to try first, and the proven owner's.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hivemesh_client::Client;
 use hivemesh_corpus::Digest;
-use hivemesh_custody::{Archive, ArchiveError, PartState, SeenSaves};
+use hivemesh_custody::{Archive, ArchiveError, PartState, SeenSaves, council_of};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::PartId;
 use hivemesh_net::{Identity, Net, NetConfig};
@@ -64,11 +64,14 @@ pub async fn connect(
     let client = Client::start(net.clone(), dht.clone(), Arc::new(run.model.clone()), invite.organiser());
     let archive =
         Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser());
-    let councils = archive.clone();
-    client.set_councils(move |part| {
-        let councils = councils.clone();
-        async move { councils.owner(part).await }
-    });
+    let (councils, count) = (archive.clone(), run.councils());
+    client.set_councils(
+        move |part| council_of(part, count),
+        move |part| {
+            let councils = councils.clone();
+            async move { councils.owner(part).await }
+        },
+    );
     let archive = archive.sharing(seen_saves(&client));
     let curve = run.validation().map(|validation| ScoreGossip::new(net.clone(), dht.clone(), validation));
     let _following_orders = Arc::new(net.world().spawn_owned(orders.clone().keep_fetching()));
