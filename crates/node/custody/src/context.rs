@@ -1,6 +1,7 @@
 //! What a node's three roles share: its [owner](crate::owner), its [holder](crate::holder) and its
 //! [memberships](crate::membership). Whatever only one of them changes is kept by that one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,6 +41,8 @@ pub struct Context {
     pub founding_chain: Mutex<Option<Chain>>,
     /// It is updated with each report to a leader.
     pub link: Mutex<LinkRating>,
+    /// The members that each council's leader last said were silent, for the next report to it.
+    pub silent_members: Mutex<BTreeMap<u16, Vec<PeerId>>>,
     /// A random number that is drawn at each start. Parts are given to a life, so no epoch outlasts a restart.
     pub life: u64,
     pub started: Instant,
@@ -60,6 +63,7 @@ impl Context {
             retriever: Retriever::new(directory.clone()),
             link: Mutex::new(LinkRating::new()),
             orders: Mutex::default(),
+            silent_members: Mutex::default(),
             signed_rollback: Mutex::default(),
             past_rates: Mutex::default(),
             founding_chain: Mutex::default(),

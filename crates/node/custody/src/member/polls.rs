@@ -85,6 +85,10 @@ impl Member {
         let Assignment { replica, last_replica_id, councils_each, .. } = assignment;
         membership.hear_of_replica(ReplicaNews { generation, replica, last_replica_id });
         membership.replica().inspect(|replica| replica.note_silences(&assignment.silences));
+        context
+            .silent_members
+            .lock()
+            .insert(council, assignment.silences.iter().map(|&(peer, _)| peer).collect());
         // The node's first council decides how many it serves. Until that has spoken, any other may.
         let preferences = &mut *self.preferences.lock();
         if context.layout.preference(context.id(), council) == 0 || preferences.councils.is_none() {

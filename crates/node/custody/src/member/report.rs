@@ -7,6 +7,7 @@ use hivemesh_net::{Net, Reachability, network_of};
 
 use super::Member;
 use crate::membership::CouncilMembership;
+use crate::scheduler::VOUCHED_WITHIN;
 use crate::wire::{Capacity, MemberReport};
 
 /// A node is busy above this pressure on its host, or this share of its link in use beside its own training. Calls come
@@ -15,6 +16,8 @@ const BUSY_PRESSURE: f32 = 0.1;
 const BUSY_LINK_USED: f64 = 0.2;
 /// Ids are random, so the first few peers are a fair sample.
 const ROUND_TRIPS_SAMPLED: usize = 15;
+/// A few are enough to show a leader that the fault is its own.
+const STILL_HEARD_MAX: usize = 8;
 
 impl Member {
     pub(super) fn report(&self, membership: &CouncilMembership, revision: u64) -> MemberReport {
@@ -30,7 +33,11 @@ impl Member {
         let super::Preferences { parts_max, councils, is_leaving, .. } = *self.preferences.lock();
         let parts_max = if is_leaving { Some(0) } else { parts_max };
         let address = net.contact().address().map(|address| network_of(address.ip()));
+        let mut still_heard = context.silent_members.lock().get(&council).cloned().unwrap_or_default();
+        still_heard.retain(|&peer| net.heard_within(peer, VOUCHED_WITHIN).is_some());
+        still_heard.truncate(STILL_HEARD_MAX);
         MemberReport {
+            still_heard,
             life: context.life,
             clock_ms: context.uptime().as_millis() as u64,
             revision,

@@ -2,6 +2,7 @@
 //!
 //! - `members.rs` is the failure detector.
 //! - `cut_off.rs` says which silent owners keep their parts, and `deposed.rs` which get them back.
+//! - `half_deaf.rs` has a leader step aside if it alone misses several owners.
 //! - `owners.rs` gives parts to owners and rebalances them, by the rule in `placement.rs`.
 //! - `shares.rs` says how much of the work each member should have.
 //! - `directness.rs` lowers that for members that need relays.
@@ -18,6 +19,7 @@ mod complaints;
 mod cut_off;
 mod deposed;
 mod directness;
+mod half_deaf;
 mod members;
 mod owners;
 mod partners;
@@ -58,6 +60,8 @@ use crate::wire::{Assignment, MemberReport, Notices, PartTask, TaskKind};
 use crate::{AbandonedCopy, Gathering, WaitingPart};
 use cut_off::CutOff;
 use deposed::Deposed;
+use half_deaf::HalfDeaf;
+pub use half_deaf::VOUCHED_WITHIN;
 use members::MemberTable;
 use owners::{OwnerPlanner, must_be_saved_again};
 use partners::Ring;
@@ -78,6 +82,7 @@ pub struct Scheduler {
     council: u16,
     members: MemberTable,
     cut_off: CutOff,
+    half_deaf: HalfDeaf,
     deposed: Deposed,
     owners: OwnerPlanner,
     voter_planner: VoterPlanner,
@@ -123,6 +128,7 @@ impl Scheduler {
             council,
             members: MemberTable::default(),
             cut_off: CutOff::default(),
+            half_deaf: HalfDeaf::default(),
             deposed: Deposed::default(),
             owners: OwnerPlanner::new(layout, me),
             voter_planner: VoterPlanner::new(salt, layout.voters_wanted(), me),
@@ -267,6 +273,8 @@ impl Scheduler {
             .values()
             .flat_map(|record| record.saved.iter().flat_map(|saved| &saved.holders));
         let owners = council_state.records.values().filter_map(|record| Some(record.owner?.peer));
+        let voters = Vec::from_iter(configuration.voters().map(|(_, peer)| peer));
+        self.half_deaf.observe(&owners.clone().collect(), &voters, &self.members);
         let mut needed = BTreeSet::new();
         needed
             .extend(holders.copied().chain(owners).chain(configuration.replicas().map(|(_, peer, _)| peer)));
@@ -305,7 +313,7 @@ impl Scheduler {
         if self.gathering().is_some() {
             self.owners.await_arrivals(&self.members);
         }
-        if self.started {
+        if self.started && self.half_deaf.successors(self.members.now).is_empty() {
             let given_back = self.deposed.give_back(council_state, &self.members, self.owners.me);
             [given_back, self.owners.plan(council_state, &self.members, self.cut_off.awaited())].concat()
         } else {
@@ -332,6 +340,15 @@ impl Scheduler {
         is_caught_up: impl Fn(ReplicaId) -> bool,
         is_missing: impl Fn(ReplicaId) -> bool,
     ) -> Option<VoterPlan> {
+        let mut successors = self.half_deaf.successors(self.members.now).iter();
+        let able = |&peer: &PeerId| {
+            let is_fit = self.members.live(peer).is_some_and(|report| report.writable && !report.leaving);
+            configuration.replica_of(peer).filter(|&replica| is_fit && is_caught_up(replica))
+        };
+        if let Some(successor) = successors.find_map(able) {
+            self.voters_settled = false;
+            return Some(VoterPlan::TransferLeadership(successor));
+        }
         let next = self.voter_planner.plan(configuration, &self.members, &is_caught_up, is_missing);
         let next = next.or_else(|| {
             let may_lead = |&(replica, peer): &(ReplicaId, PeerId)| {

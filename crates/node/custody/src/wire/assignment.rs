@@ -138,6 +138,8 @@ pub struct MemberReport {
     pub is_starved: bool,
     /// Its arithmetic gets next to no processor, so it can neither serve its parts nor save them.
     pub is_arithmetic_stopped: bool,
+    /// Those of [`Assignment::silences`] whose packets still reach it.
+    pub still_heard: Vec<PeerId>,
     pub capacity: Capacity,
     /// Those of its last assignment, from any leader.
     pub shares: Option<Shares>,
