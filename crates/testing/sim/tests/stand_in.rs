@@ -281,6 +281,26 @@ fn known_bug_full_size_experts_are_saved_within_85_s() {
     assert!(stalls.is_empty(), "{} parts stalled. {}", stalls.len(), stalls[0]);
 }
 
+/// Each member has one of `loom`'s experts. See `journal/bug-unsaved-around-a-crash.md`.
+#[test]
+#[should_panic(expected = "stayed unsaved")]
+fn known_bug_a_full_size_expert_is_saved_within_85_s_though_two_holders_crash() {
+    let sets = [
+        "train_s=340",
+        "swarm.nodes=128",
+        "model.ballast=16",
+        "model.grid=[4, 4, 8]",
+        "links.nat={ open = 1.0 }",
+        "links.classes=[{ name = 'home', share = 1.0, up_mbps = [10, 15], down_mbps = [10, 50] }]",
+        "faults=[{ at_s = 240, kind = 'kill', select = { role = 'holders', count = 2 } }]",
+    ];
+    for seed in ["seed=2", "seed=1", "seed=3"] {
+        let outcome = run_as_measured(&[&sets[..], &[seed]].concat());
+        let stalls = &figures(&outcome).stalls;
+        assert!(stalls.is_empty(), "{} parts stalled. {}", stalls.len(), stalls[0]);
+    }
+}
+
 #[test]
 fn a_stall_fails_a_stand_in() {
     let outcome = run_as_measured(&FULL_SIZE_EXPERTS);
