@@ -65,6 +65,9 @@ pub struct ReplicaStatus {
     /// All who sign for the last confirmed state, sorted.
     #[serde(default)]
     pub witnesses: Vec<PeerId>,
+    /// The same as lists, of which there are two during a change. Only the simulator's judge needs them.
+    #[serde(skip)]
+    pub witness_lists: Vec<Vec<PeerId>>,
     /// The voters after a change that is in its log and has yet to end, sorted. Empty if there is none.
     #[serde(default)]
     pub next_voters: Vec<PeerId>,

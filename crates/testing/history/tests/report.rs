@@ -272,7 +272,7 @@ fn a_stall_is_excused_only_while_too_few_witnesses_are_well_to_confirm_or_to_res
     let stalls = |restarted: usize, absent: usize| {
         let run = Run::lasting(160.0, 1.0);
         run.at(0.0).log.voters(0, &[0, 1, 2].map(peer));
-        run.at(0.0).log.witnesses(0, &[0, 1, 2, 3, 4, 5, 6].map(peer));
+        run.at(0.0).log.witnesses(0, &[(0..7).map(peer).collect()]);
         run.at(0.5).save([0, 1, 2], at(1, 0));
         (1..=restarted)
             .chain(7 - absent..7)
@@ -283,6 +283,23 @@ fn a_stall_is_excused_only_while_too_few_witnesses_are_well_to_confirm_or_to_res
         run.conclude_at(160.0).0["stalls"].as_array().unwrap().len()
     };
     assert_eq!([stalls(0, 3), stalls(0, 4), stalls(2, 1), stalls(2, 2)], [1, 0, 1, 0]);
+}
+
+#[test]
+fn a_stall_is_excused_if_either_list_of_a_change_of_witnesses_lacks_its_majority() {
+    // Nodes 3 to 5 go down, which is half of six and a minority of seven.
+    let stalls = |lengths: &[usize]| {
+        let run = Run::lasting(160.0, 1.0);
+        let lists = Vec::from_iter(lengths.iter().map(|&length| (0..length).map(peer).collect()));
+        run.at(0.0).log.voters(0, &[0, 1, 2].map(peer));
+        run.at(0.0).log.witnesses(0, &lists);
+        run.at(0.5).save([0, 1, 2], at(1, 0));
+        (3..6).for_each(|node| run.at(1.0).log.fault(peer(node), FaultEvent::Down));
+        run.at(5.0).step(0, at(1, 1), 8);
+        run.at(91.0).save([0, 1, 2], at(1, 1));
+        run.conclude_at(160.0).0["stalls"].as_array().unwrap().len()
+    };
+    assert_eq!([stalls(&[7]), stalls(&[6, 7]), stalls(&[7, 6]), stalls(&[7, 3])], [1, 0, 0, 1]);
 }
 
 #[test]

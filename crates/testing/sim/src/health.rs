@@ -99,7 +99,7 @@ impl Swarm {
         loop {
             for (council, (_, leader)) in self.leaders() {
                 self.log().changing_voters(council, &leader.voters, &self.note_change(council, &leader));
-                self.log().witnesses(council, &leader.witnesses);
+                self.log().witnesses(council, &leader.witness_lists);
             }
             self.note_lack_of_relays();
             self.bed().sleep(POLL_EVERY).await;

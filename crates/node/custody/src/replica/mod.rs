@@ -359,14 +359,13 @@ impl Replica {
         let ReplicaState { raft, leader_state, .. } = &*self.state.lock();
         let voters: Vec<(ReplicaId, PeerId)> =
             raft.state().iter().flat_map(|(configuration, _)| configuration.established_voters()).collect();
+        let electorate = raft.confirmed().map(|(_, state)| state.witnesses.electorate()).unwrap_or_default();
         ReplicaStatus {
             council: self.council,
             generation: self.generation,
             era: self.era(),
-            witnesses: raft
-                .confirmed()
-                .map(|(_, state)| state.witnesses.electorate().members())
-                .unwrap_or_default(),
+            witnesses: electorate.members(),
+            witness_lists: electorate.into_lists(),
             leads: leader_state.is_some(),
             votes: raft.is_sure() && voters.iter().any(|&(replica, _)| replica == self.id),
             voters: voters.into_iter().map(|(_, peer)| peer).collect(),

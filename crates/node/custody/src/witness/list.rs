@@ -83,6 +83,10 @@ impl Electorate {
         self.0.iter().flatten().copied().collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    pub fn into_lists(self) -> Vec<Vec<PeerId>> {
+        self.0
+    }
+
     /// Whether one member alone makes up one of the sets.
     pub fn rests_on_one(&self) -> bool {
         self.0.iter().any(|set| set.len() < WITNESSES_MIN)

@@ -106,10 +106,10 @@ fn consume_order(
     save: &SavedLine,
 ) -> bool {
     let is_at_hand = |since: f64, &holder: &Name| {
-        let (faults, holder) = (&facts.faults, facts.text(holder));
-        faults.during(holder, since, own.t).next().is_none()
-            && !faults.is_hostile(holder, own.t)
-            && !faults.lost_file(holder, save.t, own.t)
+        let (faults, name) = (&facts.faults, facts.text(holder));
+        faults.during(name, since, own.t).next().is_none()
+            && !faults.is_hostile(name, own.t)
+            && still_holds(facts, part, save, holder, own.t)
     };
     let excuses = |order: &&OrderLine| match order.kind.as_str() {
         "give_up" => {
@@ -124,14 +124,15 @@ fn consume_order(
     found.map(|index| orders.remove(index)).is_some()
 }
 
+/// A holder may lose its copy between syncing it and the save's confirmation.
+fn still_holds(facts: &Facts, part: &PartFacts, save: &SavedLine, holder: Name, at: f64) -> bool {
+    let stored = part.stored.get(&(save.version, save.weights)).into_iter().flatten();
+    let stored_t = stored.filter(|(node, t)| *node == holder && *t <= at).map(|(_, t)| *t).reduce(f64::max);
+    !facts.faults.lost_file(facts.text(holder), stored_t.unwrap_or(save.t), at)
+}
+
 fn unexcused(facts: &Facts, part: &PartFacts, own: &NewVersion, save: &SavedLine) -> Option<String> {
-    let still_has_it = |&&holder: &&Name| {
-        let stored = part.stored.get(&(save.version, save.weights)).into_iter().flatten();
-        let stored_t =
-            stored.filter(|(node, t)| *node == holder && *t <= own.t).map(|(_, t)| *t).reduce(f64::max);
-        !facts.faults.lost_file(facts.text(holder), stored_t.unwrap_or(save.t), own.t)
-    };
-    let why = match save.holders.iter().find(still_has_it) {
+    let why = match save.holders.iter().find(|&&holder| still_holds(facts, part, save, holder, own.t)) {
         Some(holder) => format!("{:.8} still held it", facts.text(*holder)),
         None if part.reported_lost.contains(&save.version) => return None,
         None => "nobody reported the loss".into(),

@@ -479,3 +479,15 @@ fn a_give_up_excuses_no_loss_of_a_save_whose_holders_all_run() {
     let verdict = ordered.own(60.0, "d", None, (2, 0)).verdict();
     assert_eq!(verdict.promises.saved.violations, 1, "the loss is excused");
 }
+
+/// Holder `c` syncs at 11 s, and the save is confirmed at 12 s. The other two go for good.
+#[test]
+fn a_give_up_excuses_a_copy_that_was_lost_between_its_sync_and_the_confirmation() {
+    let wiped_at = |t| {
+        (History::saved_once().fault(t, &["c"], "disk_lost").fault(45.0, &["a", "b"], "down"))
+            .with(json!({"ev": "order", "t": 50.0, "kind": "give_up"}))
+            .own(60.0, "d", None, (2, 0))
+    };
+    wiped_at(11.5).holds();
+    wiped_at(10.5).breaks("saved");
+}

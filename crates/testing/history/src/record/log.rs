@@ -54,7 +54,7 @@ pub struct LabLog {
     writer: Arc<Mutex<RecordWriter>>,
     running: Mutex<BTreeSet<PeerId>>,
     voters: Mutex<BTreeMap<u16, [Vec<PeerId>; 2]>>,
-    witnesses: Mutex<BTreeMap<u16, Vec<PeerId>>>,
+    witnesses: Mutex<BTreeMap<u16, Vec<Vec<PeerId>>>>,
 }
 
 impl LabLog {
@@ -119,13 +119,13 @@ impl LabLog {
     }
 
     /// As often as a council's leader says who its witnesses are. Saving needs enough of them too.
-    pub fn witnesses(&self, council: u16, witnesses: &[PeerId]) {
-        if self.witnesses.lock().insert(council, witnesses.to_vec()).is_none_or(|before| before != witnesses)
-        {
-            self.note(Note::Witnesses {
-                council,
-                witnesses: witnesses.iter().map(PeerId::to_string).collect(),
-            });
+    ///
+    /// There are two lists while a change is under way, and each needs its quorum.
+    pub fn witnesses(&self, council: u16, lists: &[Vec<PeerId>]) {
+        if self.witnesses.lock().insert(council, lists.to_vec()).is_none_or(|before| before != lists) {
+            let [witnesses, next] =
+                [0, 1].map(|at| lists.get(at).into_iter().flatten().map(PeerId::to_string).collect());
+            self.note(Note::Witnesses { council, witnesses, next });
         }
     }
 

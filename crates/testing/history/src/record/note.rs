@@ -97,6 +97,9 @@ pub enum Note {
     Witnesses {
         council: u16,
         witnesses: Vec<String>,
+        /// Those of a change that is under way.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        next: Vec<String>,
     },
     CallableShare(f64),
     /// How many councils confirmed nothing when they were asked, at the end.

@@ -86,8 +86,8 @@ pub struct RunData {
     pub faults: FaultIntervals,
     /// By council, in order of time: its voters, and those of a change that is under way.
     pub voters: BTreeMap<u16, Vec<(f64, VoterSets)>>,
-    /// By council, in order of time.
-    pub witnesses: BTreeMap<u16, Vec<(f64, Vec<String>)>>,
+    /// The same for its witnesses.
+    pub witnesses: BTreeMap<u16, Vec<(f64, VoterSets)>>,
     /// When they were counted, and how many they were.
     pub councils_stopped: Option<(f64, usize)>,
     pub joins_s: Vec<f64>,
@@ -209,8 +209,8 @@ impl RunData {
             Note::Voters { council, voters, next } => {
                 self.voters.entry(council).or_default().push((t, [voters, next]))
             }
-            Note::Witnesses { council, witnesses } => {
-                self.witnesses.entry(council).or_default().push((t, witnesses))
+            Note::Witnesses { council, witnesses, next } => {
+                self.witnesses.entry(council).or_default().push((t, [witnesses, next]))
             }
             Note::CouncilsStopped(count) => self.councils_stopped = Some((t, count)),
             Note::SoloTokens(tokens) => self.solo_tokens.push((t, tokens)),

@@ -51,7 +51,7 @@ pub fn stalls(setup: &Setup, data: &RunData) -> Vec<Stall> {
 struct Council<'a> {
     data: &'a RunData,
     voters: &'a [(f64, VoterSets)],
-    witnesses: &'a [(f64, Vec<String>)],
+    witnesses: &'a [(f64, VoterSets)],
     saves_t: Vec<f64>,
 }
 
@@ -106,7 +106,7 @@ impl Council<'_> {
             return is_met(voters);
         };
         let mut lists = self.witnesses[first..].iter().take_while(|&&(since, _)| since < t + UNSAVED_S_MAX);
-        lists.all(|(_, list)| is_met(list))
+        lists.all(|(_, [list, next])| is_met(list) && (next.is_empty() || is_met(next)))
     }
 
     /// Whether, in the 85 s from `t`, its voters and its witnesses had what promise 1 assumes.
