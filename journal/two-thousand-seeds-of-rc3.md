@@ -71,8 +71,10 @@ begin to add host 5 again. At 917 s both are killed, and they return with disks 
 Host 5 has signed the mark of entry 265, and no candidate can get a state beyond 263. So the council waits for a log, as it should, and only `order give-up --all` would end that.
 Host 5 is the liar, but that mark is from the term in which host 3 led.
 
-The simulator means to stay within the design's bound, but lets two nodes forget however short the list is. Its organiser gives no order either, since nobody is gone.
-`known_bug_only_one_of_three_witnesses_is_made_to_forget` shows the first.
+The simulator lets two nodes forget however short the list is, which is beyond the design's bound. Its organiser gave no order, since nobody was gone.
+
+Milder faults would hide what old disks can do, so we kept them. The organiser now gives the order if two of three witnesses have forgotten and the council waits, and the seed says that it needed it.
+That excuses no loss of a save that a running member has. `two_of_three_witnesses_forget_and_the_organiser_ends_the_wait_with_no_loss` failed without the order. It replaces a test that asked for the milder faults.
 
 ## 55000780: an order given through the liar
 

@@ -56,26 +56,3 @@ impl FaultBudget {
         });
     }
 }
-
-/// Among two or three witnesses the design's bound is one.
-#[test]
-#[should_panic(expected = "two of three forget")]
-fn known_bug_only_one_of_three_witnesses_is_made_to_forget() {
-    use hivemesh_scenario::{Ending, Nemesis, Overrides, Plan, Scenario};
-
-    let overrides = Overrides { sets: vec!["swarm.nodes=3".into()], calm: true, seed: None };
-    let scenario = Scenario::parse(&crate::draw::draw(1).scenario, &overrides).unwrap();
-    hivemesh_testbed::run(1, async |bed| {
-        let plan = Plan::new(&scenario);
-        let swarm = Swarm::new(&bed, &plan, crate::small_text().train);
-        swarm.form(&mut Nemesis::new(&plan)).await.unwrap();
-        assert_eq!(swarm.leader(0).unwrap().1.witnesses.len(), 3);
-
-        let mut budget = FaultBudget::default();
-        let forgets = [Host(1), Host(2)].map(|host| {
-            let action = budget.limit(&swarm, Action::Stop(host, Ending::Kill, DiskLeft::Empty));
-            matches!(action, Some(Action::Stop(.., DiskLeft::Empty)))
-        });
-        assert_eq!(forgets, [true, false], "two of three forget");
-    });
-}

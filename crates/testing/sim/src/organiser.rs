@@ -44,6 +44,10 @@ impl Swarm {
                 }
             }
             (Some(few), None) if few.iter().copied().all(is_gone) => (running().next()?.0, Lack::Log),
+            (Some(few), Some((host, outage))) if outage.needed > 0 && self.is_beyond_the_bound(few) => {
+                self.give_order(host, council, Lack::Log).await?;
+                return Some("`order give-up --all`, since two of a council's three witnesses had forgotten");
+            }
             (_, told) => {
                 let (host, Outage { witnesses, lacks, needed, absent, absent_count, .. }) = told?;
                 // While the list changes there are two, and either may lack its quorum.
@@ -57,6 +61,19 @@ impl Swarm {
                 is_true.then_some((host, lacks))?
             }
         };
+        self.give_order(host, council, lacks).await
+    }
+
+    /// Among two or three witnesses the design allows for one that forgets, and two may be drawn. The council must then wait.
+    /// The order excuses no loss of a save that a running member still has.
+    fn is_beyond_the_bound(&self, witnesses: &[Host]) -> bool {
+        let has_forgotten =
+            |&&host: &&Host| self.has_had_fault(host, &["disk_lost", "disk_stale", "disk_corrupt"]);
+        witnesses.len() <= FORGETFUL_MAX + 1
+            && witnesses.iter().filter(has_forgotten).count() >= FORGETFUL_MAX
+    }
+
+    async fn give_order(&self, host: Host, council: u16, lacks: Lack) -> Option<&'static str> {
         let custody = self.node(host)?.custody().clone();
         let key =
             FoundingKey::recovery(self.organiser().identity(), council, custody.generation(council) + 1);

@@ -108,6 +108,25 @@ fn one_death_strands_a_council_that_has_shrunk_to_five_and_the_organiser_revives
     });
 }
 
+/// That is beyond the design's bound, so the council waits though nobody has gone. One disk has every save.
+#[test]
+fn two_of_three_witnesses_forget_and_the_organiser_ends_the_wait_with_no_loss() {
+    race_in(&["swarm.nodes=3", "swarm.train_share=1.0"], async |swarm| {
+        swarm.until("all are saved", 90, || swarm.saved_versions().iter().all(Option::is_some)).await;
+        let (nodes, mut growth) = (swarm.nodes(), CouncilGrowth::default());
+        growth.review(swarm);
+        swarm.kill(&nodes[..1], DiskLeft::Own);
+        swarm.kill(&nodes[1..], DiskLeft::Empty);
+        let saved = swarm.saved_versions();
+        swarm.restart(&nodes);
+        swarm.stays_leaderless(90).await;
+
+        assert_eq!(swarm.restart_hopeless_councils(&growth).await.len(), 1);
+        swarm.recovers().await;
+        assert_eq!((swarm.broken_descent(&saved), swarm.events("lost").len()), (None, 0));
+    });
+}
+
 #[test]
 fn an_idle_council_remembers_its_last_change_of_configuration_through_a_blackout() {
     race_in(&["swarm.nodes=6", r#"faults=[{ at_s = 1, kind = "crowd", nodes = 3 }]"#], async |swarm| {
