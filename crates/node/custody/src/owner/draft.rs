@@ -176,11 +176,15 @@ impl PartOwner {
             let is_wanted =
                 epoch.same_epoch(state.version) && (job.is_repair || owned.is_unsaved(state.version));
             let base = owned.saved.as_ref().map(|saved| saved.checkpoint.bytes.clone());
-            let repeated = owned.to_repeat.as_ref().map(|draft| draft.copy.checkpoint.clone());
+            let repeated = owned.to_repeat.as_ref().map(|draft| (draft.copy.checkpoint.clone(), draft.taken));
             Some((repeated, base, owned.saved_taken.filter(|_| is_wanted)?, owned.last_rollback()))
         })??;
         let rollback = self.ordered(rollback);
-        let claims = self.claims(part, taken.saturating_duration_since(base_taken));
+        let mut claims = self.claims(part, taken.saturating_duration_since(base_taken));
+        // The time since an attempt was taken is left for the next save to claim.
+        if let Some((_, taken)) = repeated {
+            claims.insert(0, self.claims(part, taken.saturating_duration_since(base_taken))[0]);
+        }
         let (least, newest, movement_max) = (claims[0], state.version, MOVEMENT_SENT_MAX);
         #[cfg(feature = "hostile")]
         let (state, movement_max) = (self.wreck(part, &state, base.as_deref(), least))
@@ -188,7 +192,8 @@ impl PartOwner {
 
         let (host, bytes, began) = (host.clone(), state.bytes.len(), self.world().now());
         let encode = move || {
-            let checkpoint = repeated.unwrap_or_else(|| Checkpoint::new(part, state, rollback));
+            let checkpoint =
+                repeated.map_or_else(|| Checkpoint::new(part, state, rollback), |(earlier, _)| earlier);
             let (checkpoint, base) = (Some(checkpoint).filter(|one| one.is_sound(&*host))?, base.as_deref());
             let delta = host.diff(part, base, &checkpoint.bytes).filter(|delta| delta.len() < bytes);
             let claim = least_claim(&*host, base, &checkpoint, &claims, movement_max);

@@ -284,7 +284,15 @@ impl PartOwner {
     }
 
     /// The parts whose newest work is `still_due` are tried again, after a pause if they have had a setback.
-    pub(super) fn end_batch(&self, council: u16, size: SizeClass, jobs: &[SaveJob], still_due: &[PartId]) {
+    /// If an old attempt was `repeated`, the next interval runs from when that was taken.
+    pub(super) fn end_batch(
+        &self,
+        council: u16,
+        size: SizeClass,
+        jobs: &[SaveJob],
+        still_due: &[PartId],
+        repeated: Option<Instant>,
+    ) {
         let mut was_due = false;
         for job in jobs.iter().filter(|job| !still_due.contains(&job.part)) {
             self.with_part(job.part, job.epoch_start, |owned| {
@@ -296,6 +304,9 @@ impl PartOwner {
         queue.is_busy = false;
         if let Some(last_due) = queue.last_due.filter(|_| was_due) {
             queue.took = self.world().since(last_due);
+        }
+        if repeated.is_some() {
+            queue.last_due = queue.last_due.min(repeated);
         }
     }
 

@@ -98,7 +98,8 @@ impl PartOwner {
         if is_handover {
             self.council(council).ignored_saves[size as usize].end_handover();
         }
-        self.end_batch(council, size, &jobs, &still_due);
+        let repeated = drafts.iter().filter(|draft| draft.is_behind).map(|draft| draft.taken).min();
+        self.end_batch(council, size, &jobs, &still_due, repeated);
     }
 
     /// Brings the parts' leases up to date, and notes when each first has something to save.

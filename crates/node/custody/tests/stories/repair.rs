@@ -285,3 +285,31 @@ fn saving_waits_and_no_save_is_dropped_while_the_needed_copies_fill_every_disk()
         swarm.save_all(120).await;
     });
 }
+
+/// Holders keep few attempts, so the owner repeats its second until one is taken. By then saves are 20 s apart.
+#[test]
+fn work_that_an_outage_has_held_up_is_saved_just_after_the_attempt_that_was_repeated() {
+    let wait_after_a_repeat = |seed| {
+        run(seed, async |bed| {
+            let mut swarm = Swarm::training(bed, 5, 10).await;
+            swarm.wait(600).await;
+            let (part, owner) = swarm.ordinary_part();
+            let others = Vec::from_iter(swarm.voters()[1..].iter().copied().filter(|&node| node != owner));
+            let before = swarm.saved(part);
+            swarm.until("it has just been saved", 60, |swarm| swarm.saved(part) > before).await;
+            swarm.wait(14).await;
+            swarm.kill(&others);
+            swarm.wait(70).await;
+            let (before, newest) = (swarm.saved(part), Some(swarm.served()[&part].0));
+            for node in others {
+                swarm.restart(node).await;
+            }
+            swarm.until("it is saved again", 90, |swarm| swarm.saved(part) > before).await;
+            let is_repeat = swarm.saved(part) < newest;
+            let took = swarm.until("its newest work is saved", 60, |swarm| swarm.saved(part) >= newest).await;
+            is_repeat.then_some(took.as_secs())
+        })
+    };
+    let waits_s = Vec::from_iter((694..698).filter_map(wait_after_a_repeat));
+    assert!(!waits_s.is_empty() && waits_s.iter().all(|&wait_s| wait_s < 10), "{waits_s:?}");
+}
