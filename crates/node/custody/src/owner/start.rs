@@ -103,9 +103,10 @@ impl PartOwner {
             && !next.has_loaded()
             && ended.epoch_start < next.epoch_start
             && ended.rollback == next.rollback
-            // Another generation may have passed over the saves that this epoch has made.
+            // Another generation may have passed over the saves that this epoch has made. Its last may be recorded unbeknown to it.
             && (ended.epoch_start.generation == next.epoch_start.generation
-                || ended.saved.as_ref().map(|saved| saved.checkpoint.label.digest) == next.task.origin())
+                || ended.saved.as_ref().map(|saved| saved.checkpoint.label.digest) == next.task.origin()
+                || ended.submitted.is_some_and(|last| Some(last.label.digest) == next.task.origin()))
             && ended.descends_from(&next.task)
     }
 
