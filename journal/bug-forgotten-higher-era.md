@@ -21,3 +21,15 @@ also sets every calendar back by a day.
 
 **Cost.** Eras are large numbers, which adds a few bytes to each term on the wire. A lying candidate can use up the dated half of them at once, and so leave only the second rule.
 With wrong calendars the latecomers may stop the council until it has restarted, which then needs a quorum without them, and a log of theirs.
+
+## What stays open
+
+Both were found by reading, and need more old disks than we assume. Nothing more is lost in either.
+
+- **The calendars are behind, and a restart needs a latecomer that has not joined yet.** Six of the present history and two of the forgotten one then wait for the ninth:
+  `known_bug_latecomers_from_a_higher_era_stop_no_restart_though_the_calendars_were_behind`. A liar that uses up the dated eras leaves the same state.
+  We let the forgotten history give way to a mere majority. That only changed the words in `status`: a seventh promise is still needed, and a latecomer gives none that passes over its own mark.
+  Once they have joined, all is well: `latecomers_from_a_higher_era_that_have_joined_stop_no_restart_though_the_calendars_were_behind`.
+- **The two histories share no signer.** The latecomer stays outside: `known_bug_a_latecomer_joins_though_its_forgotten_history_shares_no_signer_with_the_present_one`.
+  We had it ask any member for the leader, and let a leader outnumber a certificate that doesn't name it. That was worse. The members learned its later certificate, took their own
+  signers for removed, and the council stopped.

@@ -50,3 +50,11 @@ and a *dead* one, which no roll call would pass, so the council stayed at five a
 - The last member of a swarm can admit nobody until the other last voter returns, or the organiser steps in.
 - A lying leader can now shrink its council to two without a leaver's consent, where the other voter can stop it but not replace it.
 - A mistaken confirmation, given while the true council is out of reach, still starts a second history. If the founder is still its only voter when they meet, it rejoins the true one. Otherwise both stay, and are reported.
+
+## Letting the last member admit newcomers
+
+A reading of the project's records listed that wait as a bug. We tried letting the last but one sign the council over as it leaves, so that the other is its only voter, signer and witness.
+`known_bug_the_last_member_that_has_run_all_along_goes_on_with_newcomers` then passed. But in `the_last_member_starts_no_second_council_from_an_old_disk` the council never went on without `order give-up --all`,
+and `leave` took its whole minute again. That trades a wait for a possible loss, so we didn't keep it.
+
+A grant that holds only for the last member's present life might do. Members that check a chain would have to tell one life of a key from the next, which they can't.

@@ -36,6 +36,13 @@ Counting from the last heartbeat gives 16.2 s, and at most 18.8.
 If the leader dies the moment that it serves an inherited part, the two failovers take 20.8 to 23.8 s together, in four seeds. That story allows 20 s, and is expected to fail.
 Giving the old leader only the 7.5 s of any silent member made that 18.6 to 23.2 s, so we didn't keep it.
 
+## A leader among those that crash
+
+The successor knows nothing of who else has fallen silent, so it waits 9.5 s for each after its election. With a tenth of 40 or 120 members gone, every part was served again after 18 to 18.8 s.
+We tried counting the 4 s of the election against every member. That gave 14.4 to 15.4 s, where a failover should take under 12, and no part moved needlessly in three runs on fast links.
+But it deposes a member on 5.5 s of silence, and a leader of 500 can have its link full for 10 s. We didn't keep it. The test is
+`known_bug_heirs_begin_as_soon_as_ever_though_the_leader_is_among_a_tenth_that_crash`.
+
 ## Where a snapshot's copies lie
 
 Four of an expert's five were with the holders of its save, where a copy costs no transfer. When a third of the members vanish and a save is lost, a fresh snapshot of it is then lost too one time in three.

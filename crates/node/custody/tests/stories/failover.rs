@@ -333,3 +333,18 @@ fn known_bug_a_part_is_soon_served_again_though_the_leader_dies_just_after_inher
     let times = Vec::from_iter((680..684).map(both_failovers));
     assert!(times.iter().all(|&time| time <= seconds(20)), "it is out of service for {times:?}");
 }
+
+/// An ordinary failover takes up to 12 s. See `journal/ordinary-absences.md`.
+#[test]
+#[should_panic(expected = "the heirs begin after")]
+fn known_bug_heirs_begin_as_soon_as_ever_though_the_leader_is_among_a_tenth_that_crash() {
+    run(696, async |bed| {
+        let swarm = Swarm::training(bed, 40, 80).await;
+        swarm.wait(60).await;
+        let voters = swarm.voters();
+        let plain = swarm.up().into_iter().filter(|node| !voters.contains(node));
+        swarm.kill(&Vec::from_iter(plain.take(3).chain([voters[0]])));
+        let took = swarm.serve_all(30).await;
+        assert!(took <= seconds(12), "the heirs begin after {took:?}");
+    });
+}

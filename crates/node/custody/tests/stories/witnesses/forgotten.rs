@@ -141,3 +141,59 @@ fn latecomers_from_a_forgotten_higher_era_undo_no_save_and_report_their_own() {
         }
     }
 }
+
+/// The first five have gone, and the council has signers whom they never met. Then the five return with their first disks.
+/// See `journal/bug-forgotten-higher-era.md`.
+#[test]
+#[should_panic(expected = "until it is a witness")]
+fn known_bug_a_latecomer_joins_though_its_forgotten_history_shares_no_signer_with_the_present_one() {
+    run(695, async |bed| {
+        let mut swarm = Swarm::training(bed, 5, 18).await;
+        swarm.rest().await;
+        let (disks, before) = (copy_disks(&swarm, &[0, 1, 2, 3, 4]), swarm.histories.lock().clone());
+        swarm.grow(9).await;
+        swarm.wait(60).await;
+        for node in 0..5 {
+            swarm.machine(node).run(swarm.life(node).custody.leave()).await;
+            swarm.kill(&[node]);
+        }
+        swarm.wait(60).await;
+        swarm.kill(&swarm.up());
+        *swarm.histories.lock() = before;
+        go_back(&mut swarm, &disks).await;
+        swarm.train(true);
+        swarm.save_all(200).await;
+        swarm.restart(13).await;
+        swarm
+            .until("it is a witness", 180, |swarm| {
+                !swarm.leaders().is_empty() && witnesses(swarm).contains(&13)
+            })
+            .await;
+        swarm.save_all(60).await;
+    });
+}
+
+/// The present era is below the forgotten one. After a blackout, the seventh witness that a restart needs is a latecomer.
+async fn restart_needs_a_latecomer(bed: Testbed, joined_s: u64) {
+    let (mut swarm, _) = work_without_latecomers(bed, 3, -86_400.0).await;
+    swarm.restart(0).await;
+    swarm.restart(1).await;
+    swarm.wait(joined_s).await;
+    swarm.kill(&swarm.up());
+    for node in 0..8 {
+        swarm.restart(node).await;
+    }
+    super::save_those_with_holders(&swarm, 180).await;
+}
+
+#[test]
+fn latecomers_from_a_higher_era_that_have_joined_stop_no_restart_though_the_calendars_were_behind() {
+    run(687, async |bed| restart_needs_a_latecomer(bed, 180).await);
+}
+
+/// See `journal/bug-forgotten-higher-era.md`.
+#[test]
+#[should_panic(expected = "waited 180 s until they are saved again")]
+fn known_bug_latecomers_from_a_higher_era_stop_no_restart_though_the_calendars_were_behind() {
+    run(687, async |bed| restart_needs_a_latecomer(bed, 0).await);
+}
