@@ -14,4 +14,9 @@ One with room for a quarter of a council to spare serves as many councils as it 
 
 **The cost.** A lookup for each member every 20 s, in such a swarm only.
 
-**What is left.** If none of a council's signers runs, only its own members say that it has stopped.
+## A council none of whose signers ran
+
+A reading of that fix found that only the council's own members then said that it had stopped. Its witnesses now put that under the same key. Anyone could, so a reader
+believes it only once it has looked the council up, and called each signer in vain.
+
+`every_member_warns_of_a_council_none_of_whose_signers_runs` had 46 silent members before. The cost is those calls, every 20 s while the claim stands. If no witness runs either, the council's other members still tell nobody.

@@ -25,6 +25,19 @@ Someone else read that change and found no fault, but tried no new story.
 
 **Cause.** A witness that can't write can't promise, and the outage didn't tell it from an absent one.
 
-**Fix.** The outage names it as running, and says that freeing space is enough if it is. The restart still waits: a promise that is only in memory would be forgotten at the next crash.
+**Fix.** The outage names it as running, and says that freeing space is enough if it is.
 
 **Test.** `a_witness_with_a_full_disk_is_not_said_to_be_away`.
+
+## It held up the restart
+
+Five witnesses must all promise, and a promise that is only in memory would be forgotten at the next crash.
+
+**Fix.** A full disk still takes an empty file. So a witness that can't write its record syncs one whose name is the promise, and is bound by that after a crash.
+It is no voter of the new era. A candidate counts such witnesses only if it needs them, and if the others are a majority, since they can't sign marks.
+A disk that refuses even that is named in `status`, as before.
+
+**Tests.** `a_witness_with_a_full_disk_holds_up_no_restart` failed before, and `a_promise_that_a_full_disk_has_taken_binds_after_a_power_cut` reads one back. The test of the words now
+fills three disks of five. The tester's script passes on a full tmpfs, which is the only real file system that we tried. The testbed's full disk now takes empty files too.
+
+**Cost.** One more listing of the folder for each council at a start.

@@ -1,6 +1,7 @@
 //! News of the councils that a node doesn't serve, and so gets no polls from. Their signers put it under one key of the DHT.
+//! If none of them runs, their witnesses say so there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{decode, encode};
 use crate::directory::Directory;
 use crate::limits::{CALL_TIME, COUNCILS_MAX};
+use crate::wire::Ping;
 
 /// So the news of all councils fits in one record.
 pub const LOST_NAMED_MAX: usize = 3;
@@ -47,6 +49,17 @@ fn key() -> Key {
     Key::of(b"news of councils")
 }
 
+/// Whether none answers, of the newest signers that can be found.
+async fn are_signers_away(directory: &Directory, council: u16) -> bool {
+    let answers = async |signer| {
+        directory.locate(signer, CALL_TIME).await;
+        directory.call(signer, &Ping, CALL_TIME).await.is_ok()
+    };
+    let has_looked = directory.look_up(council).await;
+    let signers = directory.signers(council, &[]);
+    has_looked && !signers.is_empty() && !join_all(signers.into_iter().map(answers)).await.contains(&true)
+}
+
 impl OtherCouncils {
     pub fn new(dht: Dht) -> Self {
         Self { dht, news: Mutex::default(), served: Mutex::default() }
@@ -79,7 +92,21 @@ impl OtherCouncils {
         };
         let unknown = said.iter().filter(|one| !signs(one)).take(WRITERS_ASKED_MAX);
         join_all(unknown.map(|&(writer, council, _)| directory.ask_for_leader(writer, council, false))).await;
+        // Others' word that a council has stopped is only a reason to call its signers.
+        let doubted = said.iter().filter(|one| one.2.has_stopped && !signs(one)).map(|one| one.1);
+        let doubted = BTreeSet::from_iter(doubted);
         said.retain(signs);
+        for council in
+            doubted.into_iter().filter(|&council| said.iter().all(|one| one.1 != council)).collect::<Vec<_>>()
+        {
+            if are_signers_away(directory, council).await {
+                said.push((
+                    directory.net.id(),
+                    council,
+                    CouncilNews { has_stopped: true, ..Default::default() },
+                ));
+            }
+        }
         said.sort_by_key(|(.., news)| (news.has_stopped, news.lost_count));
         *self.news.lock() = said.into_iter().map(|(_, council, news)| (council, news)).collect();
     }

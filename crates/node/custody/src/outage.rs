@@ -123,8 +123,8 @@ impl fmt::Display for Outage {
             ),
             Lack::Signer if absent.is_empty() => write!(
                 f,
-                "no signer can restart it, as after an `order recover` that was cut off; it goes on with \
-                 `hivemesh order recover {council}`, which loses no save"
+                "no signer can restart it, as after an `order recover` that was cut off; it goes on once the node that took \
+                 that order is back, or with `hivemesh order recover {council}`, which loses no save"
             ),
             Lack::Signer => write!(
                 f,

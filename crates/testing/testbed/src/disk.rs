@@ -65,15 +65,16 @@ impl DiskState {
         self.append(name, bytes)
     }
 
-    /// A full disk takes a part of `bytes` before it says so.
+    /// A full disk takes a part of `bytes` before it says so. An empty file needs no room.
     pub fn append(&mut self, name: &str, bytes: Bytes) -> io::Result<()> {
-        let taken = if self.full { bytes.slice(..self.rng.random_range(0..=bytes.len() / 2)) } else { bytes };
+        let fails = self.full && !bytes.is_empty();
+        let taken = if fails { bytes.slice(..self.rng.random_range(0..=bytes.len() / 2)) } else { bytes };
         let file = self.files.entry(name.to_owned()).or_default();
         file.cached = Some(match file.cached.take() {
             Some(start) => [start, taken].concat().into(),
             None => taken,
         });
-        if self.full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+        if fails { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     pub fn sync(&mut self, name: &str) -> io::Result<()> {

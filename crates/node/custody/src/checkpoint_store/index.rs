@@ -58,7 +58,7 @@ impl IndexedCopy {
     fn is_left_by_restarts(&self, status: &SaveStatus) -> bool {
         let (version, lineage) = (self.label.version, &status.lineage);
         let was_cut_short = self.serial > 0
-            && lineage.goes_on_from(version.generation)
+            && (lineage.goes_on_from(version.generation) || status.recovered.contains(&version.generation))
             && self.last_save.is_none_or(|last| lineage.includes(last) || lineage.has_forgotten(last));
         !status.has_lost
             && status.doubtful_restart.is_none_or(|restart| self.last_save >= Some(restart))

@@ -181,7 +181,9 @@ impl CopyHolder {
             if statuses.iter().any(|status| status.doubtful_restart.is_some()) {
                 audit.marks = membership.confirmed_marks();
                 proven = context.ask_leader(council, &audit).await?.first()?.doubtful_restart;
-                membership.note_forgetful_restart(proven);
+                // No copy from before a census is ever taken for an attempt.
+                let is_recovered = statuses.iter().any(|status| !status.recovered.is_empty());
+                membership.note_forgetful_restart(proven.filter(|restart| restart.epoch > 0 || is_recovered));
             }
             if let Some(restart) = unreviewed
                 && context.store.take_back_unconfirmed(&statuses, restart).await.is_ok()

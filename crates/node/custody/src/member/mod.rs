@@ -91,6 +91,7 @@ impl Member {
         world.spawn(self.clone().watch_gathering());
         world.spawn(self.clone().keep_watching_leaders());
         self.memberships.iter().for_each(|one| world.spawn(one.clone().keep_restarting()));
+        self.memberships.iter().for_each(|one| world.spawn(one.clone().finish_order()));
         world.spawn(self.owner.clone().keep_challenging());
         world.spawn(self.clone().keep_planning_snapshots());
         self.memberships.iter().for_each(|one| world.spawn(self.clone().keep_counting_copies(one.clone())));

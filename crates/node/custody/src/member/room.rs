@@ -93,8 +93,12 @@ impl Member {
             self.world().sleep(NEWS_SHARED_EVERY).await;
             let (mut own, mut short) = (BTreeMap::new(), Vec::new());
             for membership in self.memberships.iter() {
-                let (council, Some(replica)) = (membership.council, membership.replica()) else { continue };
-                let has_stopped = membership.outage().is_some();
+                let (council, Some(replica)) = (membership.council, membership.replica()) else {
+                    let stop = || CouncilNews { has_stopped: true, ..Default::default() };
+                    own.extend(membership.hears_no_signer().then(|| (membership.council, stop())));
+                    continue;
+                };
+                let has_stopped = membership.outage().is_some() || membership.hears_no_signer();
                 let Notices { lost_count, mut lost, unplaced, gathering, .. } = membership.notices();
                 lost.truncate(LOST_NAMED_MAX);
                 short.extend((unplaced > 0 || gathering.is_some()).then_some(council));

@@ -108,8 +108,15 @@ impl CouncilMembership {
         self.leader.lock().turned_away.is_some_and(|when| self.world().since(when) < LEASE)
     }
 
+    /// Whether no signer says why its council has stopped. Only witnesses ask, since they are enough to tell of it.
+    pub fn hears_no_signer(&self) -> bool {
+        let may_tell = self.is_witness() || self.last_poll().is_none() && self.has_signed_any();
+        may_tell && self.leader.lock().is_out && self.outage().is_none()
+    }
+
     fn watch_outage(self: &Arc<Self>, is_outage: bool) {
         let leader = &mut *self.leader.lock();
+        leader.is_out = is_outage;
         if !is_outage {
             leader.outage = None;
             if std::mem::take(&mut leader.announces_outage) {

@@ -1,7 +1,9 @@
 //! This node's membership of one council: what the leader last told it, how it finds a leader, what it has signed as a
 //! witness, and its Raft replica if it has one. The owner and the holder only read from here.
 
+mod bare_promise;
 mod find_leader;
+mod kept_order;
 mod lone_voter;
 mod replica_slot;
 mod restart;
@@ -39,6 +41,8 @@ pub struct CouncilMembership {
     witness: witness::WitnessState,
     is_confirmed_alone: AtomicBool,
     has_read_files: AtomicBool,
+    /// This life has been given `order recover`, so one that an earlier life has left on the disk is void.
+    is_ordered: AtomicBool,
     /// It is held by the replica that may write the council's log.
     file_lock: Arc<tokio::sync::Mutex<()>>,
     fence_lock: tokio::sync::Mutex<()>,
@@ -68,6 +72,8 @@ struct LeaderView {
     /// As its last report said.
     is_leaving: bool,
     is_searching: bool,
+    /// A leader should poll this node, and none has worked for a while.
+    is_out: bool,
     is_explaining: bool,
     /// When a leader last said that its list of members is full.
     turned_away: Option<Instant>,
@@ -89,6 +95,7 @@ impl CouncilMembership {
             witness: Default::default(),
             is_confirmed_alone: AtomicBool::default(),
             has_read_files: AtomicBool::default(),
+            is_ordered: AtomicBool::default(),
             file_lock: Arc::default(),
             fence_lock: Default::default(),
             written_refusal: Default::default(),
@@ -131,8 +138,7 @@ impl CouncilMembership {
     /// Notes what this node's audit has found.
     pub fn note_forgetful_restart(&self, own: Option<Version>) {
         let leader = &mut *self.leader.lock();
-        // Across generations no copy is ever taken for an attempt.
-        leader.own_forgetful_restart = leader.own_forgetful_restart.max(own.filter(|own| own.epoch > 0));
+        leader.own_forgetful_restart = leader.own_forgetful_restart.max(own);
     }
 
     /// How long ago a leader that was not stalled last polled this node, or this node started.

@@ -14,10 +14,11 @@ use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
-use hivemesh_trust::{Chain, Endorsement, FoundingKey, SIGNERS};
+use hivemesh_trust::{Chain, Endorsement, SIGNERS};
 use rand::Rng as _;
 
 use super::CouncilMembership;
+use crate::Outage;
 use crate::consensus::{Configuration, PersistentState};
 use crate::limits::{CALL_TIME, SLOW_CALL_TIME};
 use crate::outage::Lack;
@@ -25,13 +26,12 @@ use crate::state_machine::{RestartPoint, offered_from};
 use crate::wire::{AskStance, BeginEra, FetchState, Promise};
 use crate::witness::restart::LATECOMERS_AWAITED;
 use crate::witness::{Ballot, Canvass, Offer, OfferedState, SignedMark};
-use crate::{Outage, RecoverError};
 
 /// After a start, a witness that knows better has this long to be found. Each member looks for its council at least every 6 s.
-const VETOES_AWAITED: Duration = Duration::from_secs(12);
+pub(super) const VETOES_AWAITED: Duration = Duration::from_secs(12);
 /// A canvass waits for the absent, so it begins this much sooner.
 const CANVASS_AHEAD: Duration = CALL_TIME;
-const CANVASS_PAUSE: Duration = Duration::from_secs(1);
+pub(super) const CANVASS_PAUSE: Duration = Duration::from_secs(1);
 /// If most voters are there and may be sure, Raft is given this long to elect a leader.
 const ELECTION_AWAITED: Duration = Duration::from_secs(8);
 /// A candidate gives way for this long to each that comes before it, and as long again. It must end, or one liar could keep a
@@ -42,8 +42,6 @@ const DEFERENCE: Duration = CANVASS_AHEAD.saturating_add(CANVASS_PAUSE);
 const PEERS_ASKED: usize = 32;
 /// Honest witnesses differ by a few marks, and a liar's costs one search.
 const MARKS_TRIED_MAX: usize = 8;
-/// The organiser's order lapses after this long, unless it only awaits latecomers.
-const ORDER_TRIED_FOR: Duration = Duration::from_secs(30);
 
 impl CouncilMembership {
     /// Whether this node is a signer, and has been without a working leader for long enough to canvass.
@@ -80,7 +78,7 @@ impl CouncilMembership {
     }
 
     /// For how much longer any restart waits for absent witnesses, who may know better than old disks.
-    fn latecomers_awaited_for(
+    pub(super) fn latecomers_awaited_for(
         &self,
         from: Option<&RestartPoint>,
         canvass: &Canvass,
@@ -147,62 +145,8 @@ impl CouncilMembership {
         }
     }
 
-    /// The same on the organiser's order, which stands in for the signers and begins a new generation. It needs the same promises,
-    /// and waits as long for vetoes and for latecomers.
-    pub async fn restart_by_order(self: &Arc<Self>, key: &FoundingKey) -> Result<(), RecoverError> {
-        let (context, mut point, mut quorum_since) = (&self.context, None, None);
-        let chain = key.found(self.council, context.layout.councils(), context.id());
-        self.world().sleep(VETOES_AWAITED.saturating_sub(context.uptime())).await;
-        let mut deadline = self.world().now() + ORDER_TRIED_FOR;
-        loop {
-            let canvass = self.canvass(&mut point).await;
-            self.check_order(key)?;
-            // Only `give-up` may end the other half's history.
-            if context.directory.is_contested(self.council) {
-                return Err(RecoverError::Split);
-            }
-            let (outage, voters) = self.assess(point.as_ref(), &canvass, Some(key.generation()));
-            quorum_since = quorum_since.or(voters.as_ref().map(|_| self.world().now()));
-            if let Some((from, voters)) = point.as_ref().zip(voters) {
-                if !self.latecomers_awaited_for(Some(from), &canvass, quorum_since).is_zero() {
-                    deadline = self.world().now() + ORDER_TRIED_FOR;
-                } else if self.restart(from, &canvass, voters, chain.clone()).await.is_some() {
-                    return Ok(());
-                }
-            }
-            if self.world().now() >= deadline {
-                return Err(RecoverError::Waiting(outage));
-            }
-            self.world().sleep(CANVASS_PAUSE).await;
-        }
-    }
-
-    /// The newest generation that this node has heard of. Only its chain may be known, if it has no leader.
-    pub fn generation(&self) -> u32 {
-        let (council, directory) = (self.council, &self.context.directory);
-        let of_chain = directory.with_chain(council, |chain| chain.scope.generation);
-        of_chain
-            .max(directory.refused(council))
-            .max(self.replica().map(|replica| replica.generation))
-            .unwrap_or(0)
-    }
-
-    /// A new generation outranks all others, so it must be new, and must not end a history that it doesn't go on from.
-    pub fn check_order(&self, key: &FoundingKey) -> Result<(), RecoverError> {
-        let (council, directory) = (self.council, &self.context.directory);
-        if !self.has_read_files() {
-            Err(RecoverError::Disk)
-        } else if directory.rival(council).is_some() {
-            Err(RecoverError::Split)
-        } else if key.generation() <= self.generation() {
-            Err(RecoverError::GenerationUsed(self.generation()))
-        } else {
-            Ok(())
-        }
-    }
-
     /// Asks all who may know how far the council has come, and moves `point` on to the latest state that can be had.
-    async fn canvass(&self, point: &mut Option<RestartPoint>) -> Canvass {
+    pub(super) async fn canvass(&self, point: &mut Option<RestartPoint>) -> Canvass {
         let (council, directory) = (self.council, &self.context.directory);
         let log = self.own_log().await;
         let own = log.as_ref().and_then(|log| offered_from(log, None));
@@ -219,6 +163,8 @@ impl CouncilMembership {
             wanted.extend(point.iter().flat_map(|point| point.electorate.members()));
             let unasked: Vec<_> = wanted.iter().copied().filter(|&peer| asked.insert(peer)).collect();
             if unasked.is_empty() {
+                let electorate = point.as_ref().map(|point| point.electorate.clone());
+                canvass.discount_the_unwritable(&electorate.unwrap_or_default());
                 point.take_if(|point| point.is_outvoted(&canvass));
                 if let Some(point) = point {
                     canvass.check_descents(&point.offered, |descent| {
@@ -339,7 +285,7 @@ impl CouncilMembership {
     }
 
     /// What the council lacks, and the new era's voters if it lacks nothing. `ordered` is the generation of the organiser's order.
-    fn assess(
+    pub(super) fn assess(
         &self,
         point: Option<&RestartPoint>,
         canvass: &Canvass,
@@ -382,7 +328,7 @@ impl CouncilMembership {
                 && (offered.mark.is_some() || has_log)
         };
         let others = point.signers_by_seniority().into_iter().filter(may_vote);
-        let with_life = |peer| Some((peer, canvass.0.get(&peer)?.life?));
+        let with_life = |peer| Some((peer, canvass.0.get(&peer)?.life.filter(|_| canvass.can_write(peer))?));
         let voters: Vec<_> = [me]
             .into_iter()
             .chain(others)
@@ -418,7 +364,7 @@ impl CouncilMembership {
     }
 
     /// `chain` is the one that the new era begins with. `None` if too few have promised, or this node could not begin the era.
-    async fn restart(
+    pub(super) async fn restart(
         self: &Arc<Self>,
         from: &RestartPoint,
         canvass: &Canvass,

@@ -13,7 +13,7 @@ use hivemesh_world::Disk;
 use hivemesh_world::format::Format;
 use parking_lot::Mutex;
 
-use super::CouncilMembership;
+use super::{CouncilMembership, bare_promise};
 use crate::codec::decode;
 use crate::consensus::{frame, take_frame};
 use crate::directory::calendar::own_date_s;
@@ -45,6 +45,10 @@ pub struct WitnessState {
     last_candidate: Mutex<Option<(PeerId, Instant)>>,
     /// What the file has, and how often it may still be appended to.
     file: tokio::sync::Mutex<(WitnessRecord, usize)>,
+    /// The [`bare_promise`]s on the disk.
+    bare_promises: Mutex<Vec<String>>,
+    /// The disk has refused even such a one, and has taken no record since.
+    cannot_promise: AtomicBool,
 }
 
 fn file_name(council: u16) -> String {
@@ -77,7 +81,10 @@ pub async fn peek_record(disk: &dyn Disk, council: u16) -> io::Result<Option<Wit
 impl CouncilMembership {
     pub(super) async fn load_record(&self) -> io::Result<()> {
         let record = self.world().disk().load_with(&file_name(self.council), read).await?;
-        *self.witness.record.lock() = record.unwrap_or_default();
+        let (mut record, bare) =
+            (record.unwrap_or_default(), bare_promise::list(self.world().disk(), self.council).await?);
+        bare_promise::restore(&mut record, &bare);
+        (*self.witness.record.lock(), *self.witness.bare_promises.lock()) = (record, bare);
         Ok(())
     }
 
@@ -187,6 +194,7 @@ impl CouncilMembership {
             (leader.offered, leader.is_leaving)
         };
         let can_write = self.has_read_files() && self.context.store.is_writable();
+        let can_promise = self.has_read_files() && !self.witness.cannot_promise.load(Ordering::Relaxed);
         Stance {
             promised,
             mark,
@@ -202,7 +210,7 @@ impl CouncilMembership {
             // Nobody gives way to a candidate that has had its turn.
             is_standing: self.is_standing()
                 && offered.is_none_or(|when| self.world().since(when) >= TURN_ENDS_AFTER),
-            life: can_write.then_some(self.context.life),
+            life: (can_write || can_promise).then_some(self.context.life),
             has_disk_trouble: !can_write,
         }
     }
@@ -245,8 +253,28 @@ impl CouncilMembership {
             }
             has_promised
         };
-        self.sync_record().await?;
+        if self.sync_record().await.is_none() {
+            self.sync_bare_promise().await?;
+        }
         has_promised.then(|| offer.as_promise(|statement| self.sign(generation, statement)))
+    }
+
+    async fn sync_bare_promise(&self) -> Option<()> {
+        // No record is written meanwhile, which would take the new name for an earlier one.
+        let _file = self.witness.file.lock().await;
+        let record = self.witness.record.lock().clone();
+        let written = bare_promise::write(self.world().disk(), self.council, &record).await;
+        self.witness.cannot_promise.store(written.is_err(), Ordering::Relaxed);
+        self.keep_bare_promise(Some(written.ok()?)).await;
+        Some(())
+    }
+
+    /// Removes all others. One that stays binds no more than the disk's latest.
+    async fn keep_bare_promise(&self, kept: Option<String>) {
+        let names = std::mem::replace(&mut *self.witness.bare_promises.lock(), Vec::from_iter(kept.clone()));
+        for name in names.iter().filter(|&name| Some(name) != kept.as_ref()) {
+            self.world().disk().remove(name).await.unwrap_or_default();
+        }
     }
 
     fn is_willing(&self, candidate: PeerId) -> bool {
@@ -313,6 +341,8 @@ impl CouncilMembership {
             }
         };
         *written = record;
+        self.witness.cannot_promise.store(false, Ordering::Relaxed);
+        self.keep_bare_promise(None).await;
         Ok(())
     }
 }

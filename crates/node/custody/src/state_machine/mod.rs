@@ -85,6 +85,9 @@ impl CouncilState {
         is_safe: impl Fn(&Copies) -> bool,
     ) -> impl Iterator<Item = SaveStatus> {
         let known = self.records.iter().filter(|(_, record)| !record.in_census);
+        let ended = self.era_ends.iter().map(|end| end.place.generation);
+        let mut recovered = Vec::from_iter(ended.filter(|&generation| generation < self.generation()));
+        recovered.dedup();
         known.map(move |(&part, record)| SaveStatus {
             part,
             current: (self.generation(), record.epoch),
@@ -92,6 +95,7 @@ impl CouncilState {
             saved: record.saved.as_ref().map(|saved| saved.label),
             serial: record.serial,
             lineage: record.lineage.clone(),
+            recovered: recovered.clone(),
             has_lost: record.has_lost,
             doubtful_restart: None,
             listed: record.saved.as_ref().is_some_and(|saved| saved.holders.contains(&holder)),

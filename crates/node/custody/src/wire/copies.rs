@@ -51,6 +51,8 @@ pub struct SaveStatus {
     /// The number of the last save that was accepted in this epoch.
     pub serial: u32,
     pub lineage: Lineage,
+    /// The earlier generations that the council has gone on from by `order recover`, which is a restart like any other.
+    pub recovered: Vec<u32>,
     /// The part has gone on without a save, which is not yet discarded.
     pub has_lost: bool,
     /// The last restart that passed over one of [`Audit::marks`]. What was made from a save before this version may have been

@@ -12,7 +12,7 @@ pub struct WitnessRecord {
     /// It signs nothing for an earlier era.
     pub promised: Ballot,
     /// The hash of the one offer that it may accept for that era.
-    offer: Option<[u8; 32]>,
+    pub offer: Option<[u8; 32]>,
     /// The latest that it has signed.
     pub mark: Option<SignedMark>,
     /// The last mark of each era that it knows to be confirmed, until an audit has shown that no restart passed over it. They

@@ -58,9 +58,9 @@ pub struct Stance {
     pub is_leaving: bool,
     /// It is a candidate too.
     pub is_standing: bool,
-    /// `None` if it can't write to its disk, and so can neither promise nor vote.
+    /// `None` if it can neither promise nor vote. A candidate may also take a life away.
     pub life: Option<u64>,
-    /// That is why it has none. A candidate may also take a life away.
+    /// It can't write to its disk. If it has a life all the same, it can promise, but can't vote or sign a mark.
     pub has_disk_trouble: bool,
     /// It refuses to follow this later generation.
     pub refuses: Option<u32>,
@@ -160,6 +160,17 @@ impl Canvass {
         blank.into_iter().skip(counted).for_each(|(_, stance)| stance.life = None);
     }
 
+    /// Those who can only promise are treated as unable, unless the others need them to restart, and can go on without them.
+    pub fn discount_the_unwritable(&mut self, electorate: &Electorate) {
+        let can_write = |peer| self.can_write(peer);
+        if electorate.lack_to_restart(can_write) == 0 || electorate.lack_to_confirm(can_write) > 0 {
+            self.0
+                .values_mut()
+                .filter(|stance| stance.has_disk_trouble)
+                .for_each(|stance| stance.life = None);
+        }
+    }
+
     /// For how much longer the absent witnesses should be awaited, who may only be slow to start.
     ///
     /// That matters only if a few old disks could hide a mark that the absent have signed, and more have just restarted than we
@@ -197,6 +208,10 @@ impl Canvass {
         self.0.get(&peer).is_some_and(|stance| stance.life.is_some())
     }
 
+    pub fn can_write(&self, peer: PeerId) -> bool {
+        self.is_able(peer) && !self.has_disk_trouble(peer)
+    }
+
     pub fn accepts(&self, peer: PeerId, state: &OfferedState) -> bool {
         self.is_able(peer) && self.0[&peer].accepts(state, self.descent_of(state))
     }
@@ -220,7 +235,7 @@ impl Canvass {
     /// How many of the `signers` stand, and come before `candidate`. The order changes with the era.
     pub fn candidates_before(&self, candidate: PeerId, signers: &[PeerId], from: Place) -> usize {
         let turn = |peer: PeerId| *blake3::hash(&encode(&(peer, from.ballot()))).as_bytes();
-        let stands = |peer| self.is_able(peer) && self.0[&peer].is_standing;
+        let stands = |peer| self.can_write(peer) && self.0[&peer].is_standing;
         signers.iter().filter(|&&peer| stands(peer) && turn(peer) < turn(candidate)).count()
     }
 }

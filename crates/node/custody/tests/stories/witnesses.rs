@@ -6,6 +6,7 @@ mod disks;
 mod dwindling;
 mod forgotten;
 pub mod orders;
+mod recoveries;
 mod splits;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,7 +1,7 @@
 //! One member's troubled disk must not stop its council.
 
 use hivemesh_ids::PartId;
-use hivemesh_testbed::run;
+use hivemesh_testbed::{Testbed, run};
 
 use crate::swarm::{Swarm, seconds};
 
@@ -54,26 +54,50 @@ fn a_member_that_cannot_read_its_councils_files_as_it_starts_promises_nothing_un
     });
 }
 
+/// Five witnesses restart, and must all promise.
+async fn blackout_with_full_disks(bed: Testbed, full: &[usize]) -> Swarm {
+    let mut swarm = Swarm::training(bed, 5, 12).await;
+    swarm.kill(&swarm.up());
+    full.iter().for_each(|&node| swarm.machine(node).disk().set_full(true));
+    for node in 0..5 {
+        swarm.restart(node).await;
+    }
+    swarm
+}
+
+#[test]
+fn a_witness_with_a_full_disk_holds_up_no_restart() {
+    for full in [&[4][..], &[0], &[1, 2]] {
+        run(689, async |bed| {
+            let swarm = blackout_with_full_disks(bed, full).await;
+            swarm.save_all(85).await;
+            let promises = |node| swarm.machine(node).disk().names("promise-").len();
+            assert!(full.iter().all(|&node| promises(node) == 1) && swarm.losses() == 0);
+            full.iter().for_each(|&node| swarm.machine(node).disk().set_full(false));
+            swarm
+                .until("the records have the promises", 90, |_| full.iter().all(|&node| promises(node) == 0))
+                .await;
+        });
+    }
+}
+
 #[test]
 fn a_witness_with_a_full_disk_is_not_said_to_be_away() {
     run(689, async |bed| {
-        let mut swarm = Swarm::training(bed, 5, 12).await;
-        swarm.kill(&swarm.up());
-        swarm.machine(4).disk().set_full(true);
-        for node in 0..5 {
-            swarm.restart(node).await;
-        }
+        let swarm = blackout_with_full_disks(bed, &[2, 3, 4]).await;
         swarm.wait(90).await;
-        let words = format!(
-            "5 of its 5 witnesses are here, and 1 must get room to write, out of {:.8} (which runs, but can't write to its disk); \
-             freeing space there is enough",
-            swarm.life(4).net.id()
-        );
+        let name = format!("{:.8} (which runs, but can't write to its disk)", swarm.life(4).net.id());
+        let words = [
+            "5 of its 5 witnesses are here, and 3 must get room to write",
+            &name,
+            "freeing space there is enough",
+        ];
         for node in 0..5 {
             let troubles = swarm.life(node).custody.status().troubles;
-            assert!(swarm.has_trouble(node, &words) && !swarm.has_trouble(node, "give-up"), "{troubles:?}");
+            let has_words = words.iter().all(|words| swarm.has_trouble(node, words));
+            assert!(has_words && !swarm.has_trouble(node, "give-up"), "{troubles:?}");
         }
-        swarm.machine(4).disk().set_full(false);
+        (2..5).for_each(|node| swarm.machine(node).disk().set_full(false));
         swarm.save_all(90).await;
     });
 }
