@@ -3,7 +3,6 @@
 use hivemesh_custody::{AbandonedCopy, FoundOnDisk};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_testbed::{Testbed, run};
-use hivemesh_trust::FoundingKey;
 
 use super::orders::given_up_while_it_works;
 use super::replicas;
@@ -237,7 +236,7 @@ fn a_census_takes_no_copy_that_is_older_than_a_running_members_snapshot() {
 }
 
 /// Of 30 members, all signers die but one, which is returned with the dead.
-async fn without_a_second_signer(bed: Testbed) -> (Swarm, usize, Vec<usize>) {
+pub async fn without_a_second_signer(bed: Testbed) -> (Swarm, usize, Vec<usize>) {
     let swarm = Swarm::training(bed, 30, 32).await;
     swarm.wait(70).await;
     let mut dead = replicas(&swarm);
@@ -284,48 +283,6 @@ fn a_download_waits_no_more_than_40_s_during_a_recovery() {
         assert!(!downloads[0].0 && downloads[149].0);
         let longest = downloads.iter().map(|&(_, took)| took).max().unwrap();
         assert!(longest <= seconds(41), "a download waited for {longest:?}");
-    });
-}
-
-/// The witnesses promise the order's generation, but their answers are lost, and so is the organiser's node. Then all return.
-async fn after_a_recovery_that_was_cut_off(bed: Testbed) -> (Swarm, usize) {
-    let (mut swarm, left, dead) = without_a_second_signer(bed).await;
-    swarm.machine(left).disk().set_fsync(seconds(3));
-    let order = swarm.life(left).custody.recover(FoundingKey::recovery(&swarm.organiser, 0, 1));
-    let has_begun =
-        |swarm: &Swarm| swarm.life(left).custody.status().replicas.iter().all(|one| one.generation == 1);
-    let cut_off = async {
-        swarm.until("it has the promises", 60, has_begun).await;
-        swarm.kill(&[left]);
-    };
-    futures::future::join(swarm.machine(left).run(order), cut_off).await;
-    swarm.machine(left).disk().set_fsync(None);
-    for node in dead.into_iter().chain([left]) {
-        swarm.restart(node).await;
-    }
-    swarm.wait(150).await;
-    (swarm, left)
-}
-
-#[test]
-fn members_say_that_a_recovery_was_cut_off_and_a_second_loses_no_save() {
-    run(692, async |bed| {
-        let (swarm, left) = after_a_recovery_that_was_cut_off(bed).await;
-        assert!(
-            swarm.up().into_iter().all(|node| swarm.has_trouble(node, "`order recover` that was cut off"))
-        );
-        swarm.recover(left, &swarm.organiser, 2).await.unwrap();
-        swarm.save_all(120).await;
-        assert_eq!(swarm.losses(), 0);
-    });
-}
-
-#[test]
-#[should_panic(expected = "it needs a second order")]
-fn known_bug_a_council_restarts_by_itself_after_a_recovery_that_was_cut_off() {
-    run(692, async |bed| {
-        let (swarm, _) = after_a_recovery_that_was_cut_off(bed).await;
-        assert!(!swarm.leaders().is_empty(), "it needs a second order");
     });
 }
 
