@@ -39,11 +39,11 @@ only have gone back for a while. If its date draws near in the usual way, it is 
 
 | how it showed | the fix | the test |
 | --- | --- | --- |
-| A member that was off as their date passed had 33 of 64 points. | Of a scorer's two scores for one interval, the one with the higher count stays. And a stretch is dropped if the count falls into it and then comes back at over four times the run's pace, which steps that were really lost never do. | `a_member_that_is_off_as_the_date_of_its_scores_comes_hides_no_point`, `scores_that_were_dated_ahead_hide_no_point_once_their_date_has_passed_but_lost_steps_do` |
+| A member that was off as their date passed had 33 of 64 points. | A scorer's second score for an interval replaces its first, if two members had counted more than that before its date. And a stretch is dropped if the count falls into it and then comes back at over four times the run's pace, which steps that were really lost never do. | `a_member_that_is_off_as_the_date_of_its_scores_comes_hides_no_point`, `scores_that_were_dated_ahead_hide_no_point_once_their_date_has_passed_but_lost_steps_do` |
 | The curve of a guest whose clock was still fast ended at them. | Whoever's curve ends below an earlier count asks the swarm for the date (`dating.rs`). | `a_guest_whose_clock_is_still_fast_follows_the_run` |
 | So did that of `export --from-folders`. | A member notes those that it has set aside in a second file, `scores-ahead`, and the export leaves them out. | `an_export_from_folders_has_the_curve_that_their_members_had` |
 
-**Cost.** A scorer can replace its own old score, which is still one vote. A crowd that quadruples the pace just as lost steps are made again takes their points off the curve.
+**Cost.** At first any score could be replaced, so a liar could have rewritten its past (`a_scorer_can_replace_only_a_score_that_the_run_had_passed_before_its_date`). A crowd that quadruples the pace just as lost steps are made again takes their points off the curve.
 
 **What no rule can do.** Let every member be off from before that date until after it. In one world the clocks were fast and then right. In the other they were right, then slow, and are right again. The scores, the files and the calendar are the same in both,
 and the one's true points are the other's false ones. We take the second, so the earlier-dated points are hidden (`scores_that_are_dated_ahead_give_way_to_the_present_unless_that_was_wrong`). New points always show.

@@ -23,6 +23,9 @@ use crate::state_file::StateFile;
 const FILE: StateFile<Vec<SignedScore>> =
     StateFile { name: "scores", format: Format::new("scores", 4).reading_older(upgrade) };
 
+/// Those among them that are set aside, for an export, which has no date to tell them by.
+const AHEAD_FILE: StateFile<Vec<SignedScore>> = StateFile { name: "scores-ahead", ..FILE };
+
 /// A score reaches 4,000 members in about 16 rounds.
 const PULLS_PER_INTERVAL: u32 = 16;
 const PULL_GAP_MIN: Duration = Duration::from_secs(2);
@@ -62,13 +65,15 @@ impl Rpc for PullScores {
 /// The curve that stopped nodes had kept. The scores' dates and their scorers' membership are not checked again.
 pub async fn stored_curve(disks: &[Arc<dyn Disk>], run: &RunFile) -> Vec<Point> {
     let (Some(validation), mut scores) = (run.validation(), Scores::default()) else { return Vec::new() };
-    let mut orders = Vec::new();
+    let (mut orders, mut ahead) = (Vec::new(), Vec::new());
     for disk in disks {
         orders.extend(stored_orders(&**disk).await);
         // `Disk::load` would rename a damaged file, and these folders may be backups.
-        let file = disk.read(FILE.name).await.ok().flatten().unwrap_or_default();
-        scores.merge(FILE.format.decode(&file).unwrap_or_default(), u64::MAX - 1, |_, _| true);
+        let read = async |name| FILE.format.decode(&disk.read(name).await.ok()??).ok();
+        scores.merge(read(FILE.name).await.unwrap_or_default(), u64::MAX - 1, |_, _| true);
+        ahead.extend(read(AHEAD_FILE.name).await.unwrap_or_default());
     }
+    scores.forget(&ahead);
     let is_rollback = |signed: &&SignedOrder| signed.order().is_rollback();
     let rollback = orders.iter().filter(is_rollback).map(SignedOrder::stamp).max().unwrap_or(0);
     let ancestry = ancestry_of(rollback, orders.iter().map(SignedOrder::order));
@@ -271,6 +276,7 @@ impl ScoreGossip {
         let gap = Duration::from_secs(self.validation.every_s) / PULLS_PER_INTERVAL;
         let digests = || [&self.scores, &self.outcasts].map(|scores| scores.lock().digest(0));
         let (mut pulls, mut stored) = (0u64, (self.interval(), digests()));
+        let mut stored_ahead = AHEAD_FILE.read(world).await.map_or(0, |ahead| ahead.len());
         // A node that has restarted may have nobody to ask, and then has only its own file.
         while !self.has_caught_up() {
             if self.pull(true).await {
@@ -290,6 +296,10 @@ impl ScoreGossip {
                 if std::mem::replace(&mut stored, (self.interval(), digest)).1 != digest {
                     let mut scores = self.scores.lock().to_store();
                     scores.extend(self.outcasts.lock().since(0).cloned());
+                    let ahead = self.scores.lock().set_aside();
+                    if std::mem::replace(&mut stored_ahead, ahead.len()) != ahead.len() {
+                        AHEAD_FILE.write_or_warn(world, &ahead).await;
+                    }
                     FILE.write_or_warn(world, &scores).await;
                 }
             }

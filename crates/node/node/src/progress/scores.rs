@@ -224,7 +224,7 @@ impl Scores {
             // A scorer whose clock was fast comes to the same interval again, and has then got further.
             let is_wanted =
                 self.by_interval.get(&score.interval).is_none_or(|known| match known.get(&distance) {
-                    Some(earlier) => earlier.score.place() < score.place(),
+                    Some(earlier) => earlier.score.place() < score.place() && self.was_passed(&earlier.score),
                     None => known.range(..distance).count() < SCORERS,
                 });
             // The scorer's calendar may be a little ahead of ours.
@@ -553,6 +553,16 @@ mod tests {
         assert_eq!(counts([100, 200, 1600, 1700]), [1600, 1700]);
         assert_eq!(counts([1150, 1250, 1350, 1450]), [1150, 1250, 1350, 1450]);
         assert_eq!(counts([100, 200, 300, 400]), [100, 200, 300, 400]);
+    }
+
+    #[test]
+    fn a_scorer_can_replace_only_a_score_that_the_run_had_passed_before_its_date() {
+        let mut scores = Scores::default();
+        for (interval, tokens) in [(1, 1000), (2, 1100), (3, 100)] {
+            scores.merge([1, 2].map(|scorer| score(scorer, interval, tokens, 2.0)), NOW, |_, _| true);
+        }
+        let is_taken = |interval| scores.merge([score(1, interval, 1200, 9.0)], NOW, |_, _| true);
+        assert_eq!([1, 2, 3].map(is_taken), [false, false, true]);
     }
 
     #[test]

@@ -88,3 +88,18 @@ fn a_member_that_is_off_as_the_date_of_its_scores_comes_hides_no_point() {
         });
     }
 }
+
+#[test]
+fn an_export_from_folders_has_the_curve_that_their_members_had() {
+    run(4, |bed| async move {
+        let swarm = with_fast_clocks(&bed).await;
+        bed.sleep(seconds(100)).await;
+        swarm.members.iter().for_each(|member| member.machine.set_clock(0.0, 0.0));
+        bed.sleep(seconds(280)).await;
+        let (node, disks) = (&swarm.members[0].node, swarm.members.iter());
+        let disks = Vec::from_iter(disks.map(|member| Arc::new(member.machine.disk().clone()) as Arc<_>));
+        let curve =
+            swarm.members[0].machine.run(hivemesh_node::stored_curve(&disks, node.run())).await.unwrap();
+        assert!(is_whole(&curve, node), "{curve:?}");
+    });
+}

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{INTERVALS_MAX, Place, Scores, SignedScore, median, of_one_side};
+use super::{INTERVALS_MAX, Place, Score, Scores, SignedScore, median, of_one_side};
 
 /// They go for good once their date is this few intervals away, to leave their places to that time's own scores.
 const DROPPED_WITHIN: u64 = 4;
@@ -39,6 +39,21 @@ impl Scores {
                 self.ahead.insert(interval, scores);
             }
         }
+    }
+
+    /// Whether two members had counted more before its date. No other score may be replaced, or a liar could rewrite its past.
+    pub(super) fn was_passed(&self, score: &Score) -> bool {
+        let mut earlier = self.by_interval.range(..score.interval).map(|(_, scores)| scores);
+        earlier.any(|scores| scores.values().filter(|other| other.score.place() > score.place()).count() > 1)
+    }
+
+    /// Drops the scores that a member had set aside, and any other of their intervals that is no further on.
+    pub fn forget(&mut self, ahead: &[SignedScore]) {
+        for SignedScore { score, .. } in ahead {
+            let Some(scores) = self.by_interval.get_mut(&score.interval) else { continue };
+            scores.retain(|_, other| other.score.place() > score.place());
+        }
+        self.by_interval.retain(|_, scores| !scores.is_empty());
     }
 
     pub fn set_aside(&self) -> Vec<SignedScore> {
