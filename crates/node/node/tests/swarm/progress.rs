@@ -397,7 +397,8 @@ fn a_hosts_count_does_not_fall_while_it_is_away_and_catches_up_as_it_returns() {
             let before = host.node.progress().tokens.unwrap();
             bed.sleep(seconds(80)).await;
             assert!(host.node.progress().tokens >= Some(before), "it has fallen");
-            let reached = swarm.progress().tokens;
+            // The trainer at rest hears from each host only every 20 s, and the host may go by its count.
+            let reached = swarm.members.iter().filter_map(|member| member.node.progress().tokens).min();
             if is_asleep {
                 host.machine.resume()
             } else {
