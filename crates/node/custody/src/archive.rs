@@ -26,7 +26,7 @@ use window::FetchWindow;
 use crate::checkpoint::{Copies, Label};
 use crate::config::council_of;
 use crate::directory::Directory;
-use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK};
+use crate::limits::{CALL_TIME, HEDGE_AFTER, SLOW_CALL_TIME, TICK};
 use crate::retrieve::{FetchError, Retriever};
 use crate::wire::{
     CheckSaves, Complain, Discard, GiveUp, ListWaiting, Opinion, PartLocation, SaveToCheck, Survey,
@@ -299,24 +299,53 @@ impl Archive {
         self.bears_out(council, &question).await
     }
 
+    /// Whether a replica other than the present leader agrees, whoever may lead by the time that one answers.
     async fn bears_out(&self, council: u16, question: &impl Rpc<Reply = Opinion>) -> bool {
+        let (directory, world) = (&self.directory, self.directory.world());
+        let Some(leader) = directory.leader(council) else { return false };
+        let generation = directory.generation(council);
         // The replicas may have to be looked up first, or their answers may be held up behind checkpoints.
-        let ask = async {
-            loop {
-                if let Some(leader) = self.directory.leader(council)
-                    && let Some(is_seconded) = self.directory.is_seconded(council, leader, question).await
-                {
-                    return is_seconded;
-                }
-                self.directory.world().sleep(TICK * 4).await;
+        let ask = async || loop {
+            if let Some(is_seconded) = directory.is_seconded(council, leader, question).await {
+                return is_seconded;
             }
+            world.sleep(TICK * 4).await;
         };
-        let is_seconded = self.directory.world().within(ARCHIVE_PATIENCE, ask).await;
-        // No replica has an opinion on a generation that has ended, whose leader may lead the next one too.
-        if is_seconded != Some(true) {
+        let ask_newest = async {
+            // No replica has an opinion on a generation that has ended, whose leader may lead the next one too.
+            while directory.generation(council) == generation {
+                tokio::select! {
+                    biased;
+                    is_seconded = ask() => return is_seconded,
+                    () = self.until_council_changes(council, leader) => {}
+                }
+            }
+            false
+        };
+        let is_seconded = world.within(ARCHIVE_PATIENCE, ask_newest).await == Some(true);
+        if !is_seconded {
             self.doubt_leader(council).await;
         }
-        is_seconded == Some(true)
+        is_seconded
+    }
+
+    /// Ends once other signers or another leader are known, and soon begins to look for them. One leader can outlast
+    /// all the signers that a pure client knows.
+    async fn until_council_changes(&self, council: u16, leader: PeerId) {
+        let (directory, world) = (&self.directory, self.directory.world());
+        let known = directory.precedence(council);
+        let news = async {
+            while directory.precedence(council) == known {
+                world.sleep(TICK).await;
+            }
+        };
+        let look = async {
+            loop {
+                world.sleep(HEDGE_AFTER).await;
+                join(directory.ask_for_leader(leader, council, false), self.doubt_leader(council)).await;
+            }
+        };
+        select(pin!(news), pin!(look)).await;
     }
 
     /// Looks for a newer leader. One that was deposed for lying goes on answering, and nobody tells a pure client.

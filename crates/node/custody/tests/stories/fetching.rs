@@ -105,3 +105,42 @@ fn a_download_fails_after_40_s_though_the_leader_had_changed_before_the_council_
         assert!(took < seconds(41), "the download waited {took:?}");
     });
 }
+
+/// A reader reads once, and again after each of the leader's six companions and then the leader have been replaced.
+/// It reads in between only if it `is_busy`.
+async fn outlive_first_members(bed: Testbed, is_busy: bool) {
+    let mut swarm = Swarm::training(bed, 7, 8).await;
+    swarm.rest().await;
+    let (reader, part, leader) = (swarm.bed.machine(), PartId(0), swarm.voters()[0]);
+    let archive = archive_on(&reader, &swarm).await;
+    let read = async |swarm: &Swarm| {
+        let began = swarm.bed.now();
+        let saved = reader.run(archive.saved(part)).await.unwrap();
+        assert_eq!(saved.map(|saved| saved.unwrap().version), Ok(swarm.saved(part).unwrap()));
+        swarm.bed.now() - began
+    };
+    let replace = async |swarm: &mut Swarm, node| {
+        swarm.kill(&[node]);
+        swarm.grow(1).await;
+        swarm.settle(120).await;
+    };
+    read(&swarm).await;
+    for node in (0..7).filter(|&node| node != leader) {
+        if is_busy {
+            read(&swarm).await;
+        }
+        replace(&mut swarm, node).await;
+    }
+    assert_eq!(swarm.voters()[0], leader);
+    let took = read(&swarm).await;
+    assert!(took < seconds(10), "{took:?}");
+    replace(&mut swarm, leader).await;
+    read(&swarm).await;
+}
+
+#[test]
+fn a_reader_goes_on_when_its_leader_has_outlasted_every_other_signer_that_it_knew() {
+    for (seed, is_busy) in [(1, true), (2, true), (3, false), (4, false)] {
+        run(seed, |bed| outlive_first_members(bed, is_busy));
+    }
+}
