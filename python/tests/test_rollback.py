@@ -2,9 +2,8 @@
 
 import contextlib
 import json
-import time
+import subprocess
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -64,16 +63,27 @@ def run(binary: Path, tmp_path: Path) -> Iterator[Run]:
 
 
 def test_a_pull_is_never_from_both_sides_of_a_rollback(run: Run) -> None:
-    for _ in range(3):
-        run.train(-1)
-        with ThreadPoolExecutor(1) as pool:
-            rollback, shares = pool.submit(run.order, "rollback", run.snapshot), {0.0}
-            while not (rollback.done() and rollback.result() and 1.0 in shares):
-                with contextlib.suppress(hivemesh.CallError):
-                    run.shared.pull()
-                    shares.add((run.weights > 0).float().mean().item())
-                time.sleep(0.005)
-        assert shares == {0.0, 1.0}
+    run.train(-1)
+    # One shard can't go back, so its old weights go on answering.
+    files = [file for kind in ("snapshot", "copies") for file in run.space.folder.glob(f"n*/store/{kind}-*")]
+    for file in files:
+        if str(EXPERTS) in file.name.split("-")[2:]:
+            file.unlink(missing_ok=True)
+    order = [str(run.space.binary), "order", "--key=run", "--dir=n0", "rollback", run.snapshot]
+
+    def is_refused() -> bool:
+        try:
+            run.shared.pull()
+        except hivemesh.Moved as error:
+            return "reached only some shards" in str(error)
+        assert len(run.weights.sign().unique()) == 1, "it has loaded both sides"
+        return False
+
+    with subprocess.Popen(order, cwd=run.space.folder) as rollback:
+        try:
+            eventually(is_refused)
+        finally:
+            rollback.kill()
 
 
 def test_a_step_raises_if_it_keeps_a_shard_from_before_a_rollback(run: Run) -> None:
