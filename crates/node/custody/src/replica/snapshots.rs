@@ -25,10 +25,12 @@ use crate::snapshots::{
 };
 use crate::state_machine::{Command, CouncilState};
 use crate::wire::{Challenge, Keep, Kept, List, Listed, Proposal, Recorded, Second, Seconded, SignManifest};
-use crate::{Archive, CustodyConfig};
+use crate::{Archive, CustodyConfig, Retention};
 
 /// The other councils are asked this often while a snapshot's time is up.
 pub(super) const ELSEWHERE_ASKED_EVERY: Duration = Duration::from_secs(10);
+/// A council that has saved nothing by then may be one that nobody trains.
+const FIRST_SAVE_AWAITED: Duration = Duration::from_secs(60);
 /// The holders of one checkpoint are challenged this often, or so seldom that fetching it takes 2% of the slowest
 /// planned link.
 const CHALLENGE_EVERY: Duration = Duration::from_secs(20);
@@ -49,6 +51,8 @@ pub struct Snapshots {
     changing: Option<oneshot::Receiver<()>>,
     sealing: Option<oneshot::Receiver<()>>,
     asking: Option<oneshot::Receiver<()>>,
+    /// This runs while a council that has no save asks whether the others take snapshots.
+    looking: Option<oneshot::Receiver<()>>,
     /// This runs during a challenge, and the pause after it.
     challenging: Option<oneshot::Receiver<()>>,
     /// What those last said, and when.
@@ -134,6 +138,16 @@ impl Replica {
         let has_expired = council_state.catalog.snapshots.keys().any(|&id| view.has_expired(id));
         if has_expired && view.councils > 1 && is_idle(&mut snapshots.asking) {
             snapshots.asking = Some(self.start(self.clone().ask_elsewhere(term)));
+        }
+        if view.councils > 1
+            && view.time_as_leader >= FIRST_SAVE_AWAITED
+            && !snapshots.planner.has_begun_elsewhere
+            && council_state.has_started()
+            && council_state.records.values().all(|record| record.saved.is_none())
+            && is_idle(&mut snapshots.looking)
+        {
+            snapshots.looking =
+                Some(self.start(self.clone().look_for_snapshots(term, config.retention.clone())));
         }
         if !council_state.catalog.snapshots.is_empty()
             && is_idle(&mut snapshots.challenging)
@@ -240,6 +254,20 @@ impl Replica {
             self.with_leader_state(term, |leader_state| leader_state.snapshots.elsewhere = said);
         }
         self.world().sleep(ELSEWHERE_ASKED_EVERY).await;
+    }
+
+    /// One replica's word will do, since it can only have initial weights kept.
+    async fn look_for_snapshots(self: Arc<Self>, term: u64, retention: Retention) {
+        for council in (0..self.layout.councils()).filter(|&council| council != self.council) {
+            let answers = self.directory.ask_contents(council).await.unwrap_or_default();
+            if answers.iter().flat_map(|one| one.is_full.keys()).any(|&id| !retention.is_ordered(id)) {
+                self.with_leader_state(term, |leader_state| {
+                    leader_state.snapshots.planner.has_begun_elsewhere = true
+                });
+                return;
+            }
+            self.world().sleep(ELSEWHERE_ASKED_EVERY).await;
+        }
     }
 
     async fn seal_all(self: Arc<Self>, term: u64, keys: Vec<ManifestId>) {

@@ -76,8 +76,8 @@ impl Planner {
     /// The snapshots to take next.
     fn begun(&self, view: &View<'_>) -> Vec<Change> {
         let records = &view.council_state.records;
-        // Before the first save, an automatic one would only fill the disks with initial weights.
-        let has_saved = records.values().any(|record| record.saved.is_some());
+        // Before the run's first save, an automatic one would only fill the disks with initial weights.
+        let has_saved = self.has_begun_elsewhere || records.values().any(|record| record.saved.is_some());
         // A manifest is open for ten minutes only, so the run's last would lack such a part for good.
         let is_out_of_reach = |record: &PartRecord| {
             let is_away = |saved: &Copies| !saved.holders.iter().any(|peer| self.members.contains_key(peer));

@@ -47,6 +47,8 @@ pub struct Planner {
     failures: BTreeMap<PeerId, challenges::Failures>,
     /// Snapshots make do with three copies, to leave room for the next.
     is_squeezed: bool,
+    /// Another council has taken an automatic snapshot, which needs this one's share.
+    pub has_begun_elsewhere: bool,
 }
 
 /// What the leader's polls say of a running member.

@@ -415,3 +415,32 @@ fn a_snapshot_does_not_wait_for_a_part_that_nobody_trains() {
         assert!(swarm.take_snapshot().await.1.values().all(|state| state.version.step == 0));
     });
 }
+
+#[test]
+fn automatic_snapshots_are_complete_though_a_council_has_no_save() {
+    run(131, async |bed| {
+        let mut swarm = Swarm::new(bed, 26);
+        swarm.config.councils = 2;
+        swarm.config.retention.tiers = vec![Tier { every_s: 120, keep_s: 1200 }];
+        swarm.grow(16).await;
+        swarm.settle(90).await;
+        swarm.wait(120).await;
+        assert_eq!(swarm.snapshots().await.snapshots, []);
+        let is_untrained = |part: PartId| hivemesh_custody::council_of(part, 2) == 1;
+        for host in swarm.up().into_iter().map(|node| &swarm.life(node).host) {
+            let is_idle = host.served().into_iter().any(|(part, _)| is_untrained(part));
+            host.is_idle.store(is_idle, std::sync::atomic::Ordering::Relaxed);
+        }
+        swarm.train(true);
+        swarm.wait(300).await;
+        assert!(
+            swarm.served().into_iter().all(|(part, (version, _))| version.step == 0 || !is_untrained(part))
+        );
+        let snapshots = swarm.snapshots().await.snapshots;
+        // The last may still be being taken.
+        assert!(
+            snapshots.len() >= 2 && snapshots.iter().rev().skip(1).all(SnapshotInfo::is_complete),
+            "{snapshots:?}"
+        );
+    });
+}
