@@ -39,3 +39,6 @@ We tried keeping what earlier attempts had fetched. The export then ends, but th
 must fetch them all, and one that is cut off sooner can't: it would have to write weights of which it has never been sent a byte. The cost is only time, since the folder's earlier export stays whole.
 
 The refusal of folders from both halves of a split has `folders_of_both_halves_of_a_split_are_refused_and_all_of_the_later_half_are_named`. It tests the words alone, and `the_folders_of_a_second_council_are_told_from_the_first_ones` which folders they are.
+
+**A rollback that no council had begun.** A tester of the operator's tools saw `--from-folders` give the weights that such an order throws away, with no word. It compared only the parts' numbers with each other.
+It now reads the folders' orders too, and refuses as for any unfinished rollback. `folders_that_have_a_rollback_which_no_council_has_begun_are_not_exported` failed before.

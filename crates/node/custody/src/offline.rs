@@ -203,16 +203,17 @@ impl OfflineArchive {
         self.logs.values().filter(|log| log.is_complete).flat_map(|log| log.unsure.clone()).collect()
     }
 
-    /// The parts that a rollback had not yet reached when the nodes stopped, though it had reached others.
-    pub fn awaiting_rollback(&self) -> Vec<PartId> {
+    /// The parts that a rollback had not yet reached when the nodes stopped, though it had reached others, or was the last
+    /// that they knew to be `ordered`.
+    pub fn awaiting_rollback(&self, ordered: u64) -> Vec<PartId> {
         let records = || {
             self.logs
                 .values()
                 .flat_map(|log| &log.council_state.records)
                 .filter(|(_, record)| !record.in_census)
         };
-        let last = records().map(|(_, record)| record.rollback).max();
-        records().filter(|(_, record)| Some(record.rollback) < last).map(|(&part, _)| part).collect()
+        let last = records().map(|(_, record)| record.rollback).fold(ordered, u64::max);
+        records().filter(|(_, record)| record.rollback < last).map(|(&part, _)| part).collect()
     }
 
     pub fn find(&self, part: PartId) -> FoundOnDisk {

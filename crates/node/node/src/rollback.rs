@@ -9,11 +9,11 @@ use hivemesh_custody::{
 };
 use hivemesh_ids::PartId;
 use hivemesh_run::{Order, OrderSet, Organiser, SignedOrder};
-use hivemesh_world::World;
 use hivemesh_world::history::Event;
+use hivemesh_world::{Disk, World};
 
 use crate::node::LAST_SAVES_S;
-use crate::order_gossip::OrderGossip;
+use crate::order_gossip::{OrderGossip, stored_orders};
 use crate::{Guest, OrderError};
 
 /// At full size, a part takes up to half a minute to fetch and as long again to save.
@@ -67,6 +67,14 @@ pub struct RollbackState {
     pub behind: Vec<PartId>,
     /// Set if a council didn't say.
     pub unheard: Option<ArchiveError>,
+}
+
+impl RollbackState {
+    /// The number of the last rollback among a stopped node's orders, or zero.
+    pub async fn last_on(disk: &dyn Disk) -> u64 {
+        let orders = stored_orders(disk).await;
+        orders.iter().filter(|signed| signed.order().is_rollback()).map(SignedOrder::stamp).max().unwrap_or(0)
+    }
 }
 
 /// A council keeps the order of its last rollback, since owners can't go on without it. If this node's replica has one that

@@ -103,7 +103,7 @@ fn after_a_rollback_the_snapshots_weights_are_taken_though_higher_versions_are_o
             assert_eq!(taken.bytes, state.bytes);
             below_the_last_save += usize::from(Some(taken.version) < swarm.saved(part));
         }
-        assert!(below_the_last_save > 0 && archive.awaiting_rollback().is_empty());
+        assert!(below_the_last_save > 0 && archive.awaiting_rollback(0).is_empty());
     });
 }
 
@@ -120,7 +120,7 @@ fn a_rollback_that_has_reached_only_one_council_is_noticed() {
         swarm.life(leaders[0].0).custody.set_orders(swarm.orders);
         swarm.wait(20).await;
         swarm.kill(&swarm.up());
-        assert_eq!(open(&swarm, 0..10).await.awaiting_rollback().len(), 12);
+        assert_eq!(open(&swarm, 0..10).await.awaiting_rollback(0).len(), 12);
     });
 }
 

@@ -318,3 +318,25 @@ fn a_command_names_the_orders_that_it_gives_again() {
     assert!(said.contains("go out again with this one: add-data, mix, rate."), "{said}");
     assert!(!extend().contains("go out again"));
 }
+
+#[test]
+fn folders_that_have_a_rollback_which_no_council_has_begun_are_not_exported() {
+    let workspace = Workspace::new();
+    let (nodes, names) = (workspace.swarm(2), ["founder", "v0", "v1"]);
+    let said = workspace.run("order --key run snapshot");
+    drop(nodes);
+    for name in names {
+        let pair = [workspace.path(name), workspace.path(&format!("{name}.old"))];
+        assert!(Command::new("cp").arg("-Rp").args(pair).status().unwrap().success());
+    }
+    let export = "export model --from-folders founder.old v0.old v1.old";
+    workspace.run(export);
+
+    let nodes = names.map(|name| workspace.join(name, ""));
+    let rollback = format!("order --key run rollback {}", said.split_whitespace().last().unwrap());
+    until("it is rolled back", || workspace.output(&rollback).status.success());
+    drop(nodes);
+    workspace.run("export other --from-folders founder v0 v1");
+    fs::copy(workspace.path("v0/store/orders"), workspace.path("v0.old/store/orders")).unwrap();
+    workspace.refuses(export, "a rollback had not reached");
+}

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use hivemesh_corpus::{Digest, Manifest, Mix};
 use hivemesh_custody::{FoundOnDisk, OfflineArchive};
 use hivemesh_ids::{FoundingId, PartId, PeerId};
-use hivemesh_node::{Credit, stored_curve, stored_manifests, stored_run_file};
+use hivemesh_node::{Credit, RollbackState, stored_curve, stored_manifests, stored_run_file};
 use hivemesh_run::{RunFile, SignedRunFile};
 use hivemesh_world::Disk;
 use hivemesh_world::real::Folder;
@@ -70,7 +70,8 @@ impl FolderSource {
             words::plural(missing.len(), "part"),
             words::list(&missing)
         );
-        let behind = folders.archive.awaiting_rollback().len();
+        let ordered = join_all(folders.disks.iter().map(|disk| RollbackState::last_on(&**disk))).await;
+        let behind = folders.archive.awaiting_rollback(ordered.into_iter().max().unwrap_or(0)).len();
         ensure!(
             partial || behind == 0,
             "a rollback had not reached {} when these nodes stopped; start them again to finish it, \
