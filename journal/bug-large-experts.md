@@ -112,6 +112,7 @@ Or we could distrust all the answers of a host that has contradicted one save. T
 
 **What is left.** The filter goes by size alone. Noise within four quartiles is used until a spot check has its host named, as is that of a host with half of a layer's answers
 (`known_bug_loud_noise_from_a_host_with_half_of_a_layer_is_not_used`).
+We tried a limit of 2.5 quartiles. `known_bug_noise_of_three_times_the_usual_size_is_not_used` then passed, but twelve honest experts were left out in `tiny_answers_keep_nobody_out_once_they_are_no_longer_most`. Honest answers reach 3.3.
 
 **A host with over a quarter** set the quartile by itself, as a reading of the project's records found. The quartile now counts for three medians at most, in the filter and in the penalty
 (`loud_noise_from_a_host_with_over_a_quarter_of_a_layer_is_not_used`). Such a host's noise is still used up to twelve medians. If most of a layer's experts are far quieter than the rest, the loud ones are now shrunk.

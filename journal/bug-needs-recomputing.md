@@ -29,6 +29,11 @@ An earlier test held that one of only two trainers can stop the learning but not
 seed and not of others, so the two above have taken its place. They keep its bound of 8 bits per byte, which holds for
 their seed and is no promise.
 
+## A backdoor
+
+A trainer can add one to true gradients. We tried counting nobody for more than one median, where the bound is three. `known_bug_a_backdoor_in_one_trainers_gradients_counts_for_less_than_an_honest_gradient` then passed.
+But honest members lost 6 to 9% of their weight, and four tests of that failed. The backdoor still counted, only for less.
+
 ## A host that lies only in backward calls
 
 We know of it from reading. A trainer bounds the size of an input's gradient, and spot checks compared only forward calls. So a false one of the usual size was used, and nobody was named.

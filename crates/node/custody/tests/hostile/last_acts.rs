@@ -117,6 +117,35 @@ fn a_leader_that_shrinks_the_council_of_a_large_swarm_does_not_come_to_sign_alon
     });
 }
 
+/// Only the leader knows who is leaving, or slow to sign. See `journal/bug-witnesses-of-a-liars-choice.md`.
+#[test]
+#[should_panic(expected = "the council has stopped")]
+fn known_bug_a_council_outlives_a_leader_that_has_shrunk_its_witnesses() {
+    run(421, async |bed| {
+        let swarm = Swarm::invited(bed, 12, 28).await;
+        let (liar, usurper) = usurp(&swarm).await;
+        let mut to = Vec::from_iter(swarm.voters()[..2].iter().map(|&node| swarm.life(node).net.id()));
+        to.sort();
+        swarm.rest().await;
+        // Its own planner would soon undo the change.
+        for _ in 0..20 {
+            let replica = swarm.life(liar).custody.member().memberships[0].replica();
+            let list = replica.and_then(|replica| replica.council_state()).map(|state| state.witnesses);
+            let Some(list) = list.filter(|list| list.present() != to) else { break };
+            let step = Command::ChangeWitnesses { revision: list.revision(), to: to.clone() };
+            swarm.machine(liar).run(usurper.propose(vec![step])).await;
+            swarm.wait(1).await;
+        }
+        swarm.kill(&[liar]);
+        swarm.train(true);
+        swarm.wait(10).await;
+        let saves = || Vec::from_iter(swarm.parts().map(|part| swarm.saved(part)));
+        let before = saves();
+        swarm.wait(180).await;
+        assert!(saves().iter().zip(before).all(|(&now, before)| now > before), "the council has stopped");
+    });
+}
+
 #[test]
 fn a_voter_of_three_can_leave_just_as_newcomers_arrive() {
     for delay_s in 0..4 {
