@@ -420,9 +420,8 @@ fn known_bug_a_client_that_enters_by_a_deposed_owner_is_not_answered_by_it() {
             let swarm = Swarm::of(&bed, 7).await;
             let ((machine, guest), rows, part) =
                 (swarm.guest().await, [0.5; 16], hivemesh_ids::PartId(seed as u32));
-            let owner = machine.run(guest.client.lookup(part)).await.unwrap().unwrap()[0];
-            let (old, rest): (Vec<_>, Vec<_>) =
-                swarm.members.iter().partition(|one| one.node.net().id() == owner);
+            let owns = |one: &&Member| one.node.host().status().parts.iter().any(|held| held.part == part);
+            let (old, rest): (Vec<_>, Vec<_>) = swarm.members.iter().partition(owns);
             let others = Vec::from_iter(rest.iter().map(|one| &one.machine).chain([&machine]));
             bed.partition(&[&old[0].machine], &others);
             let seen = loop {
