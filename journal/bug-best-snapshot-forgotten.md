@@ -28,3 +28,13 @@ ended 5 and 8% above it. A later snapshot is now the best if both readings aroun
 
 **A lucky reading** of 0.69 bits, where the loss had levelled out near 0.9, pinned the best for good. A reading now counts as no lower than both the next one and where the two before it were heading
 (`one_lucky_reading_does_not_pin_the_best_once_the_loss_has_levelled_out`). A plain median of three would also discount the last sound reading of a model that was ruined while it still learned fast.
+
+## A run that ended 15% above its lowest loss had no best snapshot
+
+**Found by** `the_best_snapshot_follows_a_run_that_is_down_to_one_trainer` and `the_last_snapshot_is_the_best_though_a_run_ends_a_little_above_its_lowest_loss`, after other changes. Their runs ended at 1.12 bits after 0.98, and at 1.30 after 1.03, with one snapshot each.
+
+**The cause.** A snapshot from after the lowest loss counted only within 15% of it, though there was no better one.
+
+**The fix.** It counts unless it is as far above as a diverged run. It must still score lower than the snapshot that it replaces.
+
+**Not traced.** In 3 of 25 such runs the loss rose by about 0.15 bits at the last readings, with a low rate and steady biases. One of the 32 scored tokens going to another expert could do that.

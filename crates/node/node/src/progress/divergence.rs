@@ -33,6 +33,10 @@ pub fn best<'a>(readings: impl Iterator<Item = &'a Reading>) -> Option<&'a Readi
     readings.min_by(|one, other| one.at_most.total_cmp(&other.at_most))
 }
 
+pub fn far_above(best_bits: f32) -> f32 {
+    best_bits + FAR_BITS.max(FAR_SHARE * best_bits)
+}
+
 /// `readings` are oldest first, and `guess_bits` is the loss of a model that knows nothing.
 pub fn divergence(readings: &[Reading], guess_bits: f32) -> Option<Rise> {
     // A high loss with experts away says nothing either way, so it must not start a stopped run again.

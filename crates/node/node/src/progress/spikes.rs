@@ -2,7 +2,7 @@
 //! snapshots that are better than the best reading's.
 
 use super::RISE_SHARE;
-use super::divergence::{Reading, best};
+use super::divergence::{Reading, best, far_above};
 
 /// A spike begins this far above the best loss so far. Calls that fail under overload add up to 13%.
 const SPIKE_SHARE: f32 = 0.15;
@@ -21,7 +21,7 @@ pub fn spikes<'a>(readings: impl Iterator<Item = &'a Reading>) -> Vec<(u64, u64)
 }
 
 /// The snapshot before the best reading may be far older than that, and worse than some that came when the loss had risen a
-/// little. Of those `later` ones, by their dates and sides, this is the best that is surely better, and in no spike.
+/// little. Of those `later` ones, by their dates and sides, this is the best that is surely better, and not ruined.
 pub fn better_snapshot(
     readings: &[Reading],
     has_ended: bool,
@@ -33,7 +33,7 @@ pub fn better_snapshot(
         [before.last(), after.first().or(before.last().filter(|_| has_ended))]
     };
     let to_beat = before_s.into_iter().flat_map(around).flatten().map(|reading| reading.at_least);
-    let to_beat = to_beat.fold(best(readings.iter())?.at_most * (1.0 + SPIKE_SHARE), f32::min);
+    let to_beat = to_beat.fold(far_above(best(readings.iter())?.at_most), f32::min);
     let scored = later.filter_map(|(unix_s, side)| {
         let [before, after] = around(unix_s).map(|reading| reading.filter(|one| one.point.rollback == side));
         Some((before?.at_most.max(after?.at_most), (unix_s, side)))
