@@ -6,8 +6,8 @@
 
 **Cause.** A running swarm was believed never to be behind its own export, and an export didn't name its run.
 
-**Fix.** An export notes its founding. Only a snapshot or another run replaces later saves. A part that a rollback has taken back to its initial weights is not behind.
+**Fix.** An export notes its founding. Only a snapshot or another run replaces later saves. A part that a rollback has taken back to its initial weights is not behind. The tester of this fix found that restored nodes which train soon save their old weights in later epochs, so steps are compared too, unless a rollback has come since the export.
 
-**Test.** `an_early_backup_replaces_no_later_export`.
+**Test.** `an_early_backup_replaces_no_later_export`, and `fewer_steps_in_a_later_epoch_replace_an_export_only_after_a_later_rollback`.
 
-**Cost.** An earlier release's export names no run, so another run needs another folder until it has passed those versions. So does a run with a part that was given up, until that is saved again. A restored swarm that has since saved every part in a later epoch can't be told from one that went on.
+**Cost.** An earlier release's export names no run, so another run needs another folder until it has passed those versions. So does a run with a part that was given up or reclaimed, until that has as many steps again. A restored swarm that has made up every part's steps replaces the export.

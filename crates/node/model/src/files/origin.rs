@@ -10,6 +10,8 @@ use super::{FileError, PartVersions, locate, read};
 #[derive(Serialize, Deserialize)]
 pub struct Origin {
     pub founding: FoundingId,
+    /// The number of the last rollback that the swarm had been through, or zero.
+    pub rollback: u64,
     /// Only a GGUF file's, since `versions.json` is that of the safetensors if the folder has any.
     pub versions: Option<PartVersions>,
 }

@@ -40,6 +40,8 @@ pub struct ExportWriter {
     pub vocabulary: Vocabulary,
     /// That of the run whose saves these are.
     pub founding: Option<FoundingId>,
+    /// The last that they have been through, if that is known.
+    pub rollback: u64,
     dir: PathBuf,
     spec: ModelSpec,
     float_type: FloatType,
@@ -126,6 +128,7 @@ impl ExportWriter {
         Ok(Self {
             vocabulary: Vocabulary::default(),
             founding: None,
+            rollback: 0,
             dir: dir.into(),
             spec: spec.clone(),
             float_type,
@@ -144,16 +147,23 @@ impl ExportWriter {
         &self.versions
     }
 
-    /// The parts of which the export that it would replace has later saves.
+    /// The parts of which the export that it would replace has later saves, or more steps that no rollback has undone.
+    /// Nodes that come back from backups save their old weights in new epochs.
     pub fn behind_the_folder(&self) -> Result<Vec<PartId>, FileError> {
         let is_replaced =
             |name: &String| if is_gguf(&self.layout) { name == GGUF_FILE } else { is_weights_file(name) };
         if !names(&self.dir).iter().any(is_replaced) {
             return Ok(Vec::new());
         }
-        let noted = Origin::read(&self.dir, is_gguf(&self.layout))?.and_then(|origin| origin.versions);
+        let origin = Origin::read(&self.dir, is_gguf(&self.layout))?;
+        let was_rolled_back = self.rollback > origin.as_ref().map_or(0, |origin| origin.rollback);
+        let noted = origin.and_then(|origin| origin.versions);
         let mut earlier = noted.map_or_else(|| config::read_versions(&self.dir, &self.spec), Ok)?;
-        earlier.retain(|part, version| self.versions.get(part) < Some(version));
+        earlier.retain(|part, version| {
+            self.versions
+                .get(part)
+                .is_none_or(|own| own < version || (own.step < version.step && !was_rolled_back))
+        });
         Ok(earlier.into_keys().collect())
     }
 
@@ -272,7 +282,13 @@ impl ExportWriter {
         if is_gguf && locate(&self.dir, CONFIG).exists() {
             small_files.clear();
         }
-        let origin = |founding| json!(Origin { founding, versions: is_gguf.then(|| self.versions.clone()) });
+        let origin = |founding| {
+            json!(Origin {
+                founding,
+                rollback: self.rollback,
+                versions: is_gguf.then(|| self.versions.clone())
+            })
+        };
         let origin = self.founding.map(|founding| origin(founding).to_string()).unwrap_or_default();
         small_files.push((Origin::file(is_gguf), origin.as_bytes()));
         let is_weights =
@@ -418,6 +434,23 @@ mod tests {
         assert_eq!(as_tensors(20).behind_the_folder().unwrap(), []);
         as_tensors(50).finish(&[]).unwrap();
         assert_eq!(as_gguf(40).behind_the_folder().unwrap(), []);
+    }
+
+    #[test]
+    fn fewer_steps_in_a_later_epoch_replace_an_export_only_after_a_later_rollback() {
+        let (out, spec) =
+            (tempfile::tempdir().unwrap(), std::sync::Arc::new(ModelSpec::tiny().with_layers(1)));
+        let writer = |epoch, step, rollback| {
+            let mut writer = ExportWriter::open(out.path(), &spec, Storage::COMPACT, None).unwrap();
+            let checkpoint = crate::TrainablePart::initial(&spec, PartId(0)).checkpoint();
+            writer.put(PartId(0), Version { generation: 0, epoch, step }, &checkpoint).unwrap();
+            (writer.founding, writer.rollback) = (Some(FoundingId(7.try_into().unwrap())), rollback);
+            writer
+        };
+        writer(1, 50, 3).finish(&[]).unwrap();
+        assert_eq!(writer(9, 20, 3).behind_the_folder().unwrap(), [PartId(0)]);
+        assert_eq!(writer(9, 20, 4).behind_the_folder().unwrap(), []);
+        assert_eq!(writer(9, 50, 3).behind_the_folder().unwrap(), []);
     }
 
     #[test]

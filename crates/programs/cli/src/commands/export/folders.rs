@@ -23,6 +23,8 @@ use crate::words;
 pub struct FolderSource {
     run: RunFile,
     founding: FoundingId,
+    /// The last that any of them knew to be ordered.
+    rollback: u64,
     disks: Vec<Arc<dyn Disk>>,
     archive: OfflineArchive,
     /// A disk gains nothing from many reads at once, and each holds a checkpoint in memory.
@@ -52,9 +54,11 @@ impl FolderSource {
             run.councils(),
         )
         .await;
+        let ordered = join_all(disks.iter().map(|disk| RollbackState::last_on(&**disk))).await;
         let folders = Self {
             run,
             founding,
+            rollback: ordered.into_iter().max().unwrap_or(0),
             disks,
             archive: archive.context("can't read the folders")?,
             reading: Mutex::new(()),
@@ -70,8 +74,7 @@ impl FolderSource {
             words::plural(missing.len(), "part"),
             words::list(&missing)
         );
-        let ordered = join_all(folders.disks.iter().map(|disk| RollbackState::last_on(&**disk))).await;
-        let behind = folders.archive.awaiting_rollback(ordered.into_iter().max().unwrap_or(0)).len();
+        let behind = folders.archive.awaiting_rollback(folders.rollback).len();
         ensure!(
             partial || behind == 0,
             "a rollback had not reached {} when these nodes stopped; start them again to finish it, \
@@ -135,6 +138,10 @@ fn key_of(dir: &Path) -> Option<PeerId> {
 }
 
 impl ExportSource for FolderSource {
+    fn rollback(&self) -> u64 {
+        self.rollback
+    }
+
     fn founding(&self) -> Option<FoundingId> {
         Some(self.founding)
     }

@@ -194,7 +194,7 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
     writer.sync()?;
     fetched?;
     ensure!(source.is_unchanged().await?, RolledBack);
-    writer.founding = source.founding();
+    (writer.founding, writer.rollback) = (source.founding(), source.rollback());
     outcome.check_loses_no_save(&writer, source, !args.from_folders.is_empty())?;
     let attachments = Attachments::fetch(source).await;
     if attachments.lacks_tokenizer {
@@ -320,7 +320,8 @@ impl Outcome {
         let is_meant = !is_from_folders && (self.snapshot.is_some() || writer.replaces_another_run()?);
         let lost = Vec::from_iter(behind.into_iter().filter_map(|part| {
             let name = source.run().model.part_name(part);
-            let is_undone = source.was_rolled_back() && !writer.versions().contains_key(&part);
+            // A rollback may have taken it back to its initial weights, which have no version.
+            let is_undone = source.rollback() > 0 && !writer.versions().contains_key(&part);
             let is_stand_in = self.older.contains(&name) || self.missed.contains(&name);
             (is_stand_in || !(is_meant || is_undone)).then_some(name)
         }));

@@ -39,9 +39,9 @@ pub trait ExportSource {
 
     fn founding(&self) -> Option<FoundingId>;
 
-    /// A rollback may have taken a part back to its initial weights, which have no version.
-    fn was_rolled_back(&self) -> bool {
-        false
+    /// The number of the last rollback that its saves have been through, or zero.
+    fn rollback(&self) -> u64 {
+        0
     }
 
     /// An export that was cut off is resumed only from a source with the same identity.
@@ -138,8 +138,8 @@ impl ExportSource for SwarmSource<'_> {
         self.guest.net.founding()
     }
 
-    fn was_rolled_back(&self) -> bool {
-        self.rollback.last > 0
+    fn rollback(&self) -> u64 {
+        self.rollback.last
     }
 
     fn run(&self) -> &RunFile {
