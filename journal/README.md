@@ -612,3 +612,30 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Large saves reached new partners only by luck of timing](bug-copies-stay-with-old-partners.md)
 - [Two seeded tests passed by luck](bug-tests-that-passed-by-luck.md)
 - [`order recover --keep-newer` kept the older half](bug-keep-newer-kept-the-older.md)
+- [A closed connection's layer said to try later](bug-a-closed-layer-was-unavailable.md)
+- [No automatic snapshot was complete while a council had no save](bug-a-council-with-no-save.md)
+- [An old backup replaced a later GGUF file](bug-a-gguf-had-no-versions.md)
+- [A leader that stopped hearing some owners threw away their unsaved steps](bug-a-half-deaf-leader.md)
+- [A download waited a minute during a recovery](bug-a-long-download.md)
+- [The text was called safe on a mirror that no volunteer could reach](bug-a-mirror-that-only-the-organiser-reached.md)
+- [The page took 20.000 MB for 20](bug-a-point-for-thousands.md)
+- [An `order recover` that was cut off stopped its council](bug-a-recovery-that-was-cut-off.md)
+- [After an outage, old work waited 20 s longer for its save](bug-a-repeated-attempt.md)
+- [A swarm that came back from backups wrote over a later export](bug-a-restored-swarm-wiped-an-export.md)
+- [The organiser's node never got a chunk from a slow mirror](bug-a-slow-mirror-gave-nothing.md)
+- [`testData.jsonl` was trained on](bug-a-split-in-camel-case.md)
+- [A layer that had slept gave its tokens to other experts](bug-a-woken-layer-used-other-experts.md)
+- [A LoRA in an export's folder was ignored, and lost its base](bug-an-adapter-in-an-export.md)
+- [Cancel on a reloaded page didn't stop a removal](bug-cancel-after-a-reload.md)
+- [llama.cpp differs from three tokenizers in their corners](bug-corners-of-tokenizers.md)
+- [Returning members' old tables erased credit](bug-credit-outvoted-after-a-restart.md)
+- [The judge blamed the product in two seeds](bug-judges-of-three-seeds.md)
+- [A reader went on asking signers that had all gone](bug-reader-asks-dead-signers.md)
+- [`SharedParameters.step` refused accumulated batches, for no clear reason](bug-step-refused-a-sum.md)
+- [An owner lost its unsaved steps in a recovery, if it had missed the answer to its last save](bug-steps-lost-in-a-recovery.md)
+- [A model that was kept as the Python guide said had old experts](bug-the-guide-kept-old-experts.md)
+- [Threads that each run whole steps get PyTorch's error about in-place changes](bug-threads-with-whole-steps.md)
+- [Three members saved nothing for 130 s, once](bug-three-that-saved-nothing.md)
+- [A full-size expert stays unsaved for over 85 s when its holders crash](bug-unsaved-around-a-crash.md)
+- [A council's chain, and abandoned copies, grow without bound](bug-what-grows-without-bound.md)
+- [A closed console on Windows cost a node its unsaved steps](bug-windows-console.md)
