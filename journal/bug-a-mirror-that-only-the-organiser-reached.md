@@ -6,7 +6,7 @@
 
 **Cause.** The organiser's node believes its own reading of the mirror.
 
-**Fix.** `init` refuses a run with a public `--address` whose mirrors are all at `localhost` or private addresses.
+**Fix.** `init` refuses a run with a public `--address` whose mirrors are all at `localhost` or private addresses. The tester of this fix added `0.0.0.0`, which simple servers print.
 
 **Test.** `a_public_run_is_refused_a_mirror_that_only_its_organiser_reaches`.
 

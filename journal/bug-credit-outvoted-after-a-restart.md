@@ -6,9 +6,9 @@
 
 **Cause.** Each went on from its own disk, and the old tables won the next median. A sleeper never caught up, and a newcomer never asked again those who had answered from their disks.
 
-**Fix.** A member that has heard only tables from disks first raises its own to the highest figures that two of them bear out. One whose comparison is over a minute late catches up again, and anyone may be asked twice.
+**Fix.** A member that has heard only tables from disks first raises its own to the highest figures that two of them bear out. One whose comparison is over a minute late catches up again, and anyone may be asked twice. The tester of this fix found that members who had been cut off did the same harm, so they catch up too, as do those whose clocks stood still.
 
-**Test.** `old_tables_outvote_no_credit_when_all_restart_together` and `old_tables_outvote_no_credit_when_most_members_wake_together`.
+**Test.** `old_tables_outvote_no_credit_when_all_restart_together`, `old_tables_outvote_no_credit_when_most_members_wake_together` and `old_tables_outvote_no_credit_when_most_members_get_their_links_back`.
 
 **Cost.** Just after a blackout, two liars among the 24 tables that a member hears can inflate a figure for it.
 

@@ -74,14 +74,16 @@ pub struct CreditCounter {
     /// The rows that all hosts together have answered, by the swarm's count of tokens.
     rows_due: Mutex<u64>,
     withheld: Mutex<Withheld>,
-    /// It passes only if the node has been away, and must catch up.
+    /// It passes only if the node has been stopped, and must catch up.
     current_until: Mutex<Option<Instant>>,
+    /// Any other time means that it has been cut off or asleep, and must too.
+    online_since: Mutex<Option<Instant>>,
 }
 
 impl CreditCounter {
     pub fn new(node: Node) -> Arc<Self> {
-        let (settled, rows_due, withheld, current_until) = Default::default();
-        Arc::new(Self { node, settled, rows_due, withheld, current_until })
+        let (settled, rows_due, withheld, current_until, online_since) = Default::default();
+        Arc::new(Self { node, settled, rows_due, withheld, current_until, online_since })
     }
 
     /// Without the banned.
@@ -104,7 +106,9 @@ impl CreditCounter {
     }
 
     fn is_current(&self) -> bool {
-        self.current_until.lock().is_some_and(|until| self.node.net().world().now() < until)
+        let net = self.node.net();
+        self.current_until.lock().is_some_and(|until| net.world().now() < until)
+            && self.online_since.lock().is_none_or(|since| net.online_since() == Some(since))
     }
 
     fn count(&self) -> Option<Count> {
@@ -182,7 +186,7 @@ impl CreditCounter {
     async fn catch_up(&self) {
         let (net, began) = (self.node.net(), self.node.net().world().now());
         let mut from_disks = BTreeMap::new();
-        while net.world().since(began) < CATCH_UP_PATIENCE {
+        while net.online_since().is_none_or(|since| net.world().since(began.max(since)) < CATCH_UP_PATIENCE) {
             let (current, old): (Vec<_>, Vec<_>) =
                 pull(net, &self.node.dht().peers()).await.into_iter().partition(|(_, said)| said.is_current);
             if !current.is_empty() {
@@ -193,6 +197,7 @@ impl CreditCounter {
             from_disks.extend(old.into_iter().take(DISKS_HEARD.saturating_sub(from_disks.len())));
             net.world().sleep(RETRY_AFTER).await;
         }
+        *self.online_since.lock() = net.online_since();
         // Most of those who have restarted together may have been away for long, and their old tables would win a vote.
         let table = &mut self.settled.lock().0;
         let others = from_disks.into_iter().map(|(voter, said)| (voter, said.credit));
@@ -213,6 +218,8 @@ impl CreditCounter {
         let accounts = self.settled.lock().0.0.len() as u32;
         let due = world.now() + GAP_MIN.max(GAP_PER_ACCOUNT * accounts);
         *self.current_until.lock() = Some(due + AWAY_AFTER);
+        let online_since = self.online_since.lock().or(self.node.net().online_since());
+        *self.online_since.lock() = online_since;
         while world.now() < due && self.settled.lock().1.is_none() {
             self.settled.lock().1 = self.count();
             world.sleep(RETRY_AFTER).await;

@@ -135,13 +135,13 @@ fn folders_withhold_the_credit_of_a_member_that_was_banned_just_before_they_stop
 }
 
 /// Six of eleven go `away` one by one, and three others train. `come_back` must cost those three nothing.
-fn assert_credit_outlasts_old_tables(away: fn(&Member), come_back: impl AsyncFnOnce(&mut Swarm)) {
+fn assert_credit_outlasts_old_tables(away: fn(&Swarm, &Member), come_back: impl AsyncFnOnce(&mut Swarm)) {
     run(6, |bed| async move {
         let mut swarm = Swarm::of(&bed, 11).await;
         swarm.members.iter().for_each(|member| member.count_credit(true));
         bed.sleep(seconds(30)).await;
         for member in &swarm.members[5..] {
-            away(member);
+            away(&swarm, member);
             bed.sleep(seconds(60)).await;
         }
         for (trains, time_s) in [(true, 120), (false, 60)] {
@@ -175,7 +175,7 @@ async fn restart_all(swarm: &mut Swarm, later_s: u64) {
 #[test]
 fn old_tables_outvote_no_credit_when_all_restart_together() {
     assert_credit_outlasts_old_tables(
-        |member| member.machine.power_loss(),
+        |_, member| member.machine.power_loss(),
         async |swarm| restart_all(swarm, 0).await,
     );
 }
@@ -183,8 +183,19 @@ fn old_tables_outvote_no_credit_when_all_restart_together() {
 #[test]
 fn old_tables_outvote_no_credit_when_most_members_wake_together() {
     assert_credit_outlasts_old_tables(
-        |member| member.machine.pause(false),
+        |_, member| member.machine.pause(false),
         async |swarm| swarm.members[5..].iter().for_each(|member| member.machine.resume()),
+    );
+}
+
+#[test]
+fn old_tables_outvote_no_credit_when_most_members_get_their_links_back() {
+    assert_credit_outlasts_old_tables(
+        |swarm, member| {
+            let others = swarm.members.iter().filter(|other| !std::ptr::eq(*other, member));
+            swarm.bed.partition(&[&member.machine], &Vec::from_iter(others.map(|other| &other.machine)));
+        },
+        async |swarm| swarm.bed.heal(),
     );
 }
 
@@ -193,7 +204,7 @@ fn old_tables_outvote_no_credit_when_most_members_wake_together() {
 #[should_panic(expected = "credit was lost")]
 fn known_bug_old_tables_outvote_no_credit_though_they_are_back_first() {
     assert_credit_outlasts_old_tables(
-        |member| member.machine.power_loss(),
+        |_, member| member.machine.power_loss(),
         async |swarm| restart_all(swarm, 90).await,
     );
 }

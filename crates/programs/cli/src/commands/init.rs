@@ -161,7 +161,7 @@ fn check_mirror_is_reachable(args: &Args, invite: &Invite) -> Result<()> {
         let url = url.parse::<ureq::http::Uri>().unwrap_or_default();
         let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
         host.eq_ignore_ascii_case("localhost")
-            || host.parse().is_ok_and(|ip| is_private(&SocketAddr::new(ip, 0)))
+            || host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified() || is_private(&SocketAddr::new(ip, 0)))
     };
     ensure!(
         args.url.is_empty()

@@ -177,7 +177,13 @@ fn via_keeps_a_personal_invite_that_has_not_yet_let_the_node_in() {
 fn a_public_run_is_refused_a_mirror_that_only_its_organiser_reaches() {
     let workspace = Workspace::new();
     let init = |url| format!("init run --address 203.0.113.7:7423 {SMALL_MODEL} --data text --url {url}");
-    for url in ["http://localhost:8000", "http://127.0.0.1/a", "http://192.168.1.5", "https://[::1]:9"] {
+    for url in [
+        "http://localhost:8000",
+        "http://0.0.0.0:8000",
+        "http://127.0.0.1/a",
+        "http://192.168.1.5",
+        "https://[::1]:9",
+    ] {
         workspace.refuses(&init(url), "can't reach a mirror");
     }
     workspace.run(&init("https://mirror.invalid/loom"));
