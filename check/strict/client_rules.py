@@ -27,7 +27,8 @@ def holders(judge: Any) -> None:
                 named |= hosts
                 if len(named) >= COPIES:
                     struck = {host for host in named if judge.faults_on(host, since_t, e["t"])}
-                    struck |= named & {hit["host"] for hit in judge.ev["damage"] if since_t <= hit["t"] <= e["t"]}
+                    rot = (hit for hit in judge.ev["damage"] if hit.get("pattern", "").startswith("copies"))
+                    struck |= named & {hit["host"] for hit in rot if since_t <= hit["t"] <= e["t"]}
                     judge.need("P4", len(hosts | struck) >= COPIES, "a save lost a holder that nothing struck", e)
             since_t = max(e["t0"] for e in reads)
     for e in (e for e in judge.ev["lookup"] if e["outcome"] == "ok"):

@@ -236,7 +236,7 @@ class Node(Place):
 
     def damage(self, pattern):
         """Flips a bit in every block of these files of its store. Gives each one's name, and its hash after that."""
-        self.rig.log.write("damage", host=self.host)
+        self.rig.log.write("damage", host=self.host, pattern=pattern)
         damaged = {}
         for path in (self.folder / "store").glob(pattern):
             with suppress(FileNotFoundError), path.open("r+b") as file:

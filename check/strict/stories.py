@@ -272,7 +272,8 @@ def _kill_as_it_writes(node):
 
 def leave(rig, node, kill_after_s):
     # One that has only just been started has no page yet, and the command would rightly find no node.
-    rig.wait(node.look, 10)
+    if not rig.wait(node.look, 10):
+        raise RuntimeError(f"{node.host} has no page, 10 s after its start")
     process, node.process, parts = node.process, None, (node.status or {}).get("parts", [])
     node.fault("leaving")
     result = rig.command("leave", "--json", on=node, kill_after_s=kill_after_s)

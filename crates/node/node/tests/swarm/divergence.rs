@@ -94,6 +94,10 @@ fn a_snapshot_from_a_spike_is_not_the_best_once_the_loss_has_recovered() {
             swarm.order(&swarm.organiser, Order::Pause(false)).await;
             bed.sleep(seconds(40)).await;
         }
+        let losses =
+            Vec::from_iter(swarm.progress().curve.into_iter().filter_map(|point| point.bits_per_token));
+        let is_spike = |at: usize| losses[..at].windows(2).any(|two| losses[at] > 1.3 * two[0].max(two[1]));
+        assert!((0..losses.len()).any(is_spike), "there was no spike: {losses:?}");
         let list = machine.run(guest.archive.snapshots()).await.unwrap().unwrap();
         assert_eq!(machine.run(guest.best_snapshots(&list)).await.unwrap(), [Some(snapshots[0]); 2]);
     });

@@ -115,6 +115,22 @@ fn a_rollback_that_outruns_the_news_of_a_split_leaves_the_older_halfs_saves() {
     });
 }
 
+/// An earlier release's order names no generation.
+#[test]
+#[should_panic(expected = "is not kept")]
+fn known_bug_an_earlier_releases_rollback_that_outruns_the_news_of_a_split_leaves_the_older_halfs_saves() {
+    run(671, async |bed| {
+        let (swarm, saves) = roll_back_the_newer_half(bed, false, None).await;
+        let listed = listed(&swarm);
+        for (part, save) in swarm.parts().zip(saves) {
+            assert!(
+                listed.iter().any(|copy| (copy.part, copy.version) == (part, save)),
+                "{part:?} {save} is not kept"
+            );
+        }
+    });
+}
+
 #[test]
 fn a_rollback_in_the_newer_half_that_is_heard_of_after_the_choice_leaves_the_older_halfs_saves() {
     run(671, async |bed| {

@@ -27,9 +27,11 @@ fn bounds(members: usize, listed: u8, unreliable: u8, eras: &'static [u32], entr
 /// A search that never got as far as a restart would show nothing.
 #[track_caller]
 fn assert_is_safe(bounds: Bounds) {
-    let coverage = search(bounds, None).unwrap();
-    println!("{bounds:?}: {coverage:?}");
-    assert!(coverage.restarted > 0 && (bounds.entries == 0 || coverage.with_a_new_list > 0));
+    for without in [None, Some(Without::MarksInOffers)] {
+        let coverage = search(bounds, without).unwrap();
+        println!("{bounds:?}: {coverage:?}");
+        assert!(coverage.restarted > 0 && (bounds.entries == 0 || coverage.with_a_new_list > 0));
+    }
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub enum Without {
     TheBound,
     /// Of a council that was given up and the one founded in its place, one may outrank the other with no further order.
     TheOrganisersChoice,
+    /// Offers have only a place. That must be safe too.
+    MarksInOffers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -190,7 +192,8 @@ impl Rules {
             from.index = ENTRIES_MAX as u64 + 1;
         }
         let (ballot, (mark, descent)) = (ballot(era), on_one_line(from));
-        let (digest, mark, descent) = (mark.digest, Some(mark), Some(descent));
+        let digest = mark.digest;
+        let (mark, descent) = (!self.lacks(Without::MarksInOffers)).then_some((mark, descent)).unzip();
         let offer =
             Offer { ballot, from, digest, mark, descent, voters: Vec::new(), is_certain: false, draw };
         match self.without {
