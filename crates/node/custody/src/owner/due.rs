@@ -255,6 +255,14 @@ impl PartOwner {
             };
             had_room
         });
+        // A holder with room for a few takes the first that come, so those must not always be the same.
+        let owned =
+            |job: &SaveJob| parts.iter().find(|(part, _)| *part == job.part).map(|(_, owned)| &**owned);
+        if jobs.iter().filter_map(owned).any(|owned| owned.hindrance() == Some(Hindrance::Refused)) {
+            jobs.sort_by_cached_key(|job| {
+                owned(job).filter(|_| !job.is_urgent && !job.is_handover)?.unsaved_since
+            });
+        }
         for (_, owned) in parts
             .iter_mut()
             .filter(|(part, owned)| owned.is_short() && jobs.iter().any(|job| job.part == *part))
