@@ -38,6 +38,6 @@ It is no voter of the new era. A candidate counts such witnesses only if it need
 A disk that refuses even that is named in `status`, as before.
 
 **Tests.** `a_witness_with_a_full_disk_holds_up_no_restart` failed before, and `a_promise_that_a_full_disk_has_taken_binds_after_a_power_cut` reads one back. The test of the words now
-fills three disks of five. The tester's script passes on a full tmpfs, which is the only real file system that we tried. The testbed's full disk now takes empty files too.
+has a disk that refuses even that. The tester's script passes on a full tmpfs, which is the only real file system that we tried. The testbed's full disk now takes empty files too.
 
 **Cost.** One more listing of the folder for each council at a start.

@@ -1,8 +1,8 @@
 //! What a run's organiser does when the design calls for its key.
 
-use hivemesh_custody::{Lack, Outage, ReplicaStatus};
+use hivemesh_custody::{Lack, Outage, ReplicaStatus, council_of};
 use hivemesh_history::contract::restart_quorum;
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{PartId, PeerId};
 use hivemesh_links::Host;
 use hivemesh_trust::FoundingKey;
 
@@ -44,7 +44,9 @@ impl Swarm {
                 }
             }
             (Some(few), None) if few.iter().copied().all(is_gone) => (running().next()?.0, Lack::Log),
-            (Some(few), Some((host, outage))) if outage.needed > 0 && self.is_beyond_the_bound(few) => {
+            (Some(few), Some((host, outage)))
+                if outage.needed > 0 && self.is_beyond_the_bound(council, few) =>
+            {
                 self.give_order(host, council, Lack::Log).await?;
                 return Some("`order give-up --all`, since two of a council's three witnesses had forgotten");
             }
@@ -66,9 +68,22 @@ impl Swarm {
 
     /// Among two or three witnesses the design allows for one that forgets, and two may be drawn. The council must then wait.
     /// The order excuses no loss of a save that a running member still has.
-    fn is_beyond_the_bound(&self, witnesses: &[Host]) -> bool {
-        let has_forgotten =
-            |&&host: &&Host| self.has_had_fault(host, &["disk_lost", "disk_stale", "disk_corrupt"]);
+    ///
+    /// Only faults since its last save count, as any earlier one has healed.
+    fn is_beyond_the_bound(&self, council: u16, witnesses: &[Host]) -> bool {
+        let spec = &self.record().setup().spec;
+        let parts =
+            (0..spec.parts()).map(PartId).filter(|&part| council_of(part, self.councils()) == council);
+        let names = Vec::from_iter(parts.map(|part| spec.part_name(part)));
+        let saves = events(self.record(), "saved");
+        let own = saves.iter().filter(|it| names.iter().any(|name| it["part"] == name.as_str()));
+        let last_save_t = own.filter_map(|it| it["t"].as_f64()).reduce(f64::max);
+        let mut faults = events(self.record(), "fault");
+        faults.retain(|it| {
+            it["t"].as_f64() >= last_save_t
+                && ["disk_lost", "disk_stale", "disk_corrupt"].iter().any(|&kind| it["kind"] == kind)
+        });
+        let has_forgotten = |&&host: &&Host| faults.iter().any(|it| it["node"] == self.id(host).to_string());
         witnesses.len() <= FORGETFUL_MAX + 1
             && witnesses.iter().filter(has_forgotten).count() >= FORGETFUL_MAX
     }

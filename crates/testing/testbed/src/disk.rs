@@ -27,6 +27,7 @@ pub(crate) struct DiskState {
     pub read_time: Option<Duration>,
     pub fails_reads: bool,
     full: bool,
+    takes_empty_files: bool,
     rng: Rng,
 }
 
@@ -67,7 +68,7 @@ impl DiskState {
 
     /// A full disk takes a part of `bytes` before it says so. An empty file needs no room.
     pub fn append(&mut self, name: &str, bytes: Bytes) -> io::Result<()> {
-        let fails = self.full && !bytes.is_empty();
+        let fails = self.full && !(bytes.is_empty() && self.takes_empty_files);
         let taken = if fails { bytes.slice(..self.rng.random_range(0..=bytes.len() / 2)) } else { bytes };
         let file = self.files.entry(name.to_owned()).or_default();
         file.cached = Some(match file.cached.take() {
@@ -123,6 +124,7 @@ impl SimDisk {
             read_time: None,
             fails_reads: false,
             full: false,
+            takes_empty_files: true,
             rng,
         })))
     }
@@ -154,6 +156,11 @@ impl SimDisk {
 
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// Whether it does so while it is full.
+    pub fn set_takes_empty_files(&self, takes: bool) {
+        self.0.lock().takes_empty_files = takes;
     }
 
     /// The machine's own reads fail, as when its process is out of file handles.

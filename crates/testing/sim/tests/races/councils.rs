@@ -128,6 +128,26 @@ fn two_of_three_witnesses_forget_and_the_organiser_ends_the_wait_with_no_loss() 
 }
 
 #[test]
+fn two_of_three_witnesses_that_forgot_and_have_caught_up_earn_a_council_no_order() {
+    race_in(&["swarm.nodes=3", "swarm.train_share=1.0"], async |swarm| {
+        let (nodes, mut growth) = (swarm.nodes(), CouncilGrowth::default());
+        for forgetful in nodes[1..].chunks(1) {
+            swarm.kill(forgetful, DiskLeft::Empty);
+            swarm.restart(forgetful);
+            swarm.recovers().await;
+        }
+        growth.review(swarm);
+        nodes.chunks(1).for_each(|side| swarm.cut_off(side));
+        swarm.wait(90).await;
+        let outages = swarm.node(nodes[0]).unwrap().custody().status().outages;
+        assert!(outages.iter().any(|outage| outage.needed > 0));
+        assert_eq!(swarm.restart_hopeless_councils(&growth).await, [""; 0]);
+        swarm.bed().heal();
+        swarm.recovers().await;
+    });
+}
+
+#[test]
 fn an_idle_council_remembers_its_last_change_of_configuration_through_a_blackout() {
     race_in(&["swarm.nodes=6", r#"faults=[{ at_s = 1, kind = "crowd", nodes = 3 }]"#], async |swarm| {
         let (first, later) = (swarm.nodes(), swarm.spares());

@@ -82,7 +82,7 @@ fn a_witness_with_a_full_disk_holds_up_no_restart() {
 }
 
 #[test]
-fn a_witness_with_a_full_disk_is_not_said_to_be_away() {
+fn most_witnesses_have_full_disks_and_are_not_said_to_be_away() {
     run(689, async |bed| {
         let swarm = blackout_with_full_disks(bed, &[2, 3, 4]).await;
         swarm.wait(90).await;
@@ -98,6 +98,32 @@ fn a_witness_with_a_full_disk_is_not_said_to_be_away() {
             assert!(has_words && !swarm.has_trouble(node, "give-up"), "{troubles:?}");
         }
         (2..5).for_each(|node| swarm.machine(node).disk().set_full(false));
+        swarm.save_all(90).await;
+    });
+}
+
+/// Its disk refuses even an empty file.
+#[test]
+fn a_witness_with_a_full_disk_is_not_said_to_be_away() {
+    run(689, async |bed| {
+        let mut swarm = Swarm::training(bed, 5, 12).await;
+        swarm.kill(&swarm.up());
+        swarm.machine(4).disk().set_full(true);
+        swarm.machine(4).disk().set_takes_empty_files(false);
+        for node in 0..5 {
+            swarm.restart(node).await;
+        }
+        swarm.wait(90).await;
+        let words = format!(
+            "5 of its 5 witnesses are here, and 1 must get room to write, out of {:.8} (which runs, but can't write to its disk); \
+             freeing space there is enough",
+            swarm.life(4).net.id()
+        );
+        for node in 0..5 {
+            let troubles = swarm.life(node).custody.status().troubles;
+            assert!(swarm.has_trouble(node, &words) && !swarm.has_trouble(node, "give-up"), "{troubles:?}");
+        }
+        swarm.machine(4).disk().set_full(false);
         swarm.save_all(90).await;
     });
 }

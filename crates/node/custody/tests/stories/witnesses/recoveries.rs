@@ -136,6 +136,22 @@ fn members_say_that_a_recovery_was_cut_off_and_a_second_loses_no_save() {
 }
 
 #[test]
+fn a_second_order_through_the_node_that_was_cut_off_loses_no_save() {
+    for back_for_s in [0, 150] {
+        run(692, async |bed| {
+            let (mut swarm, left, dead) = after_a_recovery_that_was_cut_off(bed).await;
+            for node in dead.into_iter().chain([left]) {
+                swarm.restart(node).await;
+            }
+            swarm.wait(back_for_s).await;
+            swarm.recover(left, &swarm.organiser, 2).await.unwrap();
+            swarm.save_all(120).await;
+            assert_eq!((swarm.leaders()[0].1.generation, swarm.losses()), (2, 0));
+        });
+    }
+}
+
+#[test]
 fn a_council_restarts_by_itself_after_a_recovery_that_was_cut_off() {
     run(692, async |bed| {
         let (mut swarm, left, dead) = after_a_recovery_that_was_cut_off(bed).await;
