@@ -5,8 +5,8 @@ use futures::future::join_all;
 use super::*;
 
 /// When each of those who join within `limit` has done so. They all begin within 5 s.
-fn join_times(count: u32, founder_mbps: f64, limit: Duration) -> Vec<Duration> {
-    run(seed(), |bed| async move {
+fn join_times(seed: u64, count: u32, founder_mbps: f64, limit: Duration) -> Vec<Duration> {
+    run(seed, |bed| async move {
         let swarm = Swarm::of(&bed, 1, 8).await;
         swarm.members[0].machine.set_mbps(founder_mbps, founder_mbps);
         let began = bed.now();
@@ -30,18 +30,21 @@ fn join_times(count: u32, founder_mbps: f64, limit: Duration) -> Vec<Duration> {
 #[test]
 #[should_panic(expected = "of 250 have joined")]
 fn known_bug_a_crowd_joins_through_a_slow_founder_in_the_end() {
-    let times = join_times(250, 0.3, seconds(150));
-    assert!(
-        times.len() == 250,
-        "{} of 250 have joined, the last after {:?}",
-        times.len(),
-        times.iter().max()
-    );
+    // On some seeds the last is just in time.
+    for seed in [2, seed(), 3, 4] {
+        let times = join_times(seed, 250, 0.3, seconds(150));
+        assert!(
+            times.len() == 250,
+            "{} of 250 have joined, the last after {:?}",
+            times.len(),
+            times.iter().max()
+        );
+    }
 }
 
 #[test]
 fn most_of_a_crowd_join_through_a_slow_founder_within_100_s() {
-    let joined = join_times(250, 0.3, seconds(100)).len();
+    let joined = join_times(seed(), 250, 0.3, seconds(100)).len();
     assert!(joined >= 200, "only {joined} have joined");
 }
 
