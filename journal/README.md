@@ -640,3 +640,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A council's chain, and abandoned copies, grow without bound](bug-what-grows-without-bound.md)
 - [A closed console on Windows cost a node its unsaved steps](bug-windows-console.md)
 - [A lying leader can choose its council's witnesses](bug-witnesses-of-a-liars-choice.md)
+- [Beside a nearly full holder, some parts were never saved](bug-refused-parts-never-had-a-turn.md)

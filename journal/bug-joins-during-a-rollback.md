@@ -18,4 +18,8 @@ A tester of that fix saw 166 forward passes raise `Moved` or `Unavailable` in th
 the part out for 2 s. It also left a part out while the listing and the certificate were of different epochs.
 
 A program's client now asks for the certificate within the call, and keeps to an owner that is still the newest claimant. A node's trainer drops such answers as before, since its gradients are held back then anyway.
-`a_programs_forward_calls_are_answered_all_through_a_rollback` failed before. The cost is a second round trip in the first call of each new epoch.
+The test on home links failed before. The cost is a second round trip in the first call of each new epoch.
+
+**What stays open.** On far links that round trip can outlast the call, which then ends as `Moved`. In 3 seeds of 40, a call failed or an expert was left out once or twice in three rollbacks. Sending the question every 300 ms
+didn't help: 8 seeds of 80 failed. Not tried: the call could name the epochs that the client has proven, so that the host sends any newer certificate with its answer.
+`known_bug_a_programs_forward_calls_are_answered_all_through_a_rollback` shows it. `few_of_a_programs_forward_calls_fail_in_a_rollback_on_home_links` bounds it, and on steady links none may fail.
