@@ -144,4 +144,13 @@ mod tests {
         assert_eq!(bench.0.dropped_share(), 0.0);
         assert!(Bench::new().run(60, &[(0, 100), (0, 100), (0, 100), (u32::MAX, 0)]) > Some(0.39));
     }
+
+    /// Two are left out, however many report. See `journal/bug-unproven-claims.md`.
+    #[test]
+    #[should_panic(expected = "three false reports count")]
+    fn known_bug_three_trainers_of_seven_cannot_take_a_hosts_rows() {
+        let share = |liars| Bench::new().run(60, &[vec![(100, 0); 4], vec![(0, 1000); liars]].concat());
+        assert_eq!(share(2), Some(0.0));
+        assert_eq!(share(3), Some(0.0), "three false reports count");
+    }
 }

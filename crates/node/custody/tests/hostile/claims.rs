@@ -306,3 +306,27 @@ fn a_follower_catches_up_on_its_leaders_own_saves_with_no_other_replica_to_ask()
         assert_eq!(led, followed);
     });
 }
+
+/// A reading is not held against the last, though this node's clocks have run steadily since. See `journal/bug-clock-ahead.md`.
+#[test]
+#[should_panic(expected = "the date has leapt")]
+fn known_bug_most_of_a_nodes_peers_cannot_move_the_date_that_it_has_read() {
+    use crate::directory::calendar::{date_s_within, own_date_s};
+    run(74, async |bed| {
+        let swarm = Swarm::training(bed, 5, 10).await;
+        let directory = swarm.life(0).custody.member().context.directory.clone();
+        let error_s = async || {
+            swarm.wait(5).await;
+            let read = swarm.machine(0).run(date_s_within(&directory, std::time::Duration::ZERO)).await;
+            read.unwrap().unwrap().abs_diff(own_date_s(directory.world()))
+        };
+        let lie = |node| {
+            let date_s = own_date_s(directory.world()) + 31 * 86_400;
+            swarm.life(node).net.serve(move |_, _: crate::wire::AskDate| std::future::ready(Some(date_s)));
+        };
+        [1, 2].into_iter().for_each(lie);
+        assert!(error_s().await < 60, "a minority has moved it");
+        lie(3);
+        assert!(error_s().await < 60, "the date has leapt by a month");
+    });
+}

@@ -566,3 +566,48 @@ fn two_replicas_together_cannot_erase_a_councils_parts() {
         }
     });
 }
+
+/// Owners accuse a leader only after two minutes on end. See `journal/bug-unproven-claims.md`.
+#[test]
+#[should_panic(expected = "it has delayed saves for 90 s four times")]
+fn known_bug_a_leader_that_keeps_delaying_saves_is_accused_or_replaced() {
+    run(71, async |bed| {
+        let (swarm, liar, _usurper) = led_by_a_liar(bed).await;
+        let life = swarm.life(liar);
+        let replica = life.custody.member().memberships[0].replica().unwrap();
+        swarm.train(true);
+        for _ in 0..4 {
+            life.net.serve(|_, _: crate::wire::Commit| std::future::ready(None));
+            swarm.wait(90).await;
+            let replica = replica.clone();
+            life.net.serve(move |from, commit: crate::wire::Commit| {
+                let replica = replica.clone();
+                async move { replica.commit(from, commit).await }
+            });
+            swarm.save_all(60).await;
+        }
+        let (accused, accusers) = accusations(&swarm);
+        let is_named = accused == [life.net.id()].into() && accusers >= 2;
+        assert!(is_named || swarm.voters()[0] != liar, "it has delayed saves for 90 s four times, and leads");
+    });
+}
+
+/// No follower asks the owner whether it has gone. See `journal/bug-unproven-claims.md`.
+#[test]
+#[should_panic(expected = "a sound owner has lost its part")]
+fn known_bug_a_leader_cannot_take_a_part_from_a_sound_owner() {
+    run(71, async |bed| {
+        let (swarm, liar, usurper) = led_by_a_liar(bed).await;
+        swarm.train(true);
+        swarm.save_all(60).await;
+        let (by, records) = (swarm.life(liar).net.id(), council_state(&swarm).records);
+        let mut owned = records.iter().filter(|(_, record)| record.owner.unwrap().peer != by);
+        let (&part, record) = owned.next().unwrap();
+        let to = owned.find(|(_, other)| other.owner != record.owner).unwrap().1.owner.unwrap();
+        let (owner, _held) = (swarm.owner(part), usurper.plan_nothing());
+        let theft = Command::Assign { by, to, parts: vec![(part, record.epoch)] };
+        swarm.machine(liar).run(usurper.propose(vec![theft])).await;
+        swarm.wait(30).await;
+        assert_eq!(swarm.owner(part), owner, "a sound owner has lost its part");
+    });
+}

@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hivemesh_links::Nat;
 use hivemesh_testbed::{Links, Testbed, run};
 use hivemesh_world::{Rng, Socket, Task, World};
 use parking_lot::Mutex;
@@ -266,4 +267,132 @@ fn what_follows_a_gap_at_the_start_of_a_stream_is_not_kept_without_limit() {
             assert!(echoes(&bed, &honest, &victim, 1).await);
         });
     }
+}
+
+fn tell_all(from: &SharedEngine, message: &ControlMessage) {
+    from.change(|engine| {
+        for number in engine.transport.connections.select(|connection| connection.peer().is_some()) {
+            engine.transport.connections.send_control(number, message);
+        }
+    });
+}
+
+/// Any two reports that agree are believed, whatever the other peers see. See `journal/bug-unproven-claims.md`.
+#[test]
+#[should_panic(expected = "it advertises a false address")]
+fn known_bug_two_peers_of_eight_cannot_give_a_node_a_false_address() {
+    run(3, |bed| async move {
+        bed.set_links(Links::steady(200.0));
+        let ((victim, _driver), peers) = (start(&bed), [(); 8].map(|()| start(&bed)));
+        for (peer, _) in &peers {
+            assert!(echoes(&bed, &victim, peer, 1).await);
+        }
+        bed.sleep(Duration::from_secs(10)).await;
+        let address = || victim.engine().transport.peers.own().address();
+        let truth = address();
+        let is_misled_by = async |liars: usize| {
+            let (lie, mut is_misled) = (ControlMessage::ObservedAddress(([203, 0, 113, 7], 9).into()), false);
+            peers[..liars].iter().for_each(|(liar, _)| tell_all(liar, &lie));
+            for _ in 0..500 {
+                bed.sleep(Duration::from_millis(10)).await;
+                is_misled |= address() != truth;
+            }
+            is_misled
+        };
+        assert!(!is_misled_by(1).await, "one peer is enough");
+        assert!(!is_misled_by(2).await, "it advertises a false address");
+    });
+}
+
+/// It sends nothing that it should pass on as a relay.
+struct Swallowing(Arc<dyn Socket>, Arc<Mutex<usize>>);
+
+impl Socket for Swallowing {
+    fn send(&self, to: SocketAddr, packet: &[u8]) {
+        const FORWARDED: u8 = 5;
+        match packet[0] {
+            FORWARDED => *self.1.lock() += 1,
+            _ => self.0.send(to, packet),
+        }
+    }
+
+    fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
+        self.0.send_aside(to, packet);
+    }
+
+    fn poll_recv(&self, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<(usize, SocketAddr)>> {
+        self.0.poll_recv(cx, buffer)
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.0.local_addr()
+    }
+}
+
+/// Two hidden nodes call each other through slow relays for two minutes, beside one that makes this offer and passes
+/// nothing on. Returns whether it is then a relay of theirs.
+fn is_relay_after_offering(bytes_per_s: u32) -> bool {
+    run(4, |bed| async move {
+        bed.set_links(Links::steady(200.0));
+        let boot = |nat| {
+            let machine = bed.machine();
+            machine.set_nat(nat);
+            machine.set_mbps(5.0, 5.0);
+            machine.boot()
+        };
+        let kinds = [Nat::Open, Nat::Open, Nat::Open, Nat::Symmetric, Nat::Symmetric];
+        let nodes = kinds.map(boot).map(|(world, socket)| start_on(world, socket));
+        let meet_the_open = async |node| {
+            for (open, _) in nodes[..3].iter().filter(|(open, _)| !Arc::ptr_eq(open, node)) {
+                assert!(echoes(&bed, node, open, 1).await);
+            }
+            bed.sleep(Duration::from_secs(10)).await;
+        };
+        for (node, _) in &nodes {
+            meet_the_open(node).await;
+        }
+        let ((world, socket), swallowed) = (boot(Nat::Open), Arc::default());
+        let (liar, _driver) = start_on(world, Arc::new(Swallowing(socket, Arc::clone(&swallowed))));
+        meet_the_open(&liar).await;
+        let [.., (a, _), (b, _)] = &nodes;
+        assert!(echoes(&bed, a, &liar, 1).await && echoes(&bed, b, &liar, 1).await);
+        assert!(echoes(&bed, a, b, 1).await);
+
+        // These overwrite its engine's true answers.
+        let offer = async {
+            loop {
+                tell_all(&liar, &ControlMessage::Offer(bytes_per_s));
+                bed.sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let call = async {
+            loop {
+                futures::future::join(echoes(&bed, a, b, 20_000), bed.sleep(Duration::from_secs(1))).await;
+            }
+        };
+        let _: Option<((), ())> =
+            bed.within(Duration::from_secs(120), futures::future::join(offer, call)).await;
+        let address = liar.engine().transport.peers.own().address();
+        let is_relay = [a, b].into_iter().any(|node| {
+            node.engine()
+                .transport
+                .peers
+                .own()
+                .candidates()
+                .relays
+                .iter()
+                .flatten()
+                .any(|path| Some(path.relay) == address)
+        });
+        assert!(!is_relay || *swallowed.lock() > 0, "it was given nothing to pass on");
+        is_relay
+    })
+}
+
+/// A relay is judged by its offer and its own answers, and not by what it passes on. See `journal/bug-unproven-claims.md`.
+#[test]
+#[should_panic(expected = "its false offer keeps it a relay")]
+fn known_bug_a_relay_that_passes_nothing_on_is_left_whatever_it_offers() {
+    assert!(!is_relay_after_offering(0), "it is chosen with no offer");
+    assert!(!is_relay_after_offering(u32::MAX), "its false offer keeps it a relay");
 }
