@@ -53,6 +53,7 @@ has both cases on real processes.
 
 **Still open.** A median needs three calendars, so a run of two goes by each node's own. Most of a node's peers, if they lie
 alike, can begin one month early for each time that it asks.
+`known_bug_most_of_a_nodes_peers_cannot_move_the_date_that_it_has_read` shows three peers of four moving a date that was read seconds before. No fix was tried, and one would have to let peers whose calendars were all wrong set them right.
 
 ## Tried against that
 

@@ -105,6 +105,7 @@ And with 0.004 of a core and calls of 256 rows, the owner showed no lag and kept
 
 **Tried against it,** by reading. A false claim to be starved only sheds the liar's own parts. Someone who can flood a node's processor for 8 s has it host nothing for five minutes, and two long pauses in a row do the same,
 but its parts are handed over with their steps. We found no way to lose any.
+`known_bug_an_owner_whose_processor_was_briefly_flooded_soon_hosts_again` shows the five minutes, with 15 s of calls to a thousandth of a core in place of a flood. No fix was tried.
 
 With about 1.4% of a core, 3 of 184 joins were late on real processes after the fix.
 

@@ -24,3 +24,4 @@ These are means over all shards. At three shards of seed 5 the agreement fell be
 seed 5 has the same history up to the accusation, which is no longer made.
 
 **What it costs.** A liar can escape being named by being that late. Owners still count nothing from it while it steadily opposes the rest. The threshold comes from this one small swarm, and nothing was run at `loom`'s size.
+`known_bug_a_trainer_that_reverses_its_gradients_is_accused_though_it_sends_them_late` shows it: a prompt liar is accused, and one that waits six steps is not. No fix was tried.
