@@ -199,6 +199,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Benchmarks
 
+- [What the fixes of 1.0.0-rc.4 cost](cost-of-rc4.md): short runs of `home` and `full-size` reach a loss 5 and 10% later.
 - [A quarter of the `loom`](a-quarter-of-the-loom.md): ten real runs, from 2.31 bits per byte in ten minutes to 1.98.
 - [The whole `loom` again](the-whole-loom-again.md): 2.15 times as soon, at well under half the predicted rate.
 - [The small scenarios' timing](timing-of-rc3.md) and [the last checks](last-checks-of-rc3.md) of 1.0.0-rc.3.
