@@ -168,6 +168,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## How we test
 
+- [The last checks of 1.0.0-rc.4](last-checks-of-rc4.md): seeds, stories, mutations, and what was not run.
 - [An outside check of deltas and placement](outside-check-of-deltas-and-placement.md): no lost work, but rounded answers and slower failovers.
 - [Rules lost in rewrites](rules-lost-in-rewrites.md): what a second reader put back.
 - [A second reading](second-reading-of-the-speed-work.md) and [an outside check](outside-check-of-the-speed-work.md) of the speed work.

@@ -64,6 +64,8 @@ On real processes we ran `modest` with 90 nodes, 27 of them trainers, and starve
 | without the fix | 2,009 | 10.1 s | 32.8% |
 | with it | 0 | 2.75 s | 32.0% |
 
+With all 300 nodes, [855 calls were still late](last-checks-of-rc4.md), by at most 0.03 s.
+
 **The cost.** A slow node with many messages in flight gives up its slowest calls sooner. At a twelfth of a core, with 300 in flight, that is 0.66 s. A healthy thread is not affected.
 
 **What is left** is [the limit](bug-sudden-starvation.md): a thread that has over 0.4 s of work left when its processor is taken with no warning. That may be one long turn, or some 60 messages that are all in their last second.
