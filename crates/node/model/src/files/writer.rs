@@ -453,6 +453,25 @@ mod tests {
         assert_eq!(writer(9, 50, 3).behind_the_folder().unwrap(), []);
     }
 
+    /// It notes no rollback, since a snapshot must always give the same files.
+    #[test]
+    #[should_panic(expected = "it would be replaced")]
+    fn known_bug_a_restored_swarm_that_was_once_rolled_back_replaces_no_snapshots_export() {
+        let out = tempfile::tempdir().unwrap();
+        let spec = std::sync::Arc::new(ModelSpec::tiny().with_layers(1));
+        let writer = |epoch, step| {
+            let mut writer = ExportWriter::open(out.path(), &spec, Storage::COMPACT, None).unwrap();
+            let checkpoint = crate::TrainablePart::initial(&spec, PartId(0)).checkpoint();
+            writer.put(PartId(0), Version { generation: 0, epoch, step }, &checkpoint).unwrap();
+            writer.founding = Some(FoundingId(7.try_into().unwrap()));
+            writer
+        };
+        writer(2, 50).finish(&[]).unwrap();
+        let mut restored = writer(9, 20);
+        restored.rollback = 3;
+        assert_eq!(restored.behind_the_folder().unwrap(), [PartId(0)], "it would be replaced");
+    }
+
     #[test]
     fn an_export_with_an_adapter_is_neither_replaced_nor_read_without_it() {
         let (out, spec) = (tempfile::tempdir().unwrap(), ModelSpec::tiny().with_layers(1));

@@ -10,6 +10,7 @@ mod table;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::{join, join_all};
@@ -74,16 +75,15 @@ pub struct CreditCounter {
     /// The rows that all hosts together have answered, by the swarm's count of tokens.
     rows_due: Mutex<u64>,
     withheld: Mutex<Withheld>,
-    /// It passes only if the node has been stopped, and must catch up.
+    /// It passes only if the node has been stopped or cut off for long, and must catch up.
     current_until: Mutex<Option<Instant>>,
-    /// Any other time means that it has been cut off or asleep, and must too.
-    online_since: Mutex<Option<Instant>>,
+    has_been_online: AtomicBool,
 }
 
 impl CreditCounter {
     pub fn new(node: Node) -> Arc<Self> {
-        let (settled, rows_due, withheld, current_until, online_since) = Default::default();
-        Arc::new(Self { node, settled, rows_due, withheld, current_until, online_since })
+        let (settled, rows_due, withheld, current_until, has_been_online) = Default::default();
+        Arc::new(Self { node, settled, rows_due, withheld, current_until, has_been_online })
     }
 
     /// Without the banned.
@@ -106,9 +106,7 @@ impl CreditCounter {
     }
 
     fn is_current(&self) -> bool {
-        let net = self.node.net();
-        self.current_until.lock().is_some_and(|until| net.world().now() < until)
-            && self.online_since.lock().is_none_or(|since| net.online_since() == Some(since))
+        self.current_until.lock().is_some_and(|until| self.node.net().world().now() < until)
     }
 
     fn count(&self) -> Option<Count> {
@@ -197,7 +195,6 @@ impl CreditCounter {
             from_disks.extend(old.into_iter().take(DISKS_HEARD.saturating_sub(from_disks.len())));
             net.world().sleep(RETRY_AFTER).await;
         }
-        *self.online_since.lock() = net.online_since();
         // Most of those who have restarted together may have been away for long, and their old tables would win a vote.
         let table = &mut self.settled.lock().0;
         let others = from_disks.into_iter().map(|(voter, said)| (voter, said.credit));
@@ -217,9 +214,10 @@ impl CreditCounter {
         let world = self.node.net().world();
         let accounts = self.settled.lock().0.0.len() as u32;
         let due = world.now() + GAP_MIN.max(GAP_PER_ACCOUNT * accounts);
-        *self.current_until.lock() = Some(due + AWAY_AFTER);
-        let online_since = self.online_since.lock().or(self.node.net().online_since());
-        *self.online_since.lock() = online_since;
+        let is_online = self.node.net().online_since().is_some();
+        if !self.has_been_online.fetch_or(is_online, Ordering::Relaxed) || is_online {
+            *self.current_until.lock() = Some(due + AWAY_AFTER);
+        }
         while world.now() < due && self.settled.lock().1.is_none() {
             self.settled.lock().1 = self.count();
             world.sleep(RETRY_AFTER).await;

@@ -208,3 +208,29 @@ fn known_bug_old_tables_outvote_no_credit_though_they_are_back_first() {
         async |swarm| restart_all(swarm, 90).await,
     );
 }
+
+#[test]
+fn most_credit_outlasts_short_pauses_of_all_members() {
+    let credited = percent_credited_with_pauses(4);
+    assert!(credited >= 60, "only {credited}% was credited");
+}
+
+fn percent_credited_with_pauses(pause_s: u64) -> u64 {
+    run(7, |bed| async move {
+        let swarm = Swarm::of(&bed, 7).await;
+        swarm.members.iter().for_each(|member| member.count_credit(true));
+        swarm.members[..4].iter().for_each(|member| member.node.set_training(true));
+        for _ in 0..3 {
+            bed.sleep(seconds(45)).await;
+            swarm.members.iter().for_each(|member| member.machine.pause(false));
+            bed.sleep(seconds(pause_s)).await;
+            swarm.members.iter().for_each(|member| member.machine.resume());
+        }
+        bed.sleep(seconds(45)).await;
+        swarm.members[..4].iter().for_each(|member| member.node.set_training(false));
+        bed.sleep(seconds(60)).await;
+        let tokens: u64 = swarm.members.iter().map(Member::tokens).sum();
+
+        percent(swarm.credit().await.0.values().map(|account| account.tokens_trained).sum(), tokens)
+    })
+}

@@ -138,8 +138,9 @@ impl ExportSource for SwarmSource<'_> {
         self.guest.net.founding()
     }
 
+    /// A mixture has not been through all of the last, so the next export may have fewer steps.
     fn rollback(&self) -> u64 {
-        self.rollback.last
+        self.rollback.last.saturating_sub(u64::from(!self.rollback.behind.is_empty()))
     }
 
     fn run(&self) -> &RunFile {
