@@ -12,5 +12,5 @@
 
 **Cost.** An earlier release's export names no run, so another run needs another folder until it has passed those versions. So does a run with a part that was given up or reclaimed, until that has as many steps again. A restored swarm that has made up every part's steps replaces the export.
 
-**What a second tester found.** A `--partial` export during a rollback noted that rollback, and so blocked the next export. It now notes none that is unfinished; that has no test of its own, and `--from-folders --partial` still does.
+**What a second tester found.** A `--partial` export during a rollback noted that rollback, and so blocked the next export. It now notes none that is unfinished. That has no test in the suite.
 A snapshot's export notes no rollback, so any earlier one lets a restored swarm replace it. That stays open, with no attempt: `known_bug_a_restored_swarm_that_was_once_rolled_back_replaces_no_snapshots_export`.

@@ -23,7 +23,7 @@ use crate::words;
 pub struct FolderSource {
     run: RunFile,
     founding: FoundingId,
-    /// The last that any of them knew to be ordered.
+    /// The last that any of them knew to be ordered, or less while that has not reached every part.
     rollback: u64,
     disks: Vec<Arc<dyn Disk>>,
     archive: OfflineArchive,
@@ -55,7 +55,7 @@ impl FolderSource {
         )
         .await;
         let ordered = join_all(disks.iter().map(|disk| RollbackState::last_on(&**disk))).await;
-        let folders = Self {
+        let mut folders = Self {
             run,
             founding,
             rollback: ordered.into_iter().max().unwrap_or(0),
@@ -75,6 +75,7 @@ impl FolderSource {
             words::list(&missing)
         );
         let behind = folders.archive.awaiting_rollback(folders.rollback).len();
+        folders.rollback = folders.rollback.saturating_sub(u64::from(behind > 0));
         ensure!(
             partial || behind == 0,
             "a rollback had not reached {} when these nodes stopped; start them again to finish it, \
