@@ -6,4 +6,4 @@ pub mod message;
 pub mod parity;
 
 /// A release that changes any message raises this. Members connect only if theirs are equal.
-pub const WIRE_VERSION: u8 = 7;
+pub const WIRE_VERSION: u8 = 8;
