@@ -24,6 +24,10 @@ pub trait Socket: Send + Sync + 'static {
         self.send(to, packet);
     }
 
+    /// Says that what is sent to `peer` doesn't seem to arrive. A socket that answers it from another of the machine's
+    /// addresses than the system would choose then tries both for a moment.
+    fn doubt_source(&self, _peer: SocketAddr) {}
+
     /// The next packet's length and sender. Only one task may poll at a time.
     fn poll_recv(
         &self,

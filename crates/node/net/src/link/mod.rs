@@ -101,6 +101,11 @@ impl Link {
         self.socket.routed_addrs()
     }
 
+    /// See [`Socket::doubt_source`].
+    pub fn doubt_source(&self, route: Route) {
+        self.socket.doubt_source(route.next_hop());
+    }
+
     pub fn envelope(&self) -> &PacketCodec {
         &self.envelope
     }

@@ -98,6 +98,9 @@ impl Transport {
             connection.transfers.choke.testify(self.now, &mut witnesses);
             witnesses.dialled_were_late |=
                 connection.quic.side().is_client() && connection.transfers.choke.was_late(self.now);
+            if connection.is_deaf(self.now) {
+                self.link.doubt_source(connection.route());
+            }
         }
         let sufferers = || self.connections.values().filter(|one| one.transfers.choke.has_suffered(self.now));
         let mut members = sufferers().filter_map(|one| Some(self.peers.member_behind(one.peer()?)));

@@ -62,6 +62,10 @@ impl Socket for Udp {
         self.socket_for(to).inspect(|socket| socket.send_aside(to, packet));
     }
 
+    fn doubt_source(&self, peer: SocketAddr) {
+        self.socket_for(peer).inspect(|socket| socket.doubt_source(peer));
+    }
+
     fn poll_recv(
         &self,
         context: &mut Context<'_>,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ const BUFFER_BYTES: usize = 4 << 20;
 const DATAGRAM_BYTES_MAX: usize = 1 << 16;
 /// A caller is remembered for between this and twice this. One behind a router writes every 12 s.
 const CALLER_MEMORY: Duration = Duration::from_secs(30);
+/// The network's driver renews a doubt every second.
+const DOUBT_LASTS: Duration = Duration::from_secs(2);
 /// Twice the planned swarm. With more callers than this, each is forgotten sooner.
 const CALLERS_MAX: usize = 8192;
 
@@ -43,7 +45,8 @@ struct Datagram {
 }
 
 /// Which of this machine's addresses each peer has lately written to. A peer's router lets an answer in only from that
-/// one, which the system would not choose by itself.
+/// one, which the system would not choose by itself. But packets may still arrive at an address from which none can
+/// leave, as when a VPN has taken the route, so a peer that doesn't hear us is sent each packet both ways.
 struct CalledAt {
     /// This period's, and the last one's.
     periods: [BTreeMap<SocketAddr, IpAddr>; 2],
@@ -51,6 +54,8 @@ struct CalledAt {
     /// A machine has several global IPv6 addresses, and new ones daily. It keeps to the last at which it was called, so
     /// that all peers see the same.
     global_ipv6: Option<(IpAddr, Instant)>,
+    /// Those peers, each with the time until which that goes on.
+    doubted: BTreeMap<SocketAddr, Instant>,
 }
 
 /// Global unicast is 2000::/3.
@@ -73,12 +78,17 @@ impl CalledAt {
         self.periods.iter().find_map(|period| period.get(&caller).copied()).or(usual)
     }
 
+    fn is_doubted(&self, caller: SocketAddr) -> bool {
+        self.doubted.get(&caller).is_some_and(|until| Instant::now() < *until)
+    }
+
     fn expire(&mut self) {
         // The system may keep an address for hours after the provider has stopped routing it.
         self.global_ipv6.take_if(|(_, called)| called.elapsed() >= CALLER_MEMORY);
         if self.periods[0].len() >= CALLERS_MAX || self.since.elapsed() >= CALLER_MEMORY {
             self.periods[1] = std::mem::take(&mut self.periods[0]);
             self.since = Instant::now();
+            self.doubted.retain(|_, until| self.since < *until);
         }
     }
 }
@@ -109,6 +119,7 @@ impl SingleUdp {
                 periods: Default::default(),
                 since: Instant::now(),
                 global_ipv6: None,
+                doubted: BTreeMap::new(),
             }),
         })
     }
@@ -121,6 +132,12 @@ impl SingleUdp {
         }
         let usual = self.called_at.lock().global_ipv6.and_then(|(own, _)| routed_ip(own));
         Some(SocketAddr::new(usual.or_else(|| routed_ip(any))?, self.address.port()))
+    }
+
+    /// The address to send from, if the system is not to choose, and whether to let it choose for a second copy.
+    fn source_for(&self, to: SocketAddr) -> (Option<IpAddr>, bool) {
+        let mut called_at = self.called_at.lock();
+        (called_at.get(to), called_at.is_doubted(to))
     }
 
     fn poll_datagram(&self, context: &mut Context<'_>, datagram: &mut Datagram) -> Poll<io::Result<()>> {
@@ -145,13 +162,18 @@ impl SingleUdp {
     }
 }
 
-/// The address from which a socket that is bound to `local` would write to the internet, if it could.
+/// The address from which a socket that is bound to `local` would write to `to`, if it could.
 ///
-/// Connecting a UDP socket sends nothing. It only makes the system choose a route, here to a reserved address.
-pub fn routed_ip(local: IpAddr) -> Option<IpAddr> {
+/// Connecting a UDP socket sends nothing. It only makes the system choose a route.
+fn source_ip(local: IpAddr, to: impl ToSocketAddrs) -> Option<IpAddr> {
     let socket = std::net::UdpSocket::bind((local, 0)).ok()?;
-    socket.connect((if local.is_ipv6() { "2001:db8::1" } else { "192.0.2.1" }, 9)).ok()?;
-    let own = socket.local_addr().ok()?.ip();
+    socket.connect(to).ok()?;
+    Some(socket.local_addr().ok()?.ip())
+}
+
+/// The same for the internet, for which a reserved address stands.
+pub fn routed_ip(local: IpAddr) -> Option<IpAddr> {
+    let own = source_ip(local, (if local.is_ipv6() { "2001:db8::1" } else { "192.0.2.1" }, 9))?;
     (!matches!(own, IpAddr::V6(own) if own.is_unicast_link_local() || own.is_loopback())).then_some(own)
 }
 
@@ -163,21 +185,23 @@ impl Socket for SingleUdp {
                 Transmit { destination: to, ecn: None, contents: packet, segment_size: None, src_ip };
             self.state.try_send((&self.socket).into(), &transmit)
         };
-        let own = self.called_at.lock().get(to);
+        let (own, is_doubted) = self.source_for(to);
         // The machine may no longer have that address.
-        if send_from(own).is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock) && own.is_some() {
+        let has_failed = send_from(own).is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock);
+        if own.is_some() && (has_failed || is_doubted) {
             let _ = send_from(None);
         }
     }
 
     fn send_batch(&self, to: SocketAddr, packets: &[u8], packet_bytes: usize) {
+        let (src_ip, is_doubted) = self.source_for(to);
         let send_together = || {
-            let (segment_size, src_ip) = (Some(packet_bytes), self.called_at.lock().get(to));
+            let segment_size = Some(packet_bytes);
             let transmit = Transmit { destination: to, ecn: None, contents: packets, segment_size, src_ip };
             self.state.try_send((&self.socket).into(), &transmit)
         };
         let count = packets.len().div_ceil(packet_bytes);
-        if !(2..=self.state.max_gso_segments()).contains(&count) || send_together().is_err() {
+        if is_doubted || !(2..=self.state.max_gso_segments()).contains(&count) || send_together().is_err() {
             packets.chunks(packet_bytes).for_each(|packet| self.send(to, packet));
         }
     }
@@ -185,6 +209,13 @@ impl Socket for SingleUdp {
     fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
         if let Ok(socket) = std::net::UdpSocket::bind((self.address.ip(), 0)) {
             let _ = socket.send_to(packet, to);
+        }
+    }
+
+    fn doubt_source(&self, peer: SocketAddr) {
+        let (own, _) = self.source_for(peer);
+        if own.is_some() && own != source_ip(self.address.ip(), peer) {
+            self.called_at.lock().doubted.insert(peer, Instant::now() + DOUBT_LASTS);
         }
     }
 
@@ -254,5 +285,22 @@ mod tests {
         server.called_at.lock().note(caller.local_addr(), [192, 0, 2, 1].into());
         server.send(caller.local_addr(), &[3]);
         assert_eq!(sender_at(&caller).await, address(1));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_peer_that_hears_nothing_is_also_answered_from_the_address_that_the_system_chooses() {
+        let [server, caller] = [[0; 4], [127, 0, 0, 1]].map(|ip| SingleUdp::bind((ip, 0).into()).unwrap());
+        let sender_at =
+            async |udp: &SingleUdp| poll_fn(|context| udp.poll_recv(context, &mut [0; 8])).await.unwrap().1;
+        let address = |last| SocketAddr::from(([127, 0, 0, last], server.local_addr().port()));
+        for (called, senders) in [(1, vec![1, 1]), (9, vec![9, 1, 9, 1])] {
+            caller.send(address(called), &[1]);
+            server.doubt_source(sender_at(&server).await);
+            server.send_batch(caller.local_addr(), &[2, 2], 1);
+            for last in senders {
+                assert_eq!(sender_at(&caller).await, address(last));
+            }
+        }
     }
 }

@@ -94,6 +94,10 @@ impl Socket for ClosableSocket {
         self.send_by(to, [packet], |udp| udp.send_aside(to, packet));
     }
 
+    fn doubt_source(&self, peer: SocketAddr) {
+        self.udp.read().iter().for_each(|udp| udp.doubt_source(peer));
+    }
+
     fn poll_recv(
         &self,
         context: &mut Context<'_>,
