@@ -40,7 +40,7 @@ pub use link::Flows;
 pub use nat::{Connectivity, NatKind, is_public, network_of};
 pub use net::Net;
 pub use organiser_keys::OrganiserKeys;
-pub use pace::BackOff;
+pub use pace::{BackOff, LinkLoad};
 pub use peers::{AccessPolicy, Duplicate};
 pub use rpc::{Class, Purpose, Rpc};
 pub use transport::Compatibility;

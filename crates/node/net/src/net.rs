@@ -20,7 +20,7 @@ use crate::transport::Transport;
 use crate::wire::message::CloseCode;
 use crate::{
     AccessPolicy, BackOff, CallError, Certificate, Class, Compatibility, Connectivity, Contact, DialError,
-    Duplicate, Flows, Identity, NetConfig, Purpose, Reachability, Rpc, TlsSetupError,
+    Duplicate, Flows, Identity, LinkLoad, NetConfig, Reachability, Rpc, TlsSetupError,
 };
 
 /// Cheap to clone. The node goes off the network when the last clone is dropped.
@@ -63,7 +63,7 @@ impl Net {
         let body = postcard::to_stdvec(request).or(Err(CallError::Malformed))?;
         let request_bytes = body.len();
         let reply = self.exchange(peer, Method::of::<R>(), body.into(), reply_bytes, deadline).await?;
-        if R::PURPOSE == Purpose::Calls && peer != self.id() {
+        if R::IS_TRAINING && peer != self.id() {
             self.0.shared.engine().link_mut().count_own_call(request_bytes, reply.len());
         }
         postcard::from_bytes(&reply).or(Err(CallError::Malformed))
@@ -283,6 +283,11 @@ impl Net {
     /// calls to experts and what transfers would give up.
     pub fn link_used(&self) -> f64 {
         self.read(|transport| transport.link.used_share())
+    }
+
+    /// The uplink's, and the downlink's.
+    pub fn link_loads(&self) -> [LinkLoad; 2] {
+        self.read(|transport| transport.link.loads())
     }
 
     /// Takes the downlink to carry at least this much. Senders keep to the rate that they are granted, so long

@@ -14,6 +14,8 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u8;
     const CLASS: Class;
     const PURPOSE: Purpose;
+    /// Whether its bytes are the caller's own training, which takes what the rest leaves of the link.
+    const IS_TRAINING: bool = matches!(Self::PURPOSE, Purpose::Calls);
     /// A larger request is refused before any of it is kept.
     const BYTES_MAX: usize;
     const REPLY_BYTES_MAX: usize;

@@ -18,7 +18,9 @@ pub use flows::Flows;
 use crate::Purpose;
 use crate::handles::ConnectionNumber;
 use crate::limits::{PATH_MTU, header_bytes};
-use crate::pace::{BackOff, Downlink, Rtt, StandingQueue, Uplink, Utilisation, Witnesses, with_parity};
+use crate::pace::{
+    BackOff, Downlink, LinkLoad, Rtt, StandingQueue, Uplink, Utilisation, Witnesses, with_parity,
+};
 use crate::quic::AckReport;
 use crate::wire::envelope::{Packet, PacketCodec, Route, id_prefix};
 use crate::wire::halves::Halves;
@@ -274,10 +276,14 @@ impl Link {
         self.down.set_share(share);
     }
 
-    /// Leaves one of this node's own calls to experts out of [`Self::used_share`].
+    /// Leaves one of the calls of this node's own training out of [`Self::used_share`].
     pub fn count_own_call(&mut self, request_bytes: usize, reply_bytes: usize) {
         self.up_used.count_as_own(with_parity(request_bytes));
         self.down_used.count_as_own(with_parity(reply_bytes));
+    }
+
+    pub fn loads(&self) -> [LinkLoad; 2] {
+        [self.up_used.load(self.up.rate()), self.down_used.load(self.down.rate())]
     }
 
     /// The utilisation of the fuller direction.

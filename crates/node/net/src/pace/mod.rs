@@ -25,7 +25,7 @@ pub use request_limit::{Delivery, LONG_REQUEST_BYTES};
 pub use rtt::Rtt;
 pub use transfer::TransferPacer;
 pub use uplink::Uplink;
-pub use utilisation::Utilisation;
+pub use utilisation::{LinkLoad, Utilisation};
 
 use std::time::Duration;
 

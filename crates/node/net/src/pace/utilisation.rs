@@ -8,8 +8,19 @@ const EWMA_WEIGHT: f64 = 0.25;
 pub struct Utilisation {
     calls: Rate,
     transfers: Rate,
-    /// Of `calls`, those that this node made to experts.
+    /// Of `calls`, those of this node's own training.
     own: Rate,
+}
+
+/// One direction of the link, and how it has lately been used.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LinkLoad {
+    /// What it is known to carry.
+    pub bytes_per_s: f64,
+    /// The share of that which is not available to this node's own training.
+    pub others: f64,
+    /// What its own training takes.
+    pub own_bytes_per_s: f64,
 }
 
 #[derive(Default)]
@@ -30,7 +41,7 @@ impl Utilisation {
         self.transfers.bytes += bytes;
     }
 
-    /// Says that bytes which were counted belong to this node's own call to an expert.
+    /// Says that bytes which were counted belong to this node's own training.
     pub fn count_as_own(&mut self, bytes: usize) {
         self.own.bytes += bytes;
     }
@@ -45,6 +56,10 @@ impl Utilisation {
 
     pub fn bytes_per_s(&self) -> f64 {
         self.calls.bytes_per_s + self.transfers.bytes_per_s
+    }
+
+    pub fn load(&self, rate: f64) -> LinkLoad {
+        LinkLoad { bytes_per_s: rate, others: self.share_of(rate), own_bytes_per_s: self.own.bytes_per_s }
     }
 
     /// The share of `rate` that is not available to this node's own calls. Transfers count only up to their
