@@ -152,3 +152,18 @@ fn a_swarm_of_format_3_whose_members_all_left_goes_on() {
 fn a_lone_founder_of_format_3_goes_on_once_it_is_confirmed() {
     assert_founder_goes_on("format-3-alone");
 }
+
+#[test]
+fn a_swarm_of_format_4_goes_on_after_a_blackout() {
+    assert_goes_on("format-4-blackout", None);
+}
+
+#[test]
+fn a_swarm_of_format_4_whose_members_all_left_goes_on() {
+    assert_goes_on("format-4-left", None);
+}
+
+#[test]
+fn a_lone_founder_of_format_4_goes_on_once_it_is_confirmed() {
+    assert_founder_goes_on("format-4-alone");
+}
