@@ -231,7 +231,7 @@ impl Link {
                 now,
                 sent,
                 bytes,
-                rtt.min_error().map(|error| queued(sent) + error),
+                rtt.min_error().map(|error| if std::env::var_os("A").is_some() { (now - sent).saturating_sub(rtt.base()) } else { queued(sent) } + error),
                 connection,
                 is_relayed,
             );
