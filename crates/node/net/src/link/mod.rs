@@ -225,18 +225,10 @@ impl Link {
         is_relayed: bool,
     ) {
         let Some(newest) = report.newest() else { return };
-        let queued = |sent: Instant| (now - sent).saturating_sub(rtt.min());
         for &(sent, bytes) in &report.acked {
-            self.up.acked(
-                now,
-                sent,
-                bytes,
-                rtt.min_error().map(|error| if std::env::var_os("A").is_some() { (now - sent).saturating_sub(rtt.base()) } else { queued(sent) } + error),
-                connection,
-                is_relayed,
-            );
+            self.up.acked(now, sent, bytes, rtt, connection, is_relayed);
         }
-        self.down.acked(now, connection, queued(newest));
+        self.down.acked(now, connection, (now - newest).saturating_sub(rtt.min()));
         self.standing_queue.acked(now, connection, now - newest - rtt.base());
         self.up.note_connection(now, connection, report.lost_bytes > 0);
     }

@@ -20,8 +20,6 @@ pub struct Rtt {
     least_own_queue: Duration,
     period_began: Instant,
     period_least: Duration,
-    period_samples: u8,
-    period_own_queue: Duration,
     samples: u8,
     /// The least samples of the last base period and of this one.
     base: [Duration; 2],
@@ -37,8 +35,6 @@ impl Rtt {
             least_own_queue: unknown,
             period_began: now,
             period_least: unknown,
-            period_samples: 0,
-            period_own_queue: unknown,
             samples: 0,
             base: [unknown; 2],
             base_began: now,
@@ -76,21 +72,16 @@ impl Rtt {
         self.samples = self.samples.saturating_add(1);
         self.least_own_queue = self.least_own_queue.min(own_queue);
         self.period_least = self.period_least.min(took);
-        self.period_own_queue = self.period_own_queue.min(own_queue);
         self.min = self.min.min(took);
         if now - self.base_began > BASE_PERIOD {
             (self.base, self.base_began) = ([self.base[1], took], now);
         }
         self.base[1] = self.base[1].min(took);
-        self.period_samples = self.period_samples.saturating_add(1);
-        if now - self.period_began > PERIOD && self.period_samples >= std::env::var("N").map_or(0, |n| n.parse().unwrap()) {
-            self.period_samples = 0;
+        if now - self.period_began > PERIOD {
             let least = std::mem::replace(&mut self.period_least, took);
             self.period_began = now;
-            let own = std::mem::replace(&mut self.period_own_queue, own_queue);
             if least > self.min + NEW_ROUTE {
                 (self.min, self.samples) = (least, 1);
-                if std::env::var_os("C").is_some() { self.least_own_queue = own; }
             } else {
                 self.min = least.min(self.min + CREEP);
             }

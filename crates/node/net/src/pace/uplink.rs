@@ -4,6 +4,10 @@
 //! trip, and so had everything sent before it, to anyone. Bytes over that time are a lower bound on
 //! the rate. A slow peer only loosens its own bounds; whenever our own link had a queue, the bound
 //! through the best peer is exact.
+//!
+//! A connection's minimum round trip follows changes of route, and so it can mistake a queue for one. Bounds through
+//! it are then too high. So the estimate never passes what the base delays prove, which only a long time raises
+//! (journal/estimates-past-the-link.md).
 
 use std::time::{Duration, Instant};
 
@@ -12,7 +16,7 @@ use hivemesh_ids::stand_in::scaled;
 use super::affected::AffectedConnections;
 use super::burst_rate::{BurstRate, OVERRUN_QUEUE, own_overrun_bytes};
 use super::estimate::RateEstimate;
-use super::{LeakyBucket, Witnesses, time_for};
+use super::{LeakyBucket, Rtt, Witnesses, time_for};
 use crate::handles::ConnectionNumber;
 use crate::limits::{HEADER_BYTES, INITIAL_RATE, PACING_GAIN, RATE_MIN};
 
@@ -38,6 +42,8 @@ const REVIEW_SLOTS: u64 = 4;
 
 pub struct Uplink {
     estimate: RateEstimate,
+    /// The best bound that base delays have given.
+    proven: f64,
     pub bursts: BurstRate,
     limit: Option<f64>,
     /// The share of the estimate that the node may use.
@@ -60,10 +66,8 @@ struct SendSlot {
     tracked: usize,
     queue: Duration,
     acked: usize,
-    /// By when the link had finished with all earlier slots.
-    reached: Option<Instant>,
-    /// By when it had finished with this slot's acknowledged packets.
-    passed: Option<Instant>,
+    by_minimum: Departures,
+    by_base: Departures,
     /// Some were acknowledged on a connection whose minimum RTT isn't known, so `passed` is no bound.
     untimed: bool,
     least_queued: Option<Duration>,
@@ -75,10 +79,27 @@ struct SendSlot {
     backlogged: bool,
 }
 
+/// What a slot's acknowledgements show of our link.
+#[derive(Clone, Copy, Default)]
+struct Departures {
+    /// By when it had finished with all earlier slots.
+    reached: Option<Instant>,
+    /// By when it had finished with this slot's acknowledged packets.
+    passed: Option<Instant>,
+}
+
+impl Departures {
+    fn note(&mut self, left: Instant) {
+        self.reached = Some(self.reached.map_or(left, |reached| reached.min(left)));
+        self.passed = self.passed.max(Some(left));
+    }
+}
+
 impl Uplink {
     pub fn new(now: Instant) -> Self {
         Self {
             estimate: RateEstimate::default(),
+            proven: scaled(INITIAL_RATE),
             bursts: BurstRate::default(),
             limit: None,
             share: 1.0,
@@ -143,13 +164,12 @@ impl Uplink {
         }
     }
 
-    /// `queued` is how much longer than its connection's shortest round trip the packet took.
     pub fn acked(
         &mut self,
         now: Instant,
         sent: Instant,
         quic_bytes: usize,
-        queued: Option<Duration>,
+        rtt: &Rtt,
         connection: ConnectionNumber,
         is_relayed: bool,
     ) {
@@ -157,18 +177,24 @@ impl Uplink {
         let slot = &mut self.slots[(number % SLOTS) as usize];
         if slot.number == number {
             slot.acked += quic_bytes + HEADER_BYTES;
-            let left = queued.map(|queued| sent + queued);
-            slot.reached = slot.reached.into_iter().chain(left).min();
-            slot.passed = slot.passed.max(left);
+            let beyond = |least| rtt.min_error().map(|error| (now - sent).saturating_sub(least) + error);
+            let queued = beyond(rtt.min());
+            queued.inspect(|&queued| slot.by_minimum.note(sent + queued));
+            beyond(rtt.base()).inspect(|&queued| slot.by_base.note(sent + queued));
             slot.connection = connection;
             slot.relayed += if is_relayed { quic_bytes + HEADER_BYTES } else { 0 };
-            slot.untimed |= left.is_none();
+            slot.untimed |= queued.is_none();
             slot.least_queued = slot.least_queued.into_iter().chain(queued).min();
         }
         let in_demand = self.backlogged.is_some_and(|backlogged| current < backlogged + SLOTS);
         if in_demand && current >= self.reviewed + REVIEW_SLOTS {
             self.reviewed = current;
-            self.estimate.sample(self.best_bound(current.saturating_sub(2 * SLOTS_A_SECOND), current));
+            let first = current.saturating_sub(2 * SLOTS_A_SECOND);
+            let bound = self.best_bound(first, current, |slot| slot.by_minimum);
+            if bound > self.proven {
+                self.proven = self.proven.max(self.best_bound(first, current, |slot| slot.by_base));
+            }
+            self.estimate.sample(bound.min(self.proven));
         }
     }
 
@@ -207,7 +233,7 @@ impl Uplink {
         let relayed_share = second().map(|slot| slot.relayed).sum::<usize>() as f64 / tracked as f64;
         let overrun = own_overrun_bytes(overrun.map(|slot| (slot.connection, slot.tracked)), relayed_share);
         let overrun_share = overrun as f64 / tracked as f64;
-        let carried = self.best_bound(first, first + SLOTS_A_SECOND);
+        let carried = self.best_bound(first, first + SLOTS_A_SECOND, |slot| slot.by_minimum);
         self.bursts.note(carried, if witnesses.is_one_caller { 0.0 } else { overrun_share }, self.rate());
         // Bursts overflow a slow link without keeping it full, and get its peers choked. But they spare no peer.
         let overflows = lossy
@@ -227,7 +253,7 @@ impl Uplink {
     }
 
     /// The best lower bound from windows that end in these slots.
-    fn best_bound(&self, first: u64, last: u64) -> f64 {
+    fn best_bound(&self, first: u64, last: u64, departures: impl Fn(&SendSlot) -> Departures) -> f64 {
         let start = first.saturating_sub(WINDOWS[WINDOWS.len() - 1]);
         let mut delivered_before = vec![0.0];
         let mut best = 0.0;
@@ -241,10 +267,10 @@ impl Uplink {
             if number < first {
                 continue;
             }
+            let Departures { reached, passed } = departures(&slot);
             for begin in WINDOWS.iter().filter_map(|window| number.checked_sub(*window)) {
                 let began = self.origin + Duration::from_micros(SLOT.as_micros() as u64 * begin);
-                for (total, by) in [(before, slot.reached), (through, slot.passed.filter(|_| !slot.untimed))]
-                {
+                for (total, by) in [(before, reached), (through, passed.filter(|_| !slot.untimed))] {
                     let bytes = total - delivered_before[(begin - start) as usize];
                     best = by.map_or(best, |by| f64::max(best, bytes / (by - began + MARGIN).as_secs_f64()));
                 }

@@ -90,18 +90,6 @@ fn the_uplink_is_learned_and_followed_down_and_up() {
 }
 
 #[test]
-fn reroute() {
-    run(4, |bed| async move {
-        let (node, peers) = (Node::new(&bed), nodes(&bed, 8));
-        node.machine.set_mbps(20.0, 50.0);
-        node.meet(&peers).await;
-        let load = join_all(peers.iter().map(|peer| async { loop { let _ = node.echo::<BULK>(peer, 5 << 20, 0, s(600.0)).await; } }));
-        let watch = async { for t in 1..=10 { bed.sleep(s(15.0)).await; if t == 2 { bed.set_links(Links { rtt_ms: 400.0..=1300.0, ..Links::HOME }); } eprint!("{:.2} ", mbps(node.net.uplink_bytes_per_s()) / 20.0); } };
-        bed.within(s(151.0), join(load, watch)).await;
-    });
-}
-
-#[test]
 fn an_overloaded_link_refuses_at_once_and_starves_no_class() {
     run(5, |bed| async move {
         bed.set_links(Links::steady(200.0));
@@ -240,23 +228,36 @@ fn a_caller_that_was_kept_from_its_socket_reads_its_answers_before_it_repeats_it
 
 /// Among hundreds, a connection has only a few round trips to go by, and most of them meet a queue at the peer.
 #[test]
-fn the_estimates_stay_near_the_link_through_a_long_run_among_many_busy_peers() {
-    for (up, down, jitter_ms) in [(12.0, 30.0, 60.0), (30.0, 12.0, 60.0), (12.0,30.0,10.0), (30.0,12.0,10.0), (45.0, 45.0, 30.0)] {
+fn the_uplinks_estimate_stays_near_the_link_through_a_long_run_among_many_busy_peers() {
+    for (up, down) in [(12.0, 30.0), (30.0, 12.0)] {
         run(8, |bed| async move {
-            bed.set_links(Links { jitter_ms, ..Links::HOME });
+            bed.set_links(Links { jitter_ms: 60.0, ..Links::HOME });
             let (trainer, hosts) = (Node::new(&bed), nodes(&bed, 150));
             trainer.machine.set_mbps(up, down);
             trainer.meet(&hosts).await;
-            for minute in 1..=8 {
-                for _ in 0..15 {
-                    let round = hosts.iter().map(|host| trainer.echo::<CALL>(host, 4500, 4500, DEADLINE));
-                    join(join_all(round), bed.sleep(s(4.0))).await;
-                }
-                let believed = [trainer.net.uplink_bytes_per_s(), trainer.net.downlink_bytes_per_s()];
-                let shares = [mbps(believed[0]) / up, mbps(believed[1]) / down];
-                if minute == 3 && std::env::var_os("R").is_some() { bed.set_links(Links { rtt_ms: 400.0..=1300.0, jitter_ms, ..Links::HOME }); }
-                eprintln!("{up} {down} {minute} {shares:.2?}");
+            while bed.now() < s(900.0) {
+                let round = hosts.iter().map(|host| trainer.echo::<CALL>(host, 4500, 4500, DEADLINE));
+                join(join_all(round), bed.sleep(s(4.0))).await;
             }
+            let believed = mbps(trainer.net.uplink_bytes_per_s());
+            assert!((0.85..1.2).contains(&(believed / up)), "believes {believed} of {up} Mbps");
         });
     }
+}
+
+#[test]
+fn the_uplinks_estimate_comes_back_to_the_link_after_every_route_has_grown_longer() {
+    run(4, |bed| async move {
+        let (node, peers) = (Node::new(&bed), nodes(&bed, 8));
+        node.machine.set_mbps(20.0, 50.0);
+        node.meet(&peers).await;
+        let load = join_all(peers.iter().map(|peer| node.echo::<BULK>(peer, 30 << 20, 0, s(600.0))));
+        let reroute = async {
+            bed.sleep(s(30.0)).await;
+            bed.set_links(Links { rtt_ms: 400.0..=1300.0, ..Links::HOME });
+        };
+        bed.within(s(75.0), join(load, reroute)).await;
+        let believed = mbps(node.net.uplink_bytes_per_s());
+        assert!((17.0..21.0).contains(&believed), "believes {believed} of 20 Mbps");
+    });
 }
