@@ -3,9 +3,14 @@
 //! The toy's rows and pushes have the right sizes by its shape. That leaves two things to make up. [`charge`] gives
 //! each kernel its measured time, and *ballast*, which is zeros, gives checkpoints and deltas their size. Without the
 //! cargo feature `stand-in`, neither does anything.
+//!
+//! The lab's [`hollow`] model is made up for in the same two ways.
+
+pub mod hollow;
+pub(crate) mod hollow_stages;
 
 use hivemesh_ids::PartId;
-use hivemesh_ids::stand_in::{is_on, scale};
+use hivemesh_ids::stand_in::scale;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Kernel, ModelSpec};
@@ -25,12 +30,17 @@ fn spend(_kernel: Kernel, _count: f64, _shard_len: usize) {}
 
 /// Says that a kernel of an expert or of the trunk runs now. [`Kernel`] says what its `count` is.
 pub fn charge(kernel: Kernel, count: f64) {
-    spend(kernel, count, 0);
+    charge_shard(kernel, count, 0);
 }
 
 /// The same for a kernel that works on one shard, of `len` weights.
 pub fn charge_shard(kernel: Kernel, count: f64, len: usize) {
     spend(kernel, count, len);
+    hollow::spend(kernel, count, len);
+}
+
+fn is_on() -> bool {
+    hivemesh_ids::stand_in::is_on() || hollow::is_on()
 }
 
 /// So many zeros in a stand-in's message. Outside a stand-in it takes no bytes at all, not even for its length.
@@ -73,16 +83,16 @@ impl ModelSpec {
     }
 
     /// The weights that a part with `len` of them stands for. Estimates of arithmetic should use this.
-    pub(crate) fn full_len(&self, part: PartId, len: usize) -> usize {
+    pub fn full_len(&self, part: PartId, len: usize) -> usize {
         let expert = read_costs(|costs| costs.model.expert_params()).filter(|_| self.is_expert(part));
-        expert.unwrap_or(len * scale() as usize)
+        expert.or(hollow::full_len(part)).unwrap_or(len * scale() as usize)
     }
 
     /// The size of an expert's checkpoint or delta of so many `bytes`, once it has been padded.
     pub(crate) fn padded_len(&self, part: PartId, bytes: usize) -> usize {
         match read_costs(|costs| costs.model.expert_params()).filter(|_| self.is_expert(part)) {
             Some(full) => bytes.max(bytes * full / (self.expert_params() * scale() as usize)),
-            None => bytes,
+            None => hollow::padded_len(part, bytes),
         }
     }
 

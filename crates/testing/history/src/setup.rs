@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use hivemesh_model::ModelSpec;
+use hivemesh_model::{ModelSpec, Quantized};
 use hivemesh_world::Rng;
 use rand::SeedableRng;
 use rand::seq::index;
@@ -30,6 +30,12 @@ pub struct Setup {
     pub slices: usize,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stands_for: Option<StandsFor>,
+    /// Whether the arithmetic is only charged, and then the real seconds in each of the swarm's.
+    #[serde(default)]
+    pub hollow: bool,
+    pub slowdown: Option<f64>,
+    /// A node's cap, or else its share of the lab's machines.
+    pub cores_per_node: Option<f64>,
 }
 
 /// The full-size swarm, in the run of a stand-in.
@@ -72,6 +78,13 @@ impl Setup {
     /// What the report multiplies rates of tokens by.
     pub(crate) fn rate_factor(&self) -> f64 {
         self.stands_for.map_or(1.0, |full| full.rate_factor)
+    }
+
+    /// A visit's four rows: its input, its output and their gradients.
+    pub(crate) fn visit_bytes(&self) -> f64 {
+        let bits = self.spec.precision();
+        let rows = [bits.input, bits.output, bits.output_gradient, bits.input_gradient];
+        rows.map(|bits| Quantized::bytes_for(1, self.spec.expert_width, bits) as f64).iter().sum()
     }
 
     pub(crate) fn visits_per_token(&self) -> f64 {

@@ -53,13 +53,21 @@ impl Run {
             trainers: 5,
             slices: 1,
             stands_for: None,
+            hollow: false,
+            slowdown: None,
+            cores_per_node: None,
         };
         let (dir, now) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(ZERO_S - 7.0)));
         let clock = now.clone();
         setup.write(dir.path()).unwrap();
         let record = RunRecord::on_disk(dir.path(), &setup, Arc::new(move || *clock.lock()));
         let log = record.log(0).unwrap();
-        let member = RecordedMember { role: RecordedRole::Trainer, behind_nat: false, up_mbps: 16.384 };
+        let member = RecordedMember {
+            role: RecordedRole::Trainer,
+            behind_nat: false,
+            up_mbps: 16.384,
+            down_mbps: Some(8.192),
+        };
         (0..5).for_each(|node| log.member(peer(node), member));
         let scribes = (0..5).map(|node| record.recorder(peer(node)).unwrap()).collect();
         let run = Self { dir, now, record, log, scribes };
@@ -118,6 +126,49 @@ impl Run {
         let files = std::fs::read_dir(self.dir.path().join("history")).unwrap();
         let text: String = files.map(|file| std::fs::read_to_string(file.unwrap().path()).unwrap()).collect();
         text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+}
+
+#[test]
+fn the_time_table_has_whatever_the_meters_had_by_window_and_by_link() {
+    let run = Run::new(1.0);
+    let meters: [Meter; 5] = Default::default();
+    for t in [0.0, 20.0, 40.0] {
+        for (node, meter) in meters.iter().enumerate() {
+            meter.count("bytes_sent", "calls", 4_096_000);
+            if t == 40.0 && node < 4 {
+                meter.count("tokens", "", 64);
+                meter.observe("step_s", 8.0);
+                meter.count("step_ms", "daydreams", 6000);
+                meter.count("steps_limited_by", ["moon", "tide"][node / 3], 1);
+            }
+            run.at(t).scribes[node].sample(&meter.readings(), None);
+        }
+    }
+    run.at(30.0).step(0, at(1, 1), 3200);
+    run.at(50.0).log.fault(peer(4), FaultEvent::Down);
+
+    let (report, _) = run.conclude();
+    // A token is 8 visits of rows of 34, 34, 26 and 18 bytes, and a downlink carries 1,024,000 bytes a second.
+    let each: f64 = 1_024_000.0 / (8.0 * 112.0);
+    assert!((report["limit_tokens_per_s"].as_f64().unwrap() - 4.5 * each).abs() < 1e-3);
+    assert_eq!(report["useful_byte_share"], 0.0088, "3,200 visits in ten samples' bytes");
+    let window = &report["time"]["by_window"]["20-40"];
+    for (row, expected) in [
+        ("members", 5.0),
+        ("tokens/s a member: useful", 4.0),
+        ("a step's phases, s: daydreams", 6.0),
+        ("steps limited by, %: moon", 75.0),
+        ("busy, %: sending", 10.0),
+    ] {
+        assert_eq!(window[row], expected, "{row}");
+    }
+    assert_eq!(report["time"]["by_link"]["5-15"]["a step, s: mean"], 8.0);
+    let first_step = &report["time"]["milestones"]["first step"];
+    assert_eq!([&first_step["seconds: half"], &first_step["how many never did"]], [40.0, 1.0]);
+    assert!(first_step["seconds: the last"].is_null());
+    for file in ["time.txt", "time.csv", "report.html"] {
+        assert!(std::fs::read_to_string(run.dir.path().join(file)).unwrap().contains("daydreams"), "{file}");
     }
 }
 

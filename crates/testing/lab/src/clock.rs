@@ -10,25 +10,38 @@ use crate::os;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LabClock {
     origin_s: f64,
+    /// Real seconds in each of its own.
+    pub slowdown: f64,
 }
 
 impl LabClock {
     /// A clock that shows `now_s` at this moment.
     pub fn showing(now_s: f64) -> Self {
-        Self { origin_s: os::steady_s() - now_s }
+        Self { origin_s: os::steady_s() - now_s, slowdown: 1.0 }
+    }
+
+    /// The clock with the same origin that runs so many times slower than real time.
+    pub fn slowed(self, slowdown: f64) -> Self {
+        Self { slowdown, ..self }
+    }
+
+    /// The real time in which so much passes on this clock.
+    pub fn real(self, time: Duration) -> Duration {
+        time.mul_f64(self.slowdown)
     }
 
     /// Negative before the launch.
     pub fn now_s(self) -> f64 {
-        os::steady_s() - self.origin_s
+        (os::steady_s() - self.origin_s) / self.slowdown
     }
 
     pub fn now(self) -> Duration {
         seconds(self.now_s())
     }
 
+    /// In real time.
     pub fn until(self, time_s: f64) -> Duration {
-        seconds(time_s - self.now_s())
+        self.real(seconds(time_s - self.now_s()))
     }
 
     pub async fn sleep_until(self, time_s: f64) {

@@ -3,13 +3,17 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use hivemesh_corpus::Tokens;
 use hivemesh_dataset::{TEXT_COLUMN, Tokenized, Tokenizer, load_text};
 use hivemesh_history::Report;
-use hivemesh_scenario::{Overrides, Scenario};
+use hivemesh_model::ModelSpec;
+use hivemesh_model::stand_in::hollow;
+use hivemesh_scenario::{Overrides, Plan, Scenario};
 
 use crate::conductor::{self, Experiment};
 use crate::ending::EndedRun;
 use crate::error::LabError;
+use crate::limits::HOLLOW_NODE_CORES;
 use crate::member::{ExportArgs, ExportFn};
 use crate::progress::ProgressDisplay;
 use crate::slices::SliceArgs;
@@ -102,6 +106,9 @@ pub fn main(args: Args, export: ExportFn) -> ExitCode {
     exit(match args.command {
         Command::Run(args) => run(args),
         Command::Solo(SoloArgs { inputs, step_tokens }) => inputs.load().and_then(|(scenario, text)| {
+            if scenario.is_hollow() {
+                return Err(LabError::Usage("a hollow model learns nothing; remove model.hollow".into()));
+            }
             inputs.conclude(&solo::train(&scenario, &text, &inputs.out, step_tokens)?)
         }),
         Command::Check { dirs } => judge(&dirs),
@@ -119,7 +126,17 @@ pub(crate) fn exit(outcome: Result<ExitCode, LabError>) -> ExitCode {
 }
 
 fn run(RunArgs { inputs, form_s, export, keep_disks, slice }: RunArgs) -> Result<ExitCode, LabError> {
-    let (scenario, text) = inputs.load()?;
+    let (mut scenario, text) = inputs.load()?;
+    if scenario.is_hollow() {
+        if !hollow::IS_BUILT || export.dir.is_some() {
+            let problem =
+                "a hollow model needs the build of `cargo build --release`, and has nothing to --export";
+            return Err(LabError::Usage(problem.into()));
+        }
+        let needed = slowdown_for(&scenario, slice.cores());
+        let slowdown = *scenario.swarm.slowdown.get_or_insert(needed);
+        eprintln!("The model is hollow, and each of the swarm's seconds takes {slowdown} s.");
+    }
     let slice = slice.resolve(&scenario)?;
     let reports = slice.as_ref().is_none_or(|slice| slice.index == 0);
     let mut progress = ProgressDisplay::new(&scenario);
@@ -142,6 +159,11 @@ fn run(RunArgs { inputs, form_s, export, keep_disks, slice }: RunArgs) -> Result
     Ok(ExitCode::SUCCESS)
 }
 
+fn slowdown_for(scenario: &Scenario, cores: usize) -> f64 {
+    let nodes = Plan::new(scenario).members.iter().filter(|member| member.is_node()).count();
+    (nodes as f64 * HOLLOW_NODE_CORES / cores as f64).ceil()
+}
+
 fn judge(dirs: &[PathBuf]) -> Result<ExitCode, LabError> {
     Ok(announce(&hivemesh_history::conclude(dirs)?, &dirs[0]))
 }
@@ -155,7 +177,11 @@ impl Inputs {
     fn load(&self) -> Result<(Scenario, Tokenized), LabError> {
         let tokenizer = Tokenizer::read(self.tokenizer.as_deref())?;
         let mut overrides = Overrides { seed: self.seed, sets: self.set.clone(), calm: self.calm };
-        overrides.sets.push(format!("model.vocab={}", tokenizer.vocab()));
+        // A hollow model reads no text, so it keeps its own vocabulary if the text's tokens are among those.
+        let as_given = Scenario::load(&self.scenario, &overrides).ok().filter(Scenario::is_hollow);
+        if as_given.is_none_or(|hollow| hollow.model_spec().vocab < tokenizer.vocab()) {
+            overrides.sets.push(format!("model.vocab={}", tokenizer.vocab()));
+        }
         let scenario = Scenario::load(&self.scenario, &overrides)?.for_real_nodes()?;
         let mut kinds = scenario.faults.iter().map(|fault| fault.kind.name());
         if !hivemesh_node::HAS_ATTACKS
@@ -166,8 +192,12 @@ impl Inputs {
             );
             return Err(LabError::Usage(problem));
         }
-        let text = tokenizer.tokenize(&load_text(&self.data, self.held_out.as_deref(), &self.column)?)?;
-        let context = scenario.model_spec().context;
+        let mut text = tokenizer.tokenize(&load_text(&self.data, self.held_out.as_deref(), &self.column)?)?;
+        let ModelSpec { context, vocab, .. } = scenario.model_spec();
+        if vocab != tokenizer.vocab() {
+            let ids = Vec::from_iter(text.train.ids(0..text.train.count()));
+            text.train = Tokens::pack(&ids, Tokens::width_for(vocab));
+        }
         if text.train.count() <= context || text.held_out.len() < 2 {
             let problem = format!("the text is too short for a model that sees {context} tokens; give more");
             return Err(LabError::Usage(problem));

@@ -15,7 +15,16 @@ const HELD_OUT: &str = "held-out";
 const NODES: &str = "nodes";
 const LOGS: &str = "logs";
 pub const MODEL: &str = "model";
-const RECORD: [&str; 6] = ["history", "ledger", "setup.json", "scenario.toml", "report.json", "report.html"];
+const RECORD: [&str; 8] = [
+    "history",
+    "ledger",
+    "setup.json",
+    "scenario.toml",
+    "report.json",
+    "report.html",
+    "time.txt",
+    "time.csv",
+];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunFolder(PathBuf);

@@ -65,7 +65,12 @@ impl PlannedMember {
             Role::StormClient => RecordedRole::Storm,
             Role::JoinProbe => RecordedRole::JoinProbe,
         };
-        RecordedMember { role, behind_nat: self.access.nat != Nat::Open, up_mbps: self.access.up_mbps }
+        RecordedMember {
+            role,
+            behind_nat: self.access.nat != Nat::Open,
+            up_mbps: self.access.up_mbps,
+            down_mbps: Some(self.access.down_mbps),
+        }
     }
 }
 

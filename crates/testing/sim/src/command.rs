@@ -120,6 +120,9 @@ impl Args {
                 (Scenario::parse(&scenario, &overrides)?, Some(extras))
             }
         };
+        if scenario.is_hollow() {
+            return Err("model.hollow is for `lab run`; use that, or remove the key".into());
+        }
         Ok(Simulation { scenario, text: text.clone(), drawn })
     }
 

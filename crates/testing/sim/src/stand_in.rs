@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hivemesh_corpus::Batches;
 use hivemesh_ids::stand_in::scale;
-use hivemesh_model::{Costs, ModelSpec, stand_in};
+use hivemesh_model::{Costs, stand_in};
 use hivemesh_scenario::{Nemesis, Plan, PlannedMember, Scenario};
 use hivemesh_world::Rng;
 use rand::Rng as _;
@@ -27,11 +27,8 @@ impl StandIn {
     /// The scenario must have `model.ballast`, and `costs` be those of its model.
     pub fn new(scenario: &Scenario, costs: &Costs) -> Result<Self, String> {
         let (toy, scale) = scenario.stand_in()?.zip(scenario.ballast()).ok_or("give model.ballast")?;
-        let (model, timed) = (scenario.model_spec(), &costs.model);
-        // These change no kernel.
-        let comparable =
-            ModelSpec { grid: timed.grid.clone(), seed: timed.seed, skew: timed.skew, ..model.clone() };
-        if comparable != *timed {
+        let model = scenario.model_spec();
+        if !costs.are_of(&model) {
             return Err("the measurements are of another model than the scenario's; leave out --bench".into());
         }
         if scenario.swarm.card_speed.is_some() && costs.card_speedup.is_none() {

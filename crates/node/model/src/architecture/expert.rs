@@ -48,7 +48,7 @@ impl GradientFactors {
     /// Adds the buffered rows to `gradient`, and empties the buffer.
     pub fn add_to(&mut self, gradient: &mut [f32], spec: &ModelSpec) {
         let (Self { x, dy, active, d_hidden }, width, hidden) =
-            (std::mem::take(self), spec.expert_width, spec.expert_hidden);
+            (std::mem::take(self), spec.expert_width, spec.stored_hidden());
         if !x.is_empty() {
             let (d_input, d_output) = gradient.split_at_mut(hidden * width);
             Precision::Half.add_product(d_input, 1.0, view(&d_hidden, hidden).transpose(), view(&x, width));
@@ -78,7 +78,7 @@ impl<'a> Expert<'a> {
             Some(rows.skip(half * count).take(count).collect())
         };
         let stored = Some((spec, weights));
-        let weights = match rows(0, spec.expert_width).zip(rows(1, spec.expert_hidden)) {
+        let weights = match rows(0, spec.expert_width).zip(rows(1, spec.stored_hidden())) {
             Some(matrices) => Weights::Codes(matrices.into()),
             None => Weights::Floats(weights.values().into()),
         };
@@ -91,7 +91,7 @@ impl<'a> Expert<'a> {
     }
 
     fn of(spec: &ModelSpec, weights: Weights<'a>, precision: Precision) -> Self {
-        Self { weights, width: spec.expert_width, hidden: spec.expert_hidden, precision, stored: None }
+        Self { weights, width: spec.expert_width, hidden: spec.stored_hidden(), precision, stored: None }
     }
 
     fn matrices(&self) -> [Operand<'_>; 2] {

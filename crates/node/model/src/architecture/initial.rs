@@ -8,6 +8,7 @@ use rand::Rng;
 
 use crate::architecture::induction::Wiring;
 use crate::architecture::layout::Weight;
+use crate::stand_in::hollow::Missing;
 use crate::{Bits, CONVOLUTION_TAPS, Mamba, ModelSpec, Quantized};
 
 /// The mean of an embedding's channels, which the head's bias and the Mamba blocks' gates read as a constant.
@@ -23,7 +24,8 @@ impl ModelSpec {
         let mut rng = self.rng("weights", part.0.into());
         let (mut weights, wiring) = (Vec::new(), self.induction_heads.then(|| Wiring::of(self)).flatten());
         for block in self.blocks(part) {
-            let (start, reach) = (weights.len(), block.weight.initial_std(self) * 12f32.sqrt());
+            let (start, reach) =
+                (weights.len(), block.weight.initial_std(self, block.columns) * 12f32.sqrt());
             weights.extend((0..block.len()).map(|_| (rng.random::<f32>() - 0.5) * reach));
             if self.nemotron_h().is_some() {
                 let rows = weights[start..].chunks_mut(block.columns).zip(block.rows);
@@ -33,7 +35,7 @@ impl ModelSpec {
                 }
             }
         }
-        Quantized::new(&weights, weights.len(), Bits::Eight)
+        Quantized::new(&weights, weights.len(), Bits::Eight).with_missing(Missing::of(part))
     }
 }
 
@@ -49,8 +51,8 @@ impl Weight {
     }
 
     /// The standard deviation of its initial entries.
-    fn initial_std(self, spec: &ModelSpec) -> f32 {
-        let unit = (self.shape(spec)[1] as f32).sqrt().recip();
+    fn initial_std(self, spec: &ModelSpec, columns: usize) -> f32 {
+        let unit = (columns as f32).sqrt().recip();
         match self {
             Self::Embedding => 1.0,
             Self::Value(_) | Self::MambaInput(_) | Self::Down(_) | Self::Up(_) | Self::ExpertInput => unit,

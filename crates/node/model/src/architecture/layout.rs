@@ -123,7 +123,7 @@ impl ModelSpec {
     /// The number of weights in a shard, or in an expert; 0 for a part that doesn't exist. A part's
     /// weights, and a shard's gradient, are packed as one row of this width.
     pub fn shard_len(&self, part: PartId) -> usize {
-        self.blocks(part).iter().map(Block::len).sum()
+        self.full_blocks(part).iter().map(Block::len).sum()
     }
 
     /// For each shard, the columns of the matrix that it is cut from.
@@ -166,7 +166,7 @@ impl ModelSpec {
 
     /// Each weight of the trunk, with the stage of a pass that uses it: the round whose calls it comes before, or
     /// `rounds` after the last.
-    fn staged_weights(&self) -> Vec<(Weight, usize)> {
+    pub(crate) fn staged_weights(&self) -> Vec<(Weight, usize)> {
         use Weight::*;
         if self.dense_params.is_some() {
             return vec![(Dense, self.rounds)];
@@ -207,6 +207,11 @@ impl ModelSpec {
 
     /// What a part's weights consist of, in order.
     pub(crate) fn blocks(&self, part: PartId) -> Vec<Block> {
+        self.full_blocks(part).into_iter().map(|block| self.stored_block(block)).collect()
+    }
+
+    /// The same, except in a hollow model, which stores less.
+    pub(crate) fn full_blocks(&self, part: PartId) -> Vec<Block> {
         let whole = |weight: Weight| {
             let [rows, columns] = weight.shape(self);
             Block { weight, rows: 0..rows, columns }

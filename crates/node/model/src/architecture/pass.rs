@@ -9,6 +9,7 @@ use crate::architecture::moe::MoeLayer;
 use crate::architecture::stages::{OnDevice, Question, Stages};
 use crate::architecture::transformer::Work;
 use crate::kernels::device::{Device, WeightGradient};
+use crate::stand_in::hollow_stages::HollowStages;
 use crate::{Batch, Cpu, DequantizeError, ExpertRows, Kernel, Quantized, Routes, Trunk, stand_in};
 
 /// A training step in progress. Call, in this order:
@@ -52,7 +53,7 @@ impl Default for Context {
 
 impl Context {
     pub fn on(device: impl Device) -> Self {
-        Self { stages: Box::new(OnDevice::with_cache(device)), tokens: 0 }
+        Self { stages: unless_hollow(OnDevice::with_cache(device)), tokens: 0 }
     }
 
     /// How many it has read.
@@ -98,7 +99,7 @@ impl Pass {
     fn new(trunk: &Trunk, batch: Batch, requires_grad: bool) -> Self {
         Self {
             work: Work { trunk: trunk.clone(), batch, gradients: Default::default() },
-            stages: Box::new(OnDevice::new(Cpu::for_pass(requires_grad), requires_grad)),
+            stages: unless_hollow(OnDevice::new(Cpu::for_pass(requires_grad), requires_grad)),
             requires_grad,
             penalizes: true,
             tokens_before: 0,
@@ -222,6 +223,10 @@ impl Pass {
             layer.d_mixed = d_mixed;
         }
     }
+}
+
+fn unless_hollow(stages: impl Stages + 'static) -> Box<dyn Stages> {
+    if stand_in::hollow::is_on() { Box::new(HollowStages::default()) } else { Box::new(stages) }
 }
 
 fn last_replies(rounds: &[Vec<Layer>]) -> Vec<(usize, &[f32])> {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::codecs::eden;
 use crate::kernels::matrix::{add_scaled, root_mean_square};
 use crate::kernels::simd::with_simd;
+use crate::stand_in::hollow::{Missing, stored_len};
 
 /// Anything larger is refused as it is dequantized. Activations and a token's gradients are near 1, and a shard's
 /// gradient sums at most a few hundred thousand tokens.
@@ -53,6 +54,7 @@ pub struct Quantized {
     seed: u16,
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
+    missing: Missing,
 }
 
 /// Why numbers were refused. Sending the same ones again won't help.
@@ -92,7 +94,11 @@ impl Quantized {
             },
         );
         let whole_rows = values.len().is_multiple_of(width);
-        Self { bits, width: if whole_rows { width as u32 } else { 0 }, seed, bytes }
+        Self { bits, width: if whole_rows { width as u32 } else { 0 }, seed, bytes, missing: Missing(0) }
+    }
+
+    pub(crate) fn with_missing(self, missing: Missing) -> Self {
+        Self { missing, ..self }
     }
 
     /// One row at 8 bits. Numbers that came from such a row are kept exactly, whatever its scales were.
@@ -128,6 +134,7 @@ impl Quantized {
 
     /// As `dequantize`, for what must be exactly one row: a part's weights, or a shard's gradient.
     pub fn dequantize_row(&self, width: usize) -> Result<Vec<f32>, DequantizeError> {
+        let width = stored_len(width);
         match self.rows(width) {
             1 => self.dequantize(width),
             _ => Err(DequantizeError::Misshapen { width }),
@@ -138,7 +145,9 @@ impl Quantized {
     pub(crate) fn check_row(&self, width: usize) -> Result<(), DequantizeError> {
         let is_small =
             |group: &[u8]| bf16::from_le_bytes([group[0], group[1]]).to_f32().abs() <= MAGNITUDE_MAX / 128.0;
-        match self.eight_bit_row_len() == Ok(width) && self.bytes.chunks(2 + GROUP_SIZE).all(is_small) {
+        match self.eight_bit_row_len() == Ok(stored_len(width))
+            && self.bytes.chunks(2 + GROUP_SIZE).all(is_small)
+        {
             true => Ok(()),
             false => self.dequantize_row(width).map(drop),
         }
@@ -202,7 +211,7 @@ impl Quantized {
 
     /// Its size, less a few bytes of framing.
     pub fn wire_bytes(&self) -> usize {
-        self.bytes.len()
+        self.bytes.len() + self.missing.0
     }
 
     /// What `wire_bytes` would be for this shape.

@@ -66,6 +66,20 @@ pub struct DeviceSpeed {
 }
 
 impl Bench {
+    /// What `hivemesh bench --json` printed on one quiet core of an AMD EPYC. Record it again when the arithmetic changes.
+    pub fn recorded() -> Self {
+        serde_json::from_str(include_str!("recorded.json")).expect("a test reads it")
+    }
+
+    /// The processor time of a token of another model, taking it to be in proportion to the weights that it meets.
+    pub fn cpu_ms_per_token_of(&self, spec: &ModelSpec) -> f64 {
+        let ratio = |size: fn(&ModelSpec) -> usize| size(spec) as f64 / size(&self.costs.model) as f64;
+        let TokenCost { trunk, experts, optimizers } = self.ms_per_token;
+        trunk * ratio(ModelSpec::trunk_params)
+            + experts * ratio(|spec| spec.visits_per_token() * spec.expert_params())
+            + optimizers * ratio(ModelSpec::params)
+    }
+
     /// `cpu_time` reads the processor time that has been used so far.
     pub fn run(spec: &ModelSpec, cpu_time: impl Fn() -> Duration) -> Self {
         let (model, mut watch) = (Arc::new(spec.clone()), Stopwatch { cpu_time, laps: BTreeMap::new() });
@@ -261,6 +275,14 @@ fn time_trunk(spec: &ModelSpec, watch: &mut Stopwatch<impl Fn() -> Duration>) ->
     }
     watch.laps.extend(laps);
     gradients
+}
+
+#[test]
+fn the_recorded_bench_has_every_kernel_of_loom() {
+    let (bench, loom) = (Bench::recorded(), ModelSpec::loom_nemotron_h());
+    assert_eq!(bench.costs.check(), Ok(()));
+    assert!(bench.costs.are_of(&loom) && !bench.costs.are_of(&ModelSpec::loom()));
+    assert!((bench.cpu_ms_per_token_of(&loom) - bench.cpu_ms_per_token).abs() < 0.01);
 }
 
 #[test]

@@ -28,7 +28,8 @@ impl Footprint {
         // for the quantized weights, the last save and a shard's deltas.
         let block = |len: usize, columns| len * (3 * FLOAT + 3) + Preconditioner::bytes(columns);
         let factors = ROWS_BUFFERED * 2 * (spec.expert_width + spec.expert_hidden) * FLOAT;
-        let matrices = spec.blocks(PartId(0)).into_iter().map(|matrix| block(matrix.len(), matrix.columns));
+        let matrices =
+            spec.full_blocks(PartId(0)).into_iter().map(|matrix| block(matrix.len(), matrix.columns));
         let expert = factors + matrices.sum::<usize>();
         let shard = spec.shard_blocks().map(|shard| block(shard.len(), shard.columns)).max().unwrap_or(0);
 

@@ -70,6 +70,12 @@ impl Costs {
         .ok_or("a measurement is missing or absurd")
     }
 
+    /// Whether these hold for `spec`, which may differ only in what changes no kernel.
+    pub fn are_of(&self, spec: &ModelSpec) -> bool {
+        let ModelSpec { grid, seed, skew, top_k, row_bits, .. } = self.model.clone();
+        ModelSpec { grid, seed, skew, top_k, row_bits, ..spec.clone() }.pinned() == self.model.pinned()
+    }
+
     /// On a straight line between the measured counts, and in proportion outside them. `None` if it wasn't measured.
     pub fn seconds(&self, kernel: Kernel, count: f64) -> Option<f64> {
         let points = self.kernels.get(&kernel)?;

@@ -29,6 +29,13 @@ pub struct RecordedMember {
     pub role: RecordedRole,
     pub behind_nat: bool,
     pub up_mbps: f64,
+    pub down_mbps: Option<f64>,
+}
+
+impl RecordedMember {
+    pub fn narrower_mbps(&self) -> f64 {
+        self.down_mbps.map_or(self.up_mbps, |down| down.min(self.up_mbps))
+    }
 }
 
 /// A process's memory now and at its peak, and its processor time since it started.

@@ -6,6 +6,7 @@ use hivemesh_ids::Version;
 use hivemesh_world::{Offence, Readings};
 
 use super::BIN_S;
+use super::time::{Sums, class_of, window_s};
 use crate::faults::FaultIntervals;
 use crate::record::line::{AccusationLine, JoinOutcome, Line, version};
 use crate::record::note::{Exported, LivePoint, Note, Sample, TimedNote};
@@ -26,6 +27,7 @@ pub struct StepData {
 pub struct OwnData {
     pub node: String,
     pub t: f64,
+    pub serving_from: f64,
     pub parent: Option<Version>,
     pub version: Version,
 }
@@ -65,6 +67,8 @@ pub struct NodeData {
     pub sent_bytes: u64,
     pub applied_visits: u64,
     pub trunk_gap_s: f64,
+    /// The end of the first sample in which it finished a step.
+    pub first_step_s: Option<f64>,
     /// The rows that gates gave to its experts, and those that the experts learned from.
     pub rows_sent: u64,
     pub rows_learned: u64,
@@ -97,6 +101,8 @@ pub struct RunData {
     pub meters: BTreeMap<RecordedRole, Readings>,
     /// The meters of everyone but the storm clients, summed over each `BIN_S` of the run.
     pub binned: Vec<Readings>,
+    /// The volunteers' samples, by window of time and class of link.
+    pub sums: BTreeMap<(usize, usize), Sums>,
     pub visits: Vec<u64>,
     pub solo_tokens: Vec<(f64, u64)>,
     pub saved_bpb: Vec<(f64, f64)>,
@@ -165,8 +171,10 @@ impl RunData {
             Line::Step { part, t, version: made, visits, .. } => {
                 self.part(setup, &part)?.steps.push(StepData { t, version: version(made), visits });
             }
-            Line::Own { part, node, t, parent, version: made, .. } => {
-                let own = OwnData { node, t, parent: parent.map(version), version: version(made) };
+            Line::Own { part, node, t, parent, version: made, confirmed, .. } => {
+                let serving_from = confirmed.unwrap_or(t);
+                let own =
+                    OwnData { node, t, serving_from, parent: parent.map(version), version: version(made) };
                 self.part(setup, &part)?.owns.push(own);
             }
             Line::Saved { part, t, version: saved, holders, .. } => {
@@ -198,6 +206,7 @@ impl RunData {
                     sent_bytes,
                     applied_visits,
                     trunk_gap_s,
+                    first_step_s: None,
                     rows_sent,
                     rows_learned,
                 };
@@ -261,6 +270,14 @@ impl RunData {
         if node.member.role != RecordedRole::Storm {
             let bin = (((from + until) / 2.0) as usize / BIN_S).min(self.binned.len() - 1);
             self.binned[bin].merge(&meter);
+        }
+        node.first_step_s = node.first_step_s.or((meter.total("tokens") > 0).then_some(until));
+        if node.member.role.is_volunteer() {
+            // The first sample may begin before time 0, and the last end after the run.
+            let middle = (from.max(0.0) + until.min(self.train_s)) / 2.0;
+            let key = ((middle / window_s(self.train_s)) as usize, class_of(&node.member));
+            let sums = Sums::of_sample(&node.member, over_s, meter, usage.map_or(0.0, |usage| usage.cpu_s));
+            self.sums.entry(key).or_default().add(&sums);
         }
         Some(())
     }

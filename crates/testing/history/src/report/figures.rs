@@ -14,6 +14,7 @@ use super::recovery;
 use super::spread::{Spread, ratio, rounded};
 use super::stalls::{Stall, stalls};
 use super::suspects::{SuspectFigures, suspects};
+use super::time::{TimeTables, limit_tokens_per_s};
 use crate::Exported;
 use crate::{RecordedRole, Setup};
 
@@ -31,6 +32,9 @@ pub struct Figures {
     pub nodes: usize,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stands_for_nodes: Option<usize>,
+    /// Only with a hollow model: the real seconds in each of the report's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slowdown: Option<f64>,
     pub train_s: f64,
     pub target_bpb: f64,
     pub time_to_target_s: Option<f64>,
@@ -41,6 +45,9 @@ pub struct Figures {
     pub useful_tokens_per_s: f64,
     pub useful_tokens: Vec<(f64, f64)>,
     pub link_limit_tokens_per_s: f64,
+    pub limit_tokens_per_s: f64,
+    pub useful_byte_share: Option<f64>,
+    pub time: TimeTables,
     pub wire_bytes_per_visit: Option<f64>,
     pub bytes: Counts,
     pub bytes_by_kind: Counts,
@@ -124,6 +131,7 @@ impl Figures {
             seed: setup.seed,
             nodes: volunteers().count(),
             stands_for_nodes: setup.stands_for.map(|full| full.nodes),
+            slowdown: setup.slowdown,
             train_s: setup.train_s,
             target_bpb: setup.target_bpb,
             time_to_target_s: learning::time_to(setup.target_bpb, &data.saved_bpb).map(rounded),
@@ -138,6 +146,12 @@ impl Figures {
                 .map(|(from, until)| (until.min(setup.train_s), rounded(tokens.per_s(from, until))))
                 .collect(),
             link_limit_tokens_per_s: rounded(setup.rate_factor() * link_limit_tokens_per_s(setup, data)),
+            limit_tokens_per_s: rounded(limit_tokens_per_s(setup, data, 0.0, setup.train_s)),
+            useful_byte_share: ratio(
+                applied_visits as f64 * setup.visit_bytes(),
+                meter.total("bytes_sent") as f64,
+            ),
+            time: TimeTables::new(setup, data, &tokens),
             wire_bytes_per_visit: ratio(meter.total("bytes_sent") as f64, applied_visits as f64),
             bytes: counts(&meter, "bytes_sent", &PURPOSES),
             bytes_by_kind: messages::bytes_by_kind(&meter),

@@ -12,6 +12,7 @@ mod spread;
 mod stalls;
 mod summary;
 mod suspects;
+mod time;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -71,6 +72,13 @@ impl Report {
         let (json, html) = (dir.join("report.json"), dir.join("report.html"));
         let write_json = || fs::write(&json, serde_json::to_string_pretty(self)? + "\n");
         write_json().map_err(RecordError::at(&json))?;
+        if let Some(Figures { time, .. }) = &self.figures {
+            for (path, table) in
+                [(dir.join("time.txt"), time.to_string()), (dir.join("time.csv"), time.csv())]
+            {
+                fs::write(&path, table).map_err(RecordError::at(&path))?;
+            }
+        }
         fs::write(&html, &self.page).map_err(RecordError::at(&html))
     }
 

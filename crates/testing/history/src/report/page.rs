@@ -24,7 +24,7 @@ pub fn render(run: Option<(&Figures, &RunData)>, verdict: &Verdict) -> String {
         count => ("bad", format!("{count} violations")),
     };
     let (cards, charts, tables) = run.map_or_else(Default::default, |(figures, data)| {
-        (cards(figures), charts(figures, data), tables(figures))
+        (cards(figures), charts(figures, data) + &time_tables(figures), tables(figures))
     });
     format!(
         r#"<!doctype html><html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">
@@ -39,7 +39,7 @@ pub fn render(run: Option<(&Figures, &RunData)>, verdict: &Verdict) -> String {
 }
 
 fn cards(figures: &Figures) -> String {
-    let link_share = percent(ratio(figures.useful_tokens_per_s, figures.link_limit_tokens_per_s));
+    let link_share = percent(ratio(figures.useful_tokens_per_s, figures.limit_tokens_per_s));
     let cards = [
         (
             format!("time to {} bits per byte", figures.target_bpb),
@@ -54,7 +54,7 @@ fn cards(figures: &Figures) -> String {
         (
             "useful tokens/s".into(),
             number(figures.useful_tokens_per_s),
-            format!("{link_share} of what the links allow"),
+            format!("{link_share} of what links and processors allow"),
         ),
         (
             "calls that succeeded".into(),
@@ -154,6 +154,10 @@ fn table(heads: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String 
         |row: Vec<String>| row.iter().map(|cell| format!("<td>{}</td>", escape(cell))).collect::<String>();
     let rows: String = rows.into_iter().map(|row| format!("<tr>{}</tr>", cells(row))).collect();
     format!("<section><table><tr>{heads}</tr>{rows}</table></section>")
+}
+
+fn time_tables(figures: &Figures) -> String {
+    figures.time.each().map(|time| table(&time.heads(), time.rows(number))).collect()
 }
 
 fn promises(verdict: &Verdict) -> String {

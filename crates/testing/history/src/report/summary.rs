@@ -55,13 +55,14 @@ impl Figures {
         ]
     }
 
-    pub(super) fn shares(&self) -> [(&'static str, String); 7] {
+    pub(super) fn shares(&self) -> [(&'static str, String); 8] {
         [
             ("experts updated", percent(self.experts_updated_share)),
             ("worst host's rows learned from", percent(self.least_learned_share)),
             ("experts callable at the end", percent(self.experts_callable_at_end_share)),
             ("visits to the top 5% of experts", percent(self.top5_call_share)),
             ("NAT trainers' rate, of open ones'", percent(self.nat_trainer_rate_share)),
+            ("bytes that were applied rows", percent(self.useful_byte_share)),
             ("wire bytes a visit", number(self.wire_bytes_per_visit)),
             ("most bytes sent, over the median", number(self.most_bytes_over_median)),
         ]
@@ -118,6 +119,9 @@ impl fmt::Display for Figures {
             let each = number(self.useful_tokens_per_s / nodes as f64);
             writeln!(f, "  a stand-in for {nodes} nodes, which would each make {each} useful tokens/s")?;
         }
+        if let Some(slowdown) = self.slowdown {
+            writeln!(f, "  a hollow model, which has no loss; each of these seconds took {slowdown} s")?;
+        }
         let counts = |counts: &std::collections::BTreeMap<String, u64>| {
             let total = counts.values().sum::<u64>() as f64;
             let shares = counts.iter().filter(|(_, count)| **count > 0);
@@ -127,11 +131,11 @@ impl fmt::Display for Figures {
         };
         let (target, bigram) = (seconds(self.time_to_target_s), seconds(self.time_to_3_53_s));
         let (saved, reset) = (number(self.final_bpb()), number(self.experts_reset_bpb));
-        let (tokens, limit) = (number(self.useful_tokens_per_s), number(self.link_limit_tokens_per_s));
+        let (tokens, limit) = (number(self.useful_tokens_per_s), number(self.limit_tokens_per_s));
         let rows = [
             ("time to target", format!("{target} ({} bits per byte; 3.53: {bigram})", self.target_bpb)),
             ("saved bits per byte", format!("{saved} ({reset} with the experts reset)")),
-            ("useful tokens/s", format!("{tokens} (the links allow {limit})")),
+            ("useful tokens/s", format!("{tokens} (links and processors allow {limit})")),
             ("calls", counts(&self.calls)),
             ("refusals", counts(&self.refusals)),
             ("bytes", counts(&self.bytes)),
@@ -143,6 +147,7 @@ impl fmt::Display for Figures {
         {
             writeln!(f, "  {name:<22}{n:>10}{:>9}{:>9}{:>9}", number(p50), number(p99), number(max))?;
         }
+        write!(f, "\n{}", self.time)?;
         self.incidents().iter().try_for_each(|incident| writeln!(f, "  {incident}"))
     }
 }

@@ -58,7 +58,11 @@ impl Lab {
         export: ExportArgs,
     ) -> Result<Self, LabError> {
         let trainers = plan.members.iter().filter(|member| member.trains()).count();
-        let setup = Setup { slices: addresses.machines.len(), ..plan.scenario.setup(trainers) };
+        let mut setup = Setup { slices: addresses.machines.len(), ..plan.scenario.setup(trainers) };
+        let nodes = plan.members.iter().filter(|member| member.is_node()).count();
+        if !setup.hollow {
+            setup.cores_per_node.get_or_insert((setup.slices * os::cores()) as f64 / nodes as f64);
+        }
         setup.write(folder.root())?;
         let record = RunRecord::on_disk(folder.root(), &setup, clock.for_record());
         let peers: Vec<_> = plan.members.iter().map(|member| ipc::identity(member).id()).collect();

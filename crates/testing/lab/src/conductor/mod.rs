@@ -73,6 +73,7 @@ pub fn conduct(experiment: Experiment, observer: &mut dyn Observer) -> Result<En
     drop(train);
 
     let clock = link.as_ref().map_or_else(|| LabClock::showing(0.0), |link| link.clock);
+    let clock = clock.slowed(scenario.swarm.slowdown.unwrap_or(1.0));
     let machine = slice.as_ref().map_or(0, |slice| slice.index);
     let lab = Lab::new(plan, folder.clone(), addresses, machine, clock, export)?;
     let lab = Arc::new(lab);

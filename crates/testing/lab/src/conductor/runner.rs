@@ -76,7 +76,8 @@ impl<'a> Runner<'a> {
         let follower = tokio::spawn(follow_record(lab.clone(), self.view.clone()));
         let phases = async {
             let zero_s = self.form(form_s).await;
-            let scoring = (lab.machine == 0).then(|| Scoring::start(lab.clone(), held_out, zero_s));
+            let scores = lab.machine == 0 && !lab.record.setup().hollow;
+            let scoring = scores.then(|| Scoring::start(lab.clone(), held_out, zero_s));
             self.play(zero_s).await;
             self.close(zero_s, scoring.as_ref()).await;
             scoring

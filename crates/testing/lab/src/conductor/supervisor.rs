@@ -94,7 +94,8 @@ impl Supervisor {
             Action::Stop(_, Ending::Leave, left) if self.life.is_some() => {
                 self.resume()?;
                 self.tell(&ToMember::Leave);
-                self.life.iter_mut().for_each(|life| life.leaving = Some((Instant::now() + LEAVE_MAX, left)));
+                let limit = Instant::now() + self.lab.clock.real(LEAVE_MAX);
+                self.life.iter_mut().for_each(|life| life.leaving = Some((limit, left)));
             }
             Action::Stop(_, ending, left) => {
                 self.kill().await?;

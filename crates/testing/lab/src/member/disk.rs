@@ -1,12 +1,14 @@
 //! A real folder that can be slow or full, and that knows what a power cut would take from it.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::path::Path;
-use std::time::Duration;
+use std::fs::File;
+use std::io::{self, Seek, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use hivemesh_model::stand_in::hollow;
 use hivemesh_world::Disk;
 use hivemesh_world::real::Folder;
 use parking_lot::Mutex;
@@ -17,6 +19,7 @@ use crate::unsynced::Unsynced;
 
 pub struct LabDisk {
     real: Folder,
+    path: PathBuf,
     state: Mutex<State>,
     /// Only where the power may fail. Its lock keeps each change and its note together.
     unsynced: Option<tokio::sync::Mutex<Unsynced>>,
@@ -28,6 +31,8 @@ struct State {
     capacity_bytes: Option<u64>,
     /// Kept only if there is a capacity.
     sizes: BTreeMap<String, u64>,
+    /// Real time in which the node has waited for the disk, and when that was last added to.
+    busy: (Duration, Instant),
 }
 
 impl LabDisk {
@@ -36,13 +41,31 @@ impl LabDisk {
         let size = |file: &Path| Some((file.file_name()?.to_str()?.to_owned(), file.metadata().ok()?.len()));
         let sizes =
             capacity_bytes.iter().flat_map(|_| files_in(path)).filter_map(|file| size(&file)).collect();
-        let state = Mutex::new(State { fsync: Duration::ZERO, full: false, capacity_bytes, sizes });
-        Ok(Self { real: Folder::open(path)?, state, unsynced: unsynced.map(tokio::sync::Mutex::new) })
+        let busy = (Duration::ZERO, Instant::now());
+        let state = Mutex::new(State { fsync: Duration::ZERO, full: false, capacity_bytes, sizes, busy });
+        Ok(Self {
+            real: Folder::open(path)?,
+            path: path.into(),
+            state,
+            unsynced: unsynced.map(tokio::sync::Mutex::new),
+        })
     }
 
     pub fn set_health(&self, fsync: Duration, full: bool) {
         let mut state = self.state.lock();
         (state.fsync, state.full) = (fsync, full);
+    }
+
+    pub fn take_busy(&self) -> Duration {
+        std::mem::take(&mut self.state.lock().busy.0)
+    }
+
+    /// Time in which several of these overlap counts about once.
+    async fn timed<T>(&self, work: impl Future<Output = T>) -> T {
+        let (began, result) = (Instant::now(), work.await);
+        let (now, (busy, counted_to)) = (Instant::now(), &mut self.state.lock().busy);
+        *busy += now.saturating_duration_since(began.max(std::mem::replace(counted_to, now)));
+        result
     }
 
     fn make_room(&self, name: &str, new_size: impl FnOnce(u64) -> u64) -> io::Result<()> {
@@ -60,7 +83,7 @@ impl LabDisk {
     async fn spin(&self) {
         let fsync = self.state.lock().fsync;
         if !fsync.is_zero() {
-            tokio::time::sleep(fsync).await;
+            self.timed(tokio::time::sleep(fsync)).await;
         }
     }
 
@@ -70,6 +93,20 @@ impl LabDisk {
             None => None,
         })
     }
+}
+
+/// Leaves holes for the ballast, which then takes no room.
+fn write_sparse(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    const ZEROS: [u8; 4096] = [0; _];
+    let (mut file, mut place) = (File::create(path)?, 0);
+    for block in bytes.chunks(ZEROS.len()) {
+        if block != &ZEROS[..block.len()] {
+            file.seek(io::SeekFrom::Start(place))?;
+            file.write_all(block)?;
+        }
+        place += block.len() as u64;
+    }
+    file.set_len(place)
 }
 
 struct Notes<'a>(Option<MutexGuard<'a, Unsynced>>);
@@ -85,27 +122,31 @@ impl Notes<'_> {
 #[async_trait]
 impl Disk for LabDisk {
     async fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
-        self.real.read(name).await
+        self.timed(self.real.read(name)).await
     }
 
     async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.make_room(name, |_| bytes.len() as u64)?;
         let notes = self.notes().await;
         notes.keep(|unsynced| unsynced.before_write(name))?;
-        self.real.write(name, bytes).await
+        if !hollow::is_on() {
+            return self.timed(self.real.write(name, bytes)).await;
+        }
+        let path = self.path.join(name);
+        self.timed(tokio::task::spawn_blocking(move || write_sparse(&path, &bytes))).await?
     }
 
     async fn append(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.make_room(name, |old| old + bytes.len() as u64)?;
         let notes = self.notes().await;
         notes.keep(|unsynced| unsynced.before_append(name))?;
-        self.real.append(name, bytes).await
+        self.timed(self.real.append(name, bytes)).await
     }
 
     async fn sync(&self, name: &str) -> io::Result<()> {
         self.spin().await;
         let notes = self.notes().await;
-        self.real.sync(name).await?;
+        self.timed(self.real.sync(name)).await?;
         notes.keep(|unsynced| unsynced.settle(name))
     }
 
@@ -114,7 +155,7 @@ impl Disk for LabDisk {
         let notes = self.notes().await;
         // A cut between the two steps must never undo the old file's changes on the new file.
         notes.keep(|unsynced| unsynced.settle(to))?;
-        self.real.rename(from, to).await?;
+        self.timed(self.real.rename(from, to)).await?;
         let sizes = &mut self.state.lock().sizes;
         if let Some(size) = sizes.remove(from) {
             sizes.insert(to.to_owned(), size);
@@ -162,6 +203,16 @@ mod tests {
             [("appended", "old"), ("both", "old"), ("rewritten", "old"), ("synced", "old+"), ("torn", "")]
         {
             assert_eq!(disk.read(name).await?.unwrap(), left, "{name}");
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_file_with_holes_reads_back_whole() -> io::Result<()> {
+        let file = tempfile::NamedTempFile::new()?;
+        for bytes in [[&[7; 5000][..], &[0; 20_000], &[9]].concat(), [&[1][..], &[0; 9000]].concat()] {
+            write_sparse(file.path(), &bytes)?;
+            assert_eq!(std::fs::read(file.path())?, bytes);
         }
         Ok(())
     }

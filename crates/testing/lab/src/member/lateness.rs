@@ -40,7 +40,7 @@ impl Lateness {
         if held_up - std::mem::replace(&mut self.held_up, held_up) > elapsed / 2 {
             self.slowed_until = now;
         }
-        let occupied = ThreadTime::now().as_duration() + held_up;
+        let occupied = ThreadTime::now().as_duration().div_f64(self.processor.slowdown) + held_up;
         let lately = occupied.saturating_sub(std::mem::replace(&mut self.occupied, occupied));
         self.idle_share = 1.0 - lately.div_duration_f64(elapsed).min(1.0);
     }

@@ -5,6 +5,7 @@
 
 mod disk;
 mod export;
+mod hollow;
 mod lateness;
 mod processor;
 mod roles;
@@ -16,7 +17,6 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use cpu_time::ProcessTime;
 use hivemesh_history::{NodeRecorder, RunRecord, Usage};
 use hivemesh_scenario::{Condition, Storm};
 use hivemesh_world::{Rng, World};
@@ -88,8 +88,12 @@ impl LabMachine {
         let (host, condition) = (member.host, launch.start.condition);
         let record = RunRecord::on_disk(folder.root(), &launch.setup, clock.for_record());
         let recorder = record.recorder(ipc::identity(member).id())?;
-        let processor = LabProcessor::new(launch.swarm.cores_per_node.filter(|_| member.is_node()));
-        let runtime = Arc::new(LabRuntime::new(processor.clone()));
+        let cores_max = launch.swarm.cores_per_node.filter(|_| member.is_node());
+        let processor = match launch.setup.hollow {
+            true => LabProcessor::hollow(cores_max, clock.slowdown, &launch.setup.spec),
+            false => LabProcessor::new(cores_max),
+        };
+        let runtime = Arc::new(LabRuntime::new(processor.clone(), *clock));
         let unsynced =
             launch.power_may_fail.then(|| Unsynced { disk: folder.disk(host), notes: folder.unsynced(host) });
         let disk = Arc::new(LabDisk::open(&folder.disk(host), launch.disk_bytes(), unsynced)?);
@@ -149,7 +153,7 @@ impl LabMachine {
         self.socket.set_access(condition.access);
         self.runtime.set_clock(condition.clock_offset_s, condition.clock_drift_ppm);
         self.processor.set_factor(condition.cpu_factor);
-        self.disk.set_health(condition.fsync, condition.disk_full);
+        self.disk.set_health(self.launch.clock.real(condition.fsync), condition.disk_full);
         self.world.set_attacks(condition.attacks);
     }
 
@@ -161,11 +165,16 @@ impl LabMachine {
     fn sample(&self) {
         let rss_mb = memory_stats::memory_stats().map_or(0.0, |memory| memory.physical_mem as f64 / 1e6);
         let peak_rss_mb = os::peak_rss_mb().unwrap_or(rss_mb);
-        let usage = Usage { rss_mb, peak_rss_mb, cpu_s: ProcessTime::now().as_duration().as_secs_f64() };
+        let usage = Usage { rss_mb, peak_rss_mb, cpu_s: self.processor.process_time().as_secs_f64() };
         self.world.meter().count("router_overflows", "", self.socket.take_overflows());
         for (direction, bytes) in self.socket.take_dropped_bytes() {
             self.world.meter().count("bytes_dropped", direction, bytes);
         }
+        self.world.meter().count(
+            "disk_us",
+            "",
+            self.disk.take_busy().div_f64(self.launch.clock.slowdown).as_micros() as u64,
+        );
         self.recorder.sample(&self.world.meter().readings(), Some(usage));
     }
 }

@@ -115,7 +115,7 @@ async fn storm_client(machine: &LabMachine, joined: &OnceLock<Joined>) {
     let client = connect(machine, joined).await;
     client.watch_all();
     probe::storm(client, machine.storm.wait().await.clone()).await;
-    tokio::time::sleep(LAST_CALLS).await;
+    tokio::time::sleep(machine.launch.clock.real(LAST_CALLS)).await;
 }
 
 async fn join_probe(machine: &LabMachine, joined: &OnceLock<Joined>) {
@@ -160,14 +160,17 @@ async fn connect(machine: &LabMachine, joined: &OnceLock<Joined>) -> Client {
             Ok(guest) => return joined.get_or_init(|| Joined::Guest(guest.into())).client().clone(),
             Err(error) => eprintln!("can't join yet: {error}"),
         }
-        tokio::time::sleep(FORMING_HEARTBEAT).await;
+        tokio::time::sleep(launch.clock.real(FORMING_HEARTBEAT)).await;
     }
 }
 
 /// Tells the lab how the process is doing, and the record what it has done.
 async fn keep_reporting(machine: &LabMachine, joined: &OnceLock<Joined>) -> ! {
     let heartbeat = || {
-        let heartbeat = joined.get().map(Joined::heartbeat).unwrap_or_default();
+        let mut heartbeat = joined.get().map(Joined::heartbeat).unwrap_or_default();
+        if machine.launch.setup.hollow {
+            (heartbeat.train_bits_per_token, heartbeat.live_bpb) = (None, None);
+        }
         report(&FromMember::Heartbeat(Heartbeat {
             punctuality: machine.socket.take_punctuality(),
             ..heartbeat
@@ -188,8 +191,13 @@ async fn keep_reporting(machine: &LabMachine, joined: &OnceLock<Joined>) -> ! {
         if due_s % VISITS_EVERY_S == 0.0 || due_s == end_s {
             machine.recorder.visits(&node.client().visits_by_part());
         }
-        let recorded = std::mem::replace(&mut curve, node.progress().curve);
-        curve.iter().filter(|point| !recorded.contains(point)).for_each(|point| record_point(machine, point));
+        if !machine.launch.setup.hollow {
+            let recorded = std::mem::replace(&mut curve, node.progress().curve);
+            curve
+                .iter()
+                .filter(|point| !recorded.contains(point))
+                .for_each(|point| record_point(machine, point));
+        }
     }
     std::future::pending().await
 }

@@ -12,6 +12,7 @@ use hivemesh_world::{Runtime, Timer};
 use parking_lot::Mutex;
 
 use super::processor::LabProcessor;
+use crate::clock::LabClock;
 
 pub struct LabRuntime {
     real: TokioRuntime,
@@ -51,15 +52,17 @@ impl SkewedClock {
 
 impl LabRuntime {
     /// Call it inside a tokio runtime.
-    pub fn new(processor: Arc<LabProcessor>) -> Self {
-        let now = Instant::now();
-        let first = (now, SystemTime::now());
-        let clock = SkewedClock { set_at: now, shown: now, rate: 1.0, frozen: false, first, offset_s: 0.0 };
+    pub fn new(processor: Arc<LabProcessor>, lab_clock: LabClock) -> Self {
+        let (now, rate) = (Instant::now(), lab_clock.slowdown.recip());
+        // On a slowed clock, all calendars have been falling behind since the launch.
+        let first = (now, SystemTime::now() - lab_clock.now().mul_f64(lab_clock.slowdown - 1.0));
+        let clock = SkewedClock { set_at: now, shown: now, rate, frozen: false, first, offset_s: 0.0 };
         Self { real: TokioRuntime::current(), clock: Arc::new(Mutex::new(clock)), processor }
     }
 
     pub fn set_clock(&self, offset_s: f64, drift_ppm: f64) {
-        self.clock.lock().adjust(|clock| (clock.offset_s, clock.rate) = (offset_s, 1.0 + drift_ppm * 1e-6));
+        let rate = (1.0 + drift_ppm * 1e-6) / self.processor.slowdown;
+        self.clock.lock().adjust(|clock| (clock.offset_s, clock.rate) = (offset_s, rate));
     }
 
     /// Stops the calendar too, as when a virtual machine is suspended.
@@ -102,15 +105,22 @@ impl Runtime for LabRuntime {
             job();
             return Duration::ZERO;
         }
-        self.real.spread(threads, job)
+        let Some(cores) = &self.processor.hollow else { return self.real.spread(threads, job) };
+        cores.spread(threads, job);
+        Duration::ZERO
+    }
+
+    fn end_job(&self, deliver: Box<dyn FnOnce() + Send>) {
+        self.processor.work(Duration::ZERO);
+        deliver();
     }
 
     fn process_time(&self) -> Duration {
-        self.real.process_time()
+        self.processor.process_time()
     }
 
     fn thread_time(&self) -> Duration {
-        self.real.thread_time()
+        self.processor.thread_time()
     }
 }
 
@@ -145,7 +155,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_frozen_clock_loses_the_time_and_its_timers_wait_for_it() {
-        let runtime = LabRuntime::new(LabProcessor::new(None));
+        let runtime = LabRuntime::new(LabProcessor::new(None), LabClock::showing(0.0));
         runtime.set_frozen(true);
         let (frozen_at, wall) = (runtime.now(), runtime.wall());
         let mut timer = runtime.timer(frozen_at + MOMENT);
@@ -160,7 +170,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_slow_clock_makes_timers_late_and_an_offset_moves_only_the_calendar() {
-        let runtime = LabRuntime::new(LabProcessor::new(None));
+        let runtime = LabRuntime::new(LabProcessor::new(None), LabClock::showing(0.0));
         runtime.set_clock(-900.0, -500_000.0);
         let began = Instant::now();
         let mut timer = runtime.timer(runtime.now() + MOMENT);

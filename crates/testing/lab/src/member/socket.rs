@@ -184,7 +184,9 @@ impl Socket for ShapedSocket {
             }
             let next_drain = link.drained + link.drain_gap;
             let wake = link.endpoint.next_due().map_or(next_drain, |due| due.min(next_drain));
-            link.alarm.as_mut().reset(Instant::now() + wake.saturating_sub(self.clock.now()));
+            link.alarm
+                .as_mut()
+                .reset(Instant::now() + self.clock.real(wake.saturating_sub(self.clock.now())));
             ready!(link.alarm.as_mut().poll(context));
         }
     }

@@ -132,8 +132,9 @@ impl Server {
     }
 
     fn hear(&self, machine: usize) {
-        if let Some(heard_s) = self.lab.wait().observed.lock().heard_s.get_mut(machine) {
-            *heard_s = Some(self.clock.now_s());
+        let lab = self.lab.wait();
+        if let Some(heard_s) = lab.observed.lock().heard_s.get_mut(machine) {
+            *heard_s = Some(lab.clock.now_s());
         }
     }
 

@@ -65,6 +65,11 @@ enum Side<First, Other> {
 }
 
 impl SliceArgs {
+    /// Of all the machines together, if they are like this one.
+    pub fn cores(&self) -> usize {
+        self.machines.len().max(1) * crate::os::cores()
+    }
+
     pub fn resolve(self, scenario: &Scenario) -> Result<Option<Slice>, LabError> {
         let Some((slice, start_at)) = self.slice.zip(self.start_at) else { return Ok(None) };
         let usage = |problem: String| Err(LabError::Usage(problem));

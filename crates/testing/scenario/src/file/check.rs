@@ -64,6 +64,10 @@ impl Scenario {
         require(is_stand_in || self.swarm.card_speed.is_none(), || {
             "swarm.card_speed needs model.ballast".into()
         })?;
+        if_given("swarm.slowdown", self.swarm.slowdown, [1.0, 1000.0])?;
+        require(self.is_hollow() || self.swarm.slowdown.is_none(), || {
+            "swarm.slowdown needs model.hollow".into()
+        })?;
         if_given("swarm.disk_mb", self.swarm.disk_mb, [0.1, 1e9])?;
         if_given("swarm.memory_mb", self.swarm.memory_mb, [10.0, 1e9])?;
         if_given("swarm.councils", self.swarm.councils.map(f64::from), [1.0, 32.0])?;

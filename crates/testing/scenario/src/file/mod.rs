@@ -27,7 +27,7 @@ pub struct Scenario {
     #[serde(default = "usual_target")]
     pub target_bpb: f64,
     pub swarm: SwarmTable,
-    /// `preset`, `expert_params`, `ballast`, and any field of the model's specification.
+    /// `preset`, `expert_params`, `ballast`, `hollow`, and any field of the model's specification.
     #[serde(default)]
     pub model: toml::Table,
     #[serde(default)]
@@ -64,6 +64,8 @@ pub struct SwarmTable {
     pub cores_per_node: Option<f64>,
     /// In a stand-in, gives every node a graphics card with this share of the measured one's speed.
     pub card_speed: Option<f64>,
+    /// With a hollow model, the real seconds in each of the swarm's. The lab chooses if it is left out.
+    pub slowdown: Option<f64>,
     pub disk_mb: Option<f64>,
     pub memory_mb: Option<f64>,
     /// As in a run file.

@@ -1,5 +1,6 @@
 use hivemesh_history::Setup;
 use hivemesh_model::ModelSpec;
+use hivemesh_model::stand_in::hollow;
 use hivemesh_run::{choose_architecture, model_from_table};
 use toml::{Table, Value};
 
@@ -15,6 +16,10 @@ impl Scenario {
         self.resolve_model().expect("a checked scenario has a valid model")
     }
 
+    pub fn is_hollow(&self) -> bool {
+        self.model.get("hollow") == Some(&true.into())
+    }
+
     /// The setup of the record, for a run of this scenario on one machine.
     pub fn setup(&self, trainers: usize) -> Setup {
         Setup {
@@ -27,13 +32,20 @@ impl Scenario {
             trainers,
             slices: 1,
             stands_for: self.stands_for,
+            hollow: self.is_hollow(),
+            slowdown: self.swarm.slowdown,
+            cores_per_node: self.swarm.cores_per_node,
         }
     }
 
     pub(super) fn resolve_model(&self) -> Result<ModelSpec, String> {
         let mut overrides = self.model.clone();
         overrides.entry("preset").or_insert("tiny".into());
-        let has_tokenizer = overrides.remove("ballast").is_some() || overrides.contains_key("vocab");
+        if overrides.remove("hollow").is_some_and(|hollow| !hollow.is_bool()) {
+            return Err("model.hollow must be true or false".into());
+        }
+        let has_tokenizer =
+            overrides.remove("ballast").is_some() || self.is_hollow() || overrides.contains_key("vocab");
         choose_architecture(&mut overrides, has_tokenizer);
         let expert_params = take_count(&mut overrides, "expert_params")?;
 
@@ -49,6 +61,9 @@ impl Scenario {
             spec.vocab = VOCAB;
         }
         spec.validate().map_err(|error| error.to_string())?;
+        if self.is_hollow() {
+            hollow::check(&spec).map_err(|problem| format!("with model.hollow, {problem}"))?;
+        }
         match spec.dense_params {
             Some(_) => Err("the lab trains the built-in model; remove model.dense_params".into()),
             None => Ok(spec),
