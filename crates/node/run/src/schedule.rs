@@ -24,6 +24,9 @@ pub struct Schedule {
     /// Where the decay begins. It is below 1 only after an order to finish a run that had begun to decay.
     #[serde(skip)]
     pub decay_from: f64,
+    /// The count at which an order to finish was given. The warm-up goes no further.
+    #[serde(skip)]
+    pub finish_began: Option<u64>,
 }
 
 /// A decay that takes the place of the planned one.
@@ -37,31 +40,49 @@ pub struct Finish {
 
 impl Default for Schedule {
     fn default() -> Self {
-        Self { tokens: None, rate: 1.0, warm_up_tokens: 0, decay_share: 1.0, decay_from: 1.0 }
+        Self {
+            tokens: None,
+            rate: 1.0,
+            warm_up_tokens: 0,
+            decay_share: 1.0,
+            decay_from: 1.0,
+            finish_began: None,
+        }
     }
 }
 
 impl Schedule {
     /// The factor on the learning rates once the swarm has trained on `done` tokens.
     pub fn factor(&self, done: u64) -> f32 {
-        let warm_up = if done < self.warm_up_tokens { done as f64 / self.warm_up_tokens as f64 } else { 1.0 };
-        (self.rate * warm_up.max(WARM_UP_FROM) * self.decay(done)) as f32
+        (self.rate * self.warm_up(done) * self.decay(done)) as f32
+    }
+
+    fn warm_up(&self, done: u64) -> f64 {
+        let done = self.finish_began.map_or(done, |began| done.min(began));
+        if done < self.warm_up_tokens {
+            WARM_UP_FROM.max(done as f64 / self.warm_up_tokens as f64)
+        } else {
+            1.0
+        }
     }
 
     fn decay(&self, done: u64) -> f64 {
         let left =
             |tokens: u64| tokens.saturating_sub(done) as f64 / (tokens as f64 * self.decay_share).max(1.0);
-        (self.decay_from * self.tokens.map_or(1.0, left).min(1.0)).max(DECAY_TO)
+        (self.decay_from * self.tokens.map_or(1.0, left).min(1.0)).max(DECAY_TO.min(self.decay_from))
     }
 
     /// Ends the run after `more` tokens, over which the rate falls from where it is.
     pub fn finish(&self, done: u64, more: u64) -> Finish {
         let tokens = done.saturating_add(more);
-        Finish { tokens, decay_share: more as f64 / tokens as f64, decay_from: self.decay(done) }
+        // This order takes an earlier one's place, so its decay makes up for the warm-up which that one held back.
+        let held_back = self.warm_up(done) / Self { finish_began: None, ..*self }.warm_up(done);
+        Finish { tokens, decay_share: more as f64 / tokens as f64, decay_from: held_back * self.decay(done) }
     }
 
     pub(crate) fn with_finish(self, Finish { tokens, decay_share, decay_from }: Finish) -> Self {
-        Self { tokens: Some(tokens), decay_share, decay_from: decay_from.min(1.0), ..self }
+        let finish_began = Some(tokens.saturating_sub((tokens as f64 * decay_share).round() as u64));
+        Self { tokens: Some(tokens), decay_share, decay_from: decay_from.min(1.0), finish_began, ..self }
     }
 
     /// For a node that doesn't know the count yet. A step that is too small does no harm.
@@ -145,4 +166,19 @@ fn a_finish_decays_from_the_present_rate_and_never_raises_it() {
     assert_eq!([550, 555].map(|done| twice.factor(done)), [0.25, 0.125]);
     let endless = Schedule::default();
     assert_eq!([500, 550].map(|done| endless.with_finish(endless.finish(500, 100)).factor(done)), [1.0, 0.5]);
+}
+
+#[test]
+fn a_finish_during_the_warm_up_decays_from_the_present_rate_too() {
+    let planned = Schedule { warm_up_tokens: 1000, ..Schedule::default() };
+    let once = planned.with_finish(planned.finish(200, 400));
+    assert_eq!([100, 200, 400, 600].map(|done| once.factor(done)), [0.1, 0.2, 0.1, 0.01]);
+    for (first, second) in [(0, 900), (5, 6), (200, 400), (200, 1500), (1200, 1300)] {
+        let once = planned.with_finish(planned.finish(first, 2000));
+        let twice = planned.with_finish(once.finish(second, 100));
+        assert_eq!(once.factor(first), planned.factor(first));
+        assert!((twice.factor(second) - once.factor(second)).abs() < 1e-7);
+        assert!((first..3000).all(|done| once.factor(done + 1) <= once.factor(done)));
+        assert!((second..3000).all(|done| twice.factor(done + 1) <= twice.factor(done)));
+    }
 }
