@@ -6,7 +6,7 @@
 
 **Cause.** Each went on from its own disk, and the old tables won the next median. A sleeper never caught up, and a newcomer never asked again those who had answered from their disks.
 
-**Fix.** A member that has heard only tables from disks first raises its own to the highest figures that two of them bear out. One whose comparison is over a minute late catches up again, and anyone may be asked twice. The tester of this fix found that members who had been cut off did the same harm, so they catch up too, after a minute offline. Catching up after every outage, however short, was tried first: three pauses of 4 s then cost two thirds of the credit. `most_credit_outlasts_short_pauses_of_all_members` guards against that. In it 70% is credited, and 87% with no pause; that gap was not traced.
+**Fix.** A member that has heard only tables from disks first raises its own to the highest figures that two of them bear out. One whose comparison is over a minute late catches up again, and anyone may be asked twice. The tester of this fix found that members who had been cut off did the same harm, so they catch up too, after a minute offline. Catching up after every outage, however short, was tried first: three pauses of 4 s then cost two thirds of the credit. `short_pauses_of_all_members_cost_no_credit` guards against that, and against [a second cause](bug-credit-lost-to-lagging-counts.md).
 
 **Test.** `old_tables_outvote_no_credit_when_all_restart_together`, `old_tables_outvote_no_credit_when_most_members_wake_together` and `old_tables_outvote_no_credit_when_most_members_get_their_links_back`.
 

@@ -67,13 +67,21 @@ struct Count {
     tokens: u64,
 }
 
+/// What all members together have earned for each kind of work, by this node's count of the swarm's tokens.
+///
+/// Members' counts lag by different amounts, and so do their tables. A median of those would lose the difference at
+/// each comparison, so a table is held to this total.
+#[derive(Clone, Copy)]
+struct Due {
+    count: Count,
+    amounts: [u64; 2],
+}
+
 /// One node's copy of the swarm's credit.
 pub struct CreditCounter {
     node: Node,
-    /// The table at the last comparison, and the swarm's count of tokens then.
-    settled: Mutex<(Credit, Option<Count>)>,
-    /// The rows that all hosts together have answered, by the swarm's count of tokens.
-    rows_due: Mutex<u64>,
+    /// The table at the last comparison, and what was due then.
+    settled: Mutex<(Credit, Option<Due>)>,
     withheld: Mutex<Withheld>,
     /// It passes only if the node has been stopped or cut off for long, and must catch up.
     current_until: Mutex<Option<Instant>>,
@@ -82,8 +90,8 @@ pub struct CreditCounter {
 
 impl CreditCounter {
     pub fn new(node: Node) -> Arc<Self> {
-        let (settled, rows_due, withheld, current_until, has_been_online) = Default::default();
-        Arc::new(Self { node, settled, rows_due, withheld, current_until, has_been_online })
+        let (settled, withheld, current_until, has_been_online) = Default::default();
+        Arc::new(Self { node, settled, withheld, current_until, has_been_online })
     }
 
     /// Without the banned.
@@ -95,7 +103,7 @@ impl CreditCounter {
 
     fn statement(&self) -> Statement {
         let (net, withheld) = (self.node.net(), &mut *self.withheld.lock());
-        let credit = self.with(&net.world().work_seen());
+        let credit = self.with(&net.world().work_seen(), self.due());
         let is_banned = |&id: &PeerId| self.node.orders(|orders| orders.bans(id));
         withheld.retain(|member, ban| is_banned(ban) && credit.0.contains_key(member));
         for &member in credit.0.keys() {
@@ -113,18 +121,29 @@ impl CreditCounter {
         Some(Count { rollback: self.node.client().rollback().0, tokens: self.node.counted_tokens()? })
     }
 
-    /// The swarm's tokens and rows since the last comparison.
-    fn growth(&self) -> (u64, u64) {
-        let before = self.settled.lock().1;
-        let counts = self.count().zip(before).filter(|(now, then)| now.rollback == then.rollback);
-        let tokens = counts.map_or(0, |(now, then)| now.tokens.saturating_sub(then.tokens));
-        (tokens, tokens.saturating_mul(self.node.run().model.visits_per_token() as u64))
+    /// It begins anew from the table after a rollback. Without a count, it stays as it was.
+    fn due(&self) -> Option<Due> {
+        let (count, (table, before)) = (self.count(), &*self.settled.lock());
+        let Some(count) = count else { return *before };
+        let Some(before) = before.filter(|before| before.count.rollback == count.rollback) else {
+            return Some(Due { count, amounts: WORKS.map(|work| table.sum(work)) });
+        };
+        let tokens = count.tokens.saturating_sub(before.count.tokens);
+        let growth = [tokens, tokens.saturating_mul(self.node.run().model.visits_per_token() as u64)];
+        Some(Due { count, amounts: [0, 1].map(|work| before.amounts[work].saturating_add(growth[work])) })
     }
 
-    fn with(&self, seen: &WorkSeen) -> Credit {
-        let ((tokens, rows), mut table) = (self.growth(), self.settled.lock().0.clone());
-        table.share_out(Work::Training, tokens, &seen[Work::Training as usize]);
-        table.share_out(Work::Hosting, rows, &seen[Work::Hosting as usize]);
+    /// The table, with what has become `due` since the last comparison, unless others' tables have brought that already.
+    fn with(&self, seen: &WorkSeen, due: Option<Due>) -> Credit {
+        let (mut table, before) = self.settled.lock().clone();
+        if let Some((due, before)) =
+            due.zip(before).filter(|(due, before)| due.count.rollback == before.count.rollback)
+        {
+            for work in WORKS {
+                let given = table.sum(work).max(before.amounts[work as usize]);
+                table.share_out(work, due.amounts[work as usize].saturating_sub(given), &seen[work as usize]);
+            }
+        }
         table.0.entry(self.node.net().id()).or_default().name = self.node.profile().name;
         table
     }
@@ -219,7 +238,8 @@ impl CreditCounter {
             *self.current_until.lock() = Some(due + AWAY_AFTER);
         }
         while world.now() < due && self.settled.lock().1.is_none() {
-            self.settled.lock().1 = self.count();
+            let due = self.due();
+            self.settled.lock().1 = due;
             world.sleep(RETRY_AFTER).await;
         }
         world.sleep_until(due).await;
@@ -227,12 +247,10 @@ impl CreditCounter {
 
     async fn compare(&self) -> Credit {
         let net = self.node.net();
-        let seen = net.world().take_work_seen();
-        let own = (net.id(), self.with(&seen));
-        let rows_before = self.settled.lock().0.rows();
-        let rows_due = rows_before.max(*self.rows_due.lock()).saturating_add(self.growth().1);
-        *self.rows_due.lock() = rows_due;
-        *self.settled.lock() = (own.1.clone(), self.count());
+        let (seen, due) = (net.world().take_work_seen(), self.due());
+        let own = (net.id(), self.with(&seen, due));
+        *self.settled.lock() = (own.1.clone(), due);
+        let due = due.map_or([0; 2], |due| due.amounts);
 
         // Only hosts see who trains, and only trainers see who hosts.
         let [trainers, hosts] =
@@ -243,14 +261,16 @@ impl CreditCounter {
         let votes: [Vec<Vote>; 2] = join(votes_of(&any_hosts), votes_of(&any_trainers)).await.into();
         let mut table = own.1.clone();
         for (work, votes) in WORKS.into_iter().zip(&votes) {
-            table.take_medians(work, &Vec::from_iter(votes.iter().chain([&own])));
+            let all = Vec::from_iter(votes.iter().chain([&own]));
+            table.take_medians(work, &all);
+            table.place(work, due[work as usize], &Credit::highest(work, &all));
             table.take_names(votes);
         }
         // Most of those peers then saw no hosting. The few who did can take no credit away, but may place what is left.
         if trainers.len() < WORKERS_SEEN_MIN {
             let mut witnesses = votes_of(&trainers).await;
             witnesses.extend((!hosts.is_empty()).then_some(own));
-            table.place_rows(rows_due, &Credit::agreed_by(&witnesses));
+            table.place(Work::Hosting, due[Work::Hosting as usize], &Credit::agreed_by(&witnesses));
         }
         let table = table.trimmed();
         self.settled.lock().0 = table.clone();

@@ -99,30 +99,31 @@ impl Credit {
 
     /// Of tables of any age, it takes each member's highest figure that a second table bears out.
     pub(super) fn latest_of(votes: &[Vote]) -> Self {
-        let (mut table, all) = (Self::default(), Vec::from_iter(votes));
-        WORKS.into_iter().for_each(|work| table.take_ranked(work, &all, |count| count.saturating_sub(2)));
+        let mut table = Self::default();
+        WORKS.into_iter().for_each(|work| table.raise_to(Self::highest(work, &Vec::from_iter(votes))));
         table.take_names(votes);
         table.trimmed()
     }
 
-    pub(super) fn rows(&self) -> u64 {
-        self.0.values().map(|account| account.rows_answered).fold(0, u64::saturating_add)
+    /// The same for one kind of work, and without names.
+    pub(super) fn highest(work: Work, votes: &[&Vote]) -> Self {
+        let mut table = Self::default();
+        table.take_ranked(work, votes, |count| count.saturating_sub(2));
+        table
     }
 
-    /// Raises hosts' credit toward what `witnessed` has, as far as the table has fewer rows than `due` in all.
-    pub(super) fn place_rows(&mut self, due: u64, witnessed: &Self) {
-        let own = |member| self.0.get(member).map_or(0, |account| account.rows_answered);
-        let left = due.saturating_sub(self.rows());
-        let lacking = witnessed
-            .0
-            .iter()
-            .map(|(member, seen)| (*member, seen.rows_answered.saturating_sub(own(member))));
-        let lacking = BTreeMap::from_iter(lacking.filter(|&(_, rows)| rows > 0));
-        self.share_out(
-            Work::Hosting,
-            left.min(lacking.values().copied().fold(0, u64::saturating_add)),
-            &lacking,
-        );
+    pub(super) fn sum(&self, work: Work) -> u64 {
+        self.0.values().map(|account| account.amount(work)).fold(0, u64::saturating_add)
+    }
+
+    /// Raises members' credit toward what `witnessed` has, as far as the table has less than is `due` in all.
+    pub(super) fn place(&mut self, work: Work, due: u64, witnessed: &Self) {
+        let own = |member| self.0.get(member).map_or(0, |account| account.amount(work));
+        let left = due.saturating_sub(self.sum(work));
+        let lacking =
+            witnessed.0.iter().map(|(member, seen)| (*member, seen.amount(work).saturating_sub(own(member))));
+        let lacking = BTreeMap::from_iter(lacking.filter(|&(_, amount)| amount > 0));
+        self.share_out(work, left.min(lacking.values().copied().fold(0, u64::saturating_add)), &lacking);
     }
 
     /// Credit only grows, so of two tables from different times the larger figures are the later.
@@ -182,7 +183,7 @@ mod tests {
         };
         for (witnessed, expected) in [([110, 30], [110, 30]), ([0, u64::MAX], [100, 50])] {
             let mut table = hosts([100, 0]);
-            table.place_rows(150, &hosts(witnessed));
+            table.place(Work::Hosting, 150, &hosts(witnessed));
             assert_eq!(table, hosts(expected));
         }
     }
@@ -195,7 +196,7 @@ mod tests {
         let rate = |member: u8| 100 + 5 * u64::from(member);
         let liars = Vec::from_iter((0..6).map(|liar| vote(liar, &[(0, "", u64::MAX)])));
         let mut nodes = Vec::from_iter((6..60).map(|node| vote(node, &[])));
-        for _ in 0..ROUNDS {
+        for round in 1..=ROUNDS {
             for (_, table) in &mut nodes {
                 let seen = (0..60).map(|member| (id(member), rate(member) * rng.random_range(70..=130)));
                 table.share_out(Work::Training, (0..60).map(rate).sum(), &seen.collect());
@@ -206,6 +207,8 @@ mod tests {
                 let votes =
                     Vec::from_iter(all.choose_multiple(&mut rng, super::super::PEERS_ASKED).chain([&own]));
                 node.1.take_medians(Work::Training, &votes);
+                let due = round * (0..60).map(rate).sum::<u64>();
+                node.1.place(Work::Training, due, &Credit::highest(Work::Training, &votes));
             }
         }
         let agreed = Credit::agreed_by(&nodes);

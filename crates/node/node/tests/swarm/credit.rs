@@ -209,13 +209,9 @@ fn known_bug_old_tables_outvote_no_credit_though_they_are_back_first() {
     );
 }
 
+/// The swarm's count leaves out the rows that a pause has cut off, so credit is held to that too.
 #[test]
-fn most_credit_outlasts_short_pauses_of_all_members() {
-    let credited = percent_credited_with_pauses(4);
-    assert!(credited >= 60, "only {credited}% was credited");
-}
-
-fn percent_credited_with_pauses(pause_s: u64) -> u64 {
+fn short_pauses_of_all_members_cost_no_credit() {
     run(7, |bed| async move {
         let swarm = Swarm::of(&bed, 7).await;
         swarm.members.iter().for_each(|member| member.count_credit(true));
@@ -223,14 +219,29 @@ fn percent_credited_with_pauses(pause_s: u64) -> u64 {
         for _ in 0..3 {
             bed.sleep(seconds(45)).await;
             swarm.members.iter().for_each(|member| member.machine.pause(false));
-            bed.sleep(seconds(pause_s)).await;
+            bed.sleep(seconds(4)).await;
             swarm.members.iter().for_each(|member| member.machine.resume());
         }
         bed.sleep(seconds(45)).await;
         swarm.members[..4].iter().for_each(|member| member.node.set_training(false));
         bed.sleep(seconds(60)).await;
-        let tokens: u64 = swarm.members.iter().map(Member::tokens).sum();
-
-        percent(swarm.credit().await.0.values().map(|account| account.tokens_trained).sum(), tokens)
-    })
+        let (credit, counted) = (swarm.credit().await.0, swarm.progress().tokens.unwrap());
+        let trained: u64 = swarm.members.iter().map(Member::tokens).sum();
+        let tokens = credit.values().map(|account| account.tokens_trained).sum();
+        let rows = credit.values().map(|account| account.rows_answered).sum();
+        let of_the_count = [
+            percent(tokens, counted),
+            percent(rows, counted * Swarm::small_model().visits_per_token() as u64),
+        ];
+        let each = Vec::from_iter(swarm.members[..4].iter().map(|member| {
+            percent(credit[&member.node.net().id()].tokens_trained * trained, member.tokens() * counted)
+        }));
+        println!(
+            "{}% of what was trained, {of_the_count:?}% of the count, {each:?}% each",
+            percent(tokens, trained)
+        );
+        assert!(percent(tokens, trained) >= 87, "only {tokens} of {trained} were credited");
+        assert!(of_the_count.iter().all(|share| (98..=101).contains(share)), "{of_the_count:?}");
+        assert!(each.iter().all(|share| (95..=105).contains(share)), "{each:?}");
+    });
 }
