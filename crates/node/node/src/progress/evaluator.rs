@@ -1,6 +1,7 @@
 //! Evaluates the held-out loss through the swarm, in the intervals for which this member is chosen.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use hivemesh_net::Identity;
 use hivemesh_run::OrderSet;
 
 use super::held_out::{HeldOutTokens, Pieces, in_one_piece};
+use super::reach::{Reach, WHOLE_SHARE};
 use super::scores::{Details, HeldOutLoss, LOSS_BITS_MAX, SCORERS, Score, distance, is_sane};
 use super::settling::Settling;
 use super::{Figures, ScoreGossip};
@@ -19,8 +21,8 @@ use crate::Node;
 const BATCH_TOKENS: usize = 1024;
 /// Only one sequence's logits have memory reserved, so a batch of more has at most 16 MB of them.
 const LOGITS_MAX: usize = 4 << 20;
-/// A model counts as whole with this share of its experts. In a large swarm some are always between owners.
-const WHOLE_SHARE: f32 = 0.9;
+/// While it scores. A host that fails a score's calls is silent for longer than this.
+const REACH_READ_EVERY: Duration = Duration::from_secs(1);
 
 /// A few round trips. Without their answer a score has only the count.
 const COUNCILS_AWAITED: Duration = Duration::from_secs(8);
@@ -112,6 +114,7 @@ impl Evaluator {
         let archive = self.node.archive();
         let last_rollback = || self.node.orders(OrderSet::snapshot_orders).rollback_number();
         let (started, mut settling) = (world.now(), Settling::new(0, last_rollback()));
+        let mut reach = Reach::new(0);
         loop {
             let interval = self.curve.interval() + 1;
             world.sleep(Duration::from_secs(interval * every_s).saturating_sub(self.curve.unix_time())).await;
@@ -129,7 +132,11 @@ impl Evaluator {
             // After a restart the count also changes as experts are heard of, until it is the curve's again.
             let has_moved =
                 tokens != before && progress.curve.last().is_none_or(|last| last.tokens != tokens);
-            if !(self.is_chosen(interval) && (has_moved || progress.awaits_scores())) {
+            if !(has_moved || progress.awaits_scores()) {
+                continue;
+            }
+            reach.note(now_s, self.share_in_reach());
+            if !self.is_chosen(interval) {
                 continue;
             }
             // Others would take a score that is dated ahead for one of that later time.
@@ -138,18 +145,23 @@ impl Evaluator {
                 continue;
             }
             world.meter().count("scores", "", 1);
-            let (baseline, was_whole) = (self.node.orders(OrderSet::baseline), self.is_whole());
+            let baseline = self.node.orders(OrderSet::baseline);
             // While parts go back, the mixture of old and new ones scores worse than either.
             if settling.awaits_parts(now_s) && self.are_all_back(rollback).await {
                 settling.note_all_back();
             }
-            let loss = if settling.is_over(now_s) { self.loss(&mut eval_sets).await } else { None };
+            let loss = async { if settling.is_over(now_s) { self.loss(&mut eval_sets).await } else { None } };
+            let (loss, in_reach) = self.with_least_reach(loss).await;
+            // A ruined model's experts may fall out of reach, and no outage makes a model worse than guessing.
+            let guessing_bits = (self.node.run().model.vocab as f32).log2();
+            let loss =
+                loss.filter(|(loss, _)| !reach.is_outage(in_reach) || loss.bits_per_token > guessing_bits);
             if last_rollback() != rollback {
                 continue;
             }
             let (loss, source_bits) = loss.unzip();
             let figures = self.figures(source_bits.filter(|all| all.len() > 1).unwrap_or_default());
-            let details = Some(Details { baseline, is_whole: was_whole && self.is_whole(), figures });
+            let details = Some(Details { baseline, is_whole: in_reach >= WHOLE_SHARE, figures });
             let tokens = tokens.midpoint(self.node.counted_tokens().unwrap_or(tokens));
             let score = Score { interval, tokens, loss, details, rollback: Some(rollback) }
                 .sign(&self.identity, self.node.net().certificate());
@@ -172,9 +184,22 @@ impl Evaluator {
         self.node.dht().members().into_iter().filter(is_nearer).count() < SCORERS
     }
 
-    fn is_whole(&self) -> bool {
+    fn share_in_reach(&self) -> f32 {
         let client = self.node.client();
-        client.available_experts().len() as f32 >= WHOLE_SHARE * client.spec().experts() as f32
+        client.available_experts().len() as f32 / client.spec().experts() as f32
+    }
+
+    /// Also returns the least share of the experts that was in reach meanwhile, which is none if this node slept.
+    async fn with_least_reach<T>(&self, work: impl Future<Output = T>) -> (T, f32) {
+        let (net, mut work) = (self.node.net(), pin!(work));
+        let (online_since, mut least) = (net.online_since(), self.share_in_reach());
+        loop {
+            let outcome = net.world().within(REACH_READ_EVERY, &mut work).await;
+            least = if net.online_since() == online_since { least.min(self.share_in_reach()) } else { 0.0 };
+            if let Some(outcome) = outcome {
+                return (outcome, least);
+            }
+        }
     }
 
     fn figures(&self, source_bits: Vec<Option<f32>>) -> Figures {
@@ -189,6 +214,7 @@ impl Evaluator {
             // A routing table has every member of a small swarm, and a trainer calls nearly all of a large one.
             members: node.client().hosts().max(in_touch + 1) as u32,
             source_bits,
+            follows_a_break: false,
         }
     }
 

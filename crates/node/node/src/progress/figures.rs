@@ -15,6 +15,9 @@ pub struct Figures {
     pub members: u32,
     /// The held-out loss of each source, in bits a token. Empty unless several have held-out text.
     pub source_bits: Vec<Option<f32>>,
+    /// The run may have stood still since the point before, so the two give no speed. The reader works this out.
+    #[serde(skip)]
+    pub follows_a_break: bool,
 }
 
 impl Figures {
@@ -32,15 +35,27 @@ impl Figures {
             rate: median(all.iter().map(|one| one.rate))?,
             members: median(all.iter().map(|one| one.members))?,
             source_bits: (0..sources.unwrap_or(0)).map(of_source).collect(),
+            follows_a_break: false,
         })
     }
 }
 
 #[test]
 fn one_liar_moves_no_figure() {
-    let honest =
-        Figures { training_bits: Some(3.0), rate: 0.5, members: 9, source_bits: vec![Some(2.0), None] };
-    let lie = Figures { training_bits: Some(0.0), rate: 9.0, members: 0, source_bits: vec![Some(0.0)] };
+    let honest = Figures {
+        training_bits: Some(3.0),
+        rate: 0.5,
+        members: 9,
+        source_bits: vec![Some(2.0), None],
+        ..Figures::default()
+    };
+    let lie = Figures {
+        training_bits: Some(0.0),
+        rate: 9.0,
+        members: 0,
+        source_bits: vec![Some(0.0)],
+        ..Figures::default()
+    };
     assert_eq!(Figures::median_of(&[&honest, &lie, &honest]), Some(honest.clone()));
     assert!(honest.is_sane() && !Figures { rate: f32::NAN, ..lie }.is_sane());
     assert!(!Figures { source_bits: vec![None; 17], ..honest }.is_sane());

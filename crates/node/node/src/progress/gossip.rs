@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::scores::{INTERVALS_MAX, SCORERS, Scores, SignedScore, latest_shown, upgrade};
 use super::sides::{ancestry, ancestry_of};
-use super::{Figures, Point, Progress, divergence};
+use super::{Figures, Point, Progress, STILL_INTERVALS, divergence};
 use crate::order_gossip::{OrderGossip, stored_orders};
 use crate::state_file::StateFile;
 
@@ -171,10 +171,16 @@ impl ScoreGossip {
         let readings =
             self.scores.lock().readings(self.validation.every_s, self.net.id(), Some(baseline), &left_out);
         let divergence = divergence::divergence(&readings, (run.model.vocab as f32).log2());
-        Progress {
-            divergence,
-            ..Progress::new(schedule, counted, standing(self.points(), orders.read(ancestry)))
+        let curve = standing(self.points(), orders.read(ancestry));
+        let last_interval = curve.last().map_or(0, |point| point.unix_s / self.validation.every_s);
+        let mut progress = Progress { divergence, ..Progress::new(schedule, counted, curve) };
+        if orders.read(OrderSet::paused)
+            || divergence.is_some()
+            || self.interval() > last_interval + STILL_INTERVALS
+        {
+            progress.forget_speed();
         }
+        progress
     }
 
     /// The later of the times of [`Self::bests`].

@@ -8,6 +8,7 @@ mod figures;
 mod gossip;
 mod held_out;
 mod last_count;
+mod reach;
 mod scores;
 mod settling;
 mod sides;
@@ -30,6 +31,8 @@ pub use sides::ancestry;
 const SPEED_INTERVALS: usize = 15;
 /// In the first, trainers are still starting.
 const SPEED_INTERVALS_MIN: usize = 3;
+/// A run whose count has given no point for this many intervals stands still, and has no speed.
+const STILL_INTERVALS: u64 = 3;
 /// The loss has turned up once it is this much above its best. Both are medians of three points.
 const RISE_SHARE: f32 = 0.03;
 
@@ -87,6 +90,13 @@ impl Progress {
             rise: rise(&curve),
             divergence: None,
             curve,
+        }
+    }
+
+    /// The speed is that of the curve's last points, which says nothing of a run that is not going on.
+    pub fn forget_speed(&mut self) {
+        if !self.has_ended {
+            (self.tokens_per_s, self.remaining_s) = (None, None);
         }
     }
 

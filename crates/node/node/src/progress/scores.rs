@@ -383,8 +383,23 @@ impl Scores {
 
     /// `None` for an interval that an earlier release scored.
     pub fn figures(&self, interval: u64) -> Option<Figures> {
-        let details = self.by_interval.get(&interval)?.values().flat_map(|signed| &signed.score.details);
-        Figures::median_of(&Vec::from_iter(details.map(|details| &details.figures)))
+        let figures = Vec::from_iter(self.details(interval).map(|details| &details.figures));
+        Some(Figures { follows_a_break: self.follows_a_break(interval), ..Figures::median_of(&figures)? })
+    }
+
+    fn details(&self, interval: u64) -> impl Iterator<Item = &Details> {
+        let scores = self.by_interval.get(&interval).into_iter().flat_map(BTreeMap::values);
+        scores.flat_map(|signed| &signed.score.details)
+    }
+
+    /// Whether an order such as `pause` came since the interval before, or nobody scored that. A gap that thinning may have
+    /// left is no sign of a break.
+    fn follows_a_break(&self, interval: u64) -> bool {
+        let Some((&before, _)) = self.by_interval.range(..interval).next_back() else { return false };
+        let baseline = |interval| median(self.details(interval).map(|details| details.baseline));
+        let may_be_thinned = self.by_interval.len() >= INTERVALS_MAX
+            && self.by_interval.range(before..).nth(RECENT_INTERVALS).is_some();
+        baseline(before) != baseline(interval) || (before + 1 < interval && !may_be_thinned)
     }
 
     /// The last point whose count no one other member can have raised. In a small swarm one score makes a point.

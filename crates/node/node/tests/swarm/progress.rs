@@ -1,3 +1,5 @@
+use std::time::UNIX_EPOCH;
+
 use hivemesh_client::{Answer, CallError};
 use hivemesh_custody::SnapshotId;
 use hivemesh_node::Progress;
@@ -11,6 +13,10 @@ const LENGTH: u64 = 20_000;
 fn with_length(run: RunFile) -> RunFile {
     let schedule = Schedule { tokens: Some(LENGTH), ..Schedule::default() };
     RunFile { schedule, validation: Some(Validation { every_s: 10, tokens: 64 }), ..run }
+}
+
+fn endless(run: RunFile) -> RunFile {
+    RunFile { schedule: Schedule::default(), ..with_length(run) }
 }
 
 impl Swarm {
@@ -46,6 +52,8 @@ fn a_run_ends_at_its_length_without_its_founder_and_can_be_extended_and_rolled_b
         let mut swarm = Swarm::of_run(&bed, 7, with_length, TrainConfig { step_tokens_max: Some(128) }).await;
         swarm.members[1..4].iter().for_each(|member| member.node.set_training(true));
         swarm.until("scored", |node| node.progress().latest().is_some()).await;
+        // The founder's unsaved steps take this point with them, and the next have no loss until its experts are back.
+        let first_loss = swarm.progress().latest().unwrap().bits_per_byte.unwrap();
         swarm.members.remove(0).machine.kill();
         swarm.invite = swarm.invite.with_addresses([swarm.members[0].machine.address()]);
         swarm.add().await;
@@ -58,8 +66,10 @@ fn a_run_ends_at_its_length_without_its_founder_and_can_be_extended_and_rolled_b
             "{counted} of {trained}"
         );
         assert!(swarm.members.iter().all(|member| member.node.progress().curve == ended.curve));
-        let losses: Vec<f32> = ended.curve.iter().filter_map(|point| point.bits_per_byte).collect();
-        assert!(losses[losses.len() - 1] < losses[0] && ended.rate == 0.05, "{ended:?}");
+        assert!(
+            ended.latest().unwrap().bits_per_byte.unwrap() < first_loss && ended.rate == 0.05,
+            "{ended:?}"
+        );
 
         swarm.members.iter().for_each(|member| member.machine.power_loss());
         for member in &mut swarm.members {
@@ -187,6 +197,78 @@ fn newcomers_do_not_train_a_run_that_has_ended() {
 }
 
 #[test]
+fn a_suspension_of_most_members_leaves_no_loss_on_the_curve() {
+    for (offset_s, asleep) in [(1, 5), (5, 5), (9, 5), (3, 3)] {
+        run(offset_s, |bed| async move {
+            let swarm = Swarm::of_run(&bed, 6, endless, TrainConfig { step_tokens_max: Some(128) }).await;
+            swarm.members.iter().for_each(|member| member.node.set_training(true));
+            bed.sleep(seconds(40 + offset_s)).await;
+            let unix_s =
+                || swarm.members[0].node.net().world().wall().duration_since(UNIX_EPOCH).unwrap().as_secs();
+            let (began_s, sleepers) = (unix_s(), &swarm.members[6 - asleep..]);
+            let experts =
+                |member: &Member| member.node.host().status().parts.iter().any(|held| held.part.0 < 8);
+            assert!(sleepers.iter().any(experts));
+            sleepers.iter().for_each(|member| member.machine.pause(false));
+            bed.sleep(seconds(60)).await;
+            let has_stayed_out = swarm.members[0].node.client().available_experts().len() < 8;
+            sleepers.iter().for_each(|member| member.machine.resume());
+            bed.sleep(seconds(60)).await;
+            let curve = swarm.progress().curve;
+            let scored = |times: std::ops::Range<u64>| {
+                curve
+                    .iter()
+                    .filter(|point| times.contains(&point.unix_s) && point.bits_per_token.is_some())
+                    .count()
+            };
+            assert!(has_stayed_out || asleep < 5);
+            assert!(!has_stayed_out || scored(began_s + 1..began_s + 60) == 0, "from {began_s}: {curve:#?}");
+            assert!(
+                scored(0..began_s) >= 3 && scored(began_s + 60..u64::MAX) >= 3,
+                "from {began_s}: {curve:#?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_run_has_no_speed_while_it_stands_still_nor_across_that_time() {
+    for is_ordered in [true, false] {
+        run(4, |bed| async move {
+            let long = |run| RunFile {
+                schedule: Schedule { tokens: Some(1 << 30), ..Schedule::default() },
+                ..with_length(run)
+            };
+            let swarm = Swarm::of_run(&bed, 4, long, TrainConfig { step_tokens_max: Some(128) }).await;
+            let set_training =
+                |trains| swarm.members.iter().for_each(|member| member.node.set_training(trains));
+            let hold = async |is_held: bool| match is_ordered {
+                true => _ = swarm.order(&swarm.organiser, Order::Pause(is_held)).await,
+                false => set_training(!is_held),
+            };
+            set_training(true);
+            bed.sleep(seconds(64)).await;
+            let speed = swarm.progress().tokens_per_s.unwrap();
+            hold(true).await;
+            bed.sleep(seconds(if is_ordered { 5 } else { 70 })).await;
+            assert_eq!((swarm.progress().tokens_per_s, swarm.progress().remaining_s), (None, None));
+            bed.sleep(seconds(300)).await;
+            let held_s = swarm.progress().curve.last().unwrap().unix_s;
+            hold(false).await;
+            bed.sleep(seconds(60)).await;
+            assert!(
+                swarm.progress().tokens_per_s > Some(speed / 2.0) && swarm.progress().remaining_s.is_some()
+            );
+            let (machine, guest) = swarm.guest().await;
+            machine.run(guest.progress()).await.unwrap();
+            let later = guest.history().into_iter().filter(|(point, _)| point.unix_s > held_s);
+            let breaks = Vec::from_iter(later.map(|(_, figures)| figures.unwrap().follows_a_break));
+            assert!(breaks.len() > 3 && breaks[0] && !breaks[1..].contains(&true), "{breaks:?}");
+        });
+    }
+}
+
+#[test]
 fn a_fast_clock_takes_no_point_off_the_others_curve() {
     assert_the_curve_stands_beside_a_fast_clock(4);
 }
@@ -199,7 +281,6 @@ fn a_fast_clock_takes_no_point_off_the_curve_in_a_swarm_of_two() {
 
 fn assert_the_curve_stands_beside_a_fast_clock(members: usize) {
     run(4, |bed| async move {
-        let endless = |run| RunFile { schedule: Schedule::default(), ..with_length(run) };
         let swarm = Swarm::of_run(&bed, members, endless, TrainConfig { step_tokens_max: Some(128) }).await;
         swarm.members[members - 1].machine.set_clock(60.0, 0.0);
         swarm.members.iter().for_each(|member| member.node.set_training(true));

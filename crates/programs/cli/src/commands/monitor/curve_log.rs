@@ -29,6 +29,7 @@ const COLUMNS: [(&str, Option<&str>); 7] = [
     ("rate", Some("training/rate")),
     ("members", Some("swarm/members")),
 ];
+const SPEED_COLUMN: usize = 3;
 
 #[derive(Clone, Debug, PartialEq)]
 struct Row {
@@ -44,7 +45,7 @@ impl Row {
         let speed =
             |before: &Self| Some(tokens.checked_sub(before.tokens)? as f32 / (unix_s - before.unix_s) as f32);
         let mut values = vec![bits_per_token, bits_per_byte, Some(scorers as f32), before.and_then(speed)];
-        if let Some(Figures { training_bits, rate, members, source_bits }) = figures {
+        if let Some(Figures { training_bits, rate, members, source_bits, .. }) = figures {
             values.extend([*training_bits, Some(*rate), Some(*members as f32)].iter().chain(source_bits));
         }
         Self {
@@ -169,7 +170,11 @@ impl CurveLog {
                 let first_s = sides.entry(side).or_insert(point.unix_s);
                 *first_s = point.unix_s.min(*first_s);
             }
-            let before = rows.range(..point.unix_s).next_back().map(|(_, row)| row);
+            // The swarm forgets a break as it thins its curve, but the row that followed it stays without a speed.
+            let follows_a_break = figures.as_ref().is_some_and(|figures| figures.follows_a_break)
+                || rows.get(&point.unix_s).is_some_and(|row| !row.values.contains_key(&SPEED_COLUMN));
+            let before =
+                rows.range(..point.unix_s).next_back().map(|(_, row)| row).filter(|_| !follows_a_break);
             rows.insert(point.unix_s, Row::new(*point, figures.as_ref(), before));
         }
         if sides != self.sides {
@@ -278,8 +283,13 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join(STANDING_FILE), format!("{OLD_HEADER}\n10,50,2.5,2.5,3,\n20,100,,,3,5\n"))
             .unwrap();
-        let figures =
-            Figures { training_bits: Some(1.5), rate: 0.5, members: 9, source_bits: vec![None, Some(4.0)] };
+        let figures = Figures {
+            training_bits: Some(1.5),
+            rate: 0.5,
+            members: 9,
+            source_bits: vec![None, Some(4.0)],
+            ..Figures::default()
+        };
         let history = [point(20, 100, None), (point(30, 150, Some(2.0)).0, Some(figures))];
         for _ in 0..2 {
             CurveLog::open(dir.path()).unwrap().update(&history, Ancestry::default(), &[]).unwrap();
@@ -291,6 +301,20 @@ mod tests {
             lines(dir.path(), STANDING_FILE),
             [&header, "10,50,2.5,2.5,3,,,,,,", "20,100,,,3,5,,,,,", "30,150,2,2,3,5,1.5,0.5,9,,4"]
         );
+    }
+
+    #[test]
+    fn the_row_after_a_pause_has_no_speed_even_once_the_swarm_has_forgotten_the_pause() {
+        let dir = tempfile::tempdir().unwrap();
+        for is_known in [true, false] {
+            let resumed = Figures { follows_a_break: is_known, ..Figures::default() };
+            let history =
+                [point(10, 100, None), (point(900, 200, None).0, Some(resumed)), point(910, 300, None)];
+            CurveLog::open(dir.path()).unwrap().update(&history, Ancestry::default(), &[]).unwrap();
+            let rows = read_rows(&dir.path().join(STANDING_FILE)).unwrap();
+            let speeds = Vec::from_iter(rows.iter().map(|row| row.values.get(&SPEED_COLUMN).copied()));
+            assert_eq!(speeds, [None, None, Some(10.0)]);
+        }
     }
 
     #[test]
