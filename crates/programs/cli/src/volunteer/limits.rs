@@ -86,16 +86,17 @@ impl Limits {
         self.monthly_gb.map(|gb| (gb * 1e9) as u64)
     }
 
-    /// Without a limit a node takes half of the machine, though it takes a whole core of the smallest.
-    fn cores_of(&self, machine_cores: usize) -> f64 {
-        self.cpu_cores.unwrap_or((machine_cores as f64 / 2.0).max(1.0))
+    /// Without a limit a node takes half of the machine, though it takes a whole core of the smallest. It gets no
+    /// more than its control group's `quota`, whatever the volunteer has allowed.
+    fn cores_of(&self, machine_cores: usize, quota: f64) -> f64 {
+        self.cpu_cores.unwrap_or((machine_cores as f64 / 2.0).max(1.0)).min(quota)
     }
 
     /// The limits that the node keeps by itself. Monthly traffic is the supervisor's.
     pub fn allowance(&self) -> Allowance {
         Allowance {
             upload_bytes_per_s: self.upload_mbps.map(|mbps| (mbps * 1e6 / 8.0) as u64),
-            cpu_cores: Some(self.cores_of(machine_cores()) as f32),
+            cpu_cores: Some(self.cores_of(machine_cores(), super::control_group::quota_cores()) as f32),
             disk_bytes: self.disk_mb.map(|mb| (mb * 1e6) as u64),
             memory_bytes: Some(self.memory_bytes()),
             flows: self.flows.map(|flows| flows as usize),
@@ -121,7 +122,7 @@ impl fmt::Display for Limits {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 #[command(next_help_heading = "Limits (remembered; `none` lifts one)")]
 pub struct LimitFlags {
     /// Upload, in megabits a second
@@ -199,8 +200,16 @@ impl LimitFlags {
 
 #[test]
 fn a_node_takes_half_of_the_cores_unless_it_is_given_a_limit() {
-    let cores =
-        |cpu_cores| [1, 2, 6, 16].map(|machine| Limits { cpu_cores, ..Limits::default() }.cores_of(machine));
+    let cores = |cpu_cores| {
+        [1, 2, 6, 16]
+            .map(|machine| Limits { cpu_cores, ..Limits::default() }.cores_of(machine, f64::INFINITY))
+    };
     assert_eq!(cores(None), [1.0, 1.0, 3.0, 8.0]);
     assert_eq!(cores(Some(0.5)), [0.5; 4]);
+}
+
+#[test]
+fn a_quota_caps_both_the_default_and_the_volunteers_limit() {
+    let cores = |cpu_cores| Limits { cpu_cores, ..Limits::default() }.cores_of(1, 0.25);
+    assert_eq!([None, Some(4.0), Some(0.1)].map(cores), [0.25, 0.25, 0.1]);
 }
