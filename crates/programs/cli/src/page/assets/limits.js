@@ -6,11 +6,11 @@ const isNumeric = (field) => Boolean(field?.inputMode);
 const isEdited = (field) => field.value !== field.defaultValue;
 const isFlipped = (field) => field.checked !== field.defaultChecked;
 
-// Null if the field is empty, and NaN unless it has one plain number. "1,000" could be either of two.
+// Null if the field is empty, and NaN unless it has one plain number. "1,024" and "16.384" could each be either of two.
 export function numberIn(field) {
   const text = field.value.trim();
   if (text === "") return null;
-  const isPlain = /^(\d+[.,]?\d*|[.,]\d+)$/.test(text) && !/^[1-9]\d{0,2}(,\d{3}|\.\d\d0)$/.test(text);
+  const isPlain = /^(\d+[.,]?\d*|[.,]\d+)$/.test(text) && !/^0*[1-9]\d{0,2}[.,]\d{3}$/.test(text);
   return isPlain ? Number(text.replace(",", ".")) : NaN;
 }
 
