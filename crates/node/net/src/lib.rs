@@ -47,3 +47,4 @@ pub use transport::Compatibility;
 pub use turns::Turns;
 pub use wire::WIRE_VERSION;
 pub use wire::envelope::Mismatch;
+pub use wire::message::Goodbye;

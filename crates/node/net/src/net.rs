@@ -17,7 +17,7 @@ use crate::engine::Engine;
 use crate::handles::CallNumber;
 use crate::rpc::Method;
 use crate::transport::Transport;
-use crate::wire::message::CloseCode;
+use crate::wire::message::Goodbye;
 use crate::{
     AccessPolicy, BackOff, CallError, Certificate, Class, Compatibility, Connectivity, Contact, DialError,
     Duplicate, Flows, Identity, LinkLoad, NetConfig, Reachability, Rpc, TlsSetupError,
@@ -232,9 +232,13 @@ impl Net {
         self.read(|transport| transport.heard_within(peer, time, self.world().wall()))
     }
 
-    /// Whether the peer's last connection ended because it said that it was leaving, and not in silence.
+    /// Whether the peer's last connection ended with a goodbye, and not in silence.
     pub fn has_left(&self, peer: PeerId) -> bool {
-        self.read(|transport| transport.peers.get(peer).is_some_and(|known| known.has_left()))
+        self.goodbye_of(peer).is_some()
+    }
+
+    pub fn goodbye_of(&self, peer: PeerId) -> Option<Goodbye> {
+        self.read(|transport| transport.peers.get(peer)?.goodbye())
     }
 
     /// Whether the peer has lately left, or let a dial or a connection time out.
@@ -393,7 +397,12 @@ impl Net {
 
     /// Tells every peer that this node is leaving, and fails every call.
     pub fn close(&self) {
-        self.0.shared.change(|engine| engine.close(CloseCode::Leaving));
+        self.say_goodbye(Goodbye::Leaving);
+    }
+
+    /// The same, for a node that may mean to come back.
+    pub fn say_goodbye(&self, goodbye: Goodbye) {
+        self.0.shared.change(|engine| engine.close(goodbye.into()));
     }
 
     /// Since when this node has been online. Trust no record or lease from before then.

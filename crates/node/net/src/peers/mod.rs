@@ -16,6 +16,7 @@ use crate::Contact;
 use crate::contact::Incarnation;
 use crate::handles::{CallNumber, ConnectionNumber};
 use crate::online::PeerClock;
+use crate::wire::message::Goodbye;
 use access::Presented;
 
 /// Several times a full swarm, so that those who have left fit too.
@@ -47,8 +48,8 @@ pub struct Peer {
     is_warm: bool,
     /// When a dial last failed, or its connection ended because it had gone.
     failed: Option<Instant>,
-    /// Its last connection ended with its word that it was leaving.
-    has_left: bool,
+    /// What it said as its last connection ended.
+    goodbye: Option<Goodbye>,
     /// How many dials in a row have failed, with no news of it in between.
     failed_dials: u8,
     last_rtt: Option<Duration>,
@@ -91,8 +92,8 @@ impl Peer {
         self.failed.is_some()
     }
 
-    pub fn has_left(&self) -> bool {
-        self.has_left && self.connection.is_none()
+    pub fn goodbye(&self) -> Option<Goodbye> {
+        self.goodbye.filter(|_| self.connection.is_none())
     }
 
     pub fn failed_dials(&self) -> u8 {
@@ -262,14 +263,14 @@ impl Peers {
         number: ConnectionNumber,
         rtt: Duration,
         is_peer_gone: bool,
-        has_left: bool,
+        goodbye: Option<Goodbye>,
     ) -> bool {
         let peer = self.entry(now, id);
         peer.last_rtt = Some(rtt);
         let was_current = peer.connection.take_if(|current| *current == number).is_some();
         if was_current {
             peer.failed = is_peer_gone.then_some(now);
-            peer.has_left = has_left;
+            peer.goodbye = goodbye;
         }
         was_current
     }

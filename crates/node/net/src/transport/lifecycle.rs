@@ -12,7 +12,7 @@ use crate::contact::RelayPath;
 use crate::handles::{CallNumber, ConnectionNumber};
 use crate::limits::{QUEUE_PROBING, SILENCE_MAX, SIMULTANEOUS_DIAL_WINDOW};
 use crate::wire::envelope::{Packet, Preamble, Route};
-use crate::wire::message::CloseCode;
+use crate::wire::message::{CloseCode, Goodbye};
 use crate::{CallError, DialError, Purpose, quic};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,7 +41,13 @@ impl From<CloseCode> for CloseReason {
 
 impl From<ConnectionError> for CloseReason {
     fn from(error: ConnectionError) -> Self {
-        let known = [CloseCode::Idle, CloseCode::Leaving, CloseCode::Banned, CloseCode::Uninvited];
+        let known = [
+            CloseCode::Idle,
+            CloseCode::Leaving,
+            CloseCode::Resting,
+            CloseCode::Banned,
+            CloseCode::Uninvited,
+        ];
         match error {
             ConnectionError::Reset => Self::Reset,
             ConnectionError::ApplicationClosed(close) => {
@@ -162,10 +168,11 @@ impl Transport {
         let mut waiting = connection.calls.take_waiting();
         match (connection.peer(), connection.handshake.dial.take().map(|dial| dial.target)) {
             (Some(id), _) => {
-                let has_left = reason == CloseCode::Leaving.into();
-                let is_gone = has_left || reason == CloseReason::TimedOut;
+                let is_said = |&goodbye: &Goodbye| reason == CloseReason::Closed(goodbye.into());
+                let goodbye = [Goodbye::Leaving, Goodbye::Resting].into_iter().find(is_said);
+                let is_gone = goodbye.is_some() || reason == CloseReason::TimedOut;
                 let rtt = connection.rtt().smoothed();
-                let was_current = self.peers.remove_connection(self.now, id, number, rtt, is_gone, has_left);
+                let was_current = self.peers.remove_connection(self.now, id, number, rtt, is_gone, goodbye);
                 if was_current && let Route::Direct(address) = connection.route() {
                     self.peers.note_last_address(self.now, id, address);
                 }

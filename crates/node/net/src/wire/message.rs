@@ -76,6 +76,24 @@ pub enum CloseCode {
     Banned = 2,
     Misbehaved = 3,
     Uninvited = 4,
+    Resting = 5,
+}
+
+/// What a node says as it closes all its connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goodbye {
+    Leaving,
+    /// It means to come back.
+    Resting,
+}
+
+impl From<Goodbye> for CloseCode {
+    fn from(goodbye: Goodbye) -> Self {
+        match goodbye {
+            Goodbye::Leaving => Self::Leaving,
+            Goodbye::Resting => Self::Resting,
+        }
+    }
 }
 
 impl CloseCode {

@@ -208,6 +208,22 @@ fn a_newcomers_first_call_gets_through_the_first_short_gap_in_an_outage() {
 }
 
 #[test]
+fn a_peer_that_rests_is_told_from_one_that_leaves() {
+    use hivemesh_net::Goodbye;
+
+    run(1, |bed| async move {
+        let (node, peers) = (Node::new(&bed), nodes(&bed, 2));
+        node.meet(&peers).await;
+        peers[0].net.close();
+        peers[1].net.say_goodbye(Goodbye::Resting);
+        bed.sleep(s(2.0)).await;
+        let said = [0, 1].map(|index| node.net.goodbye_of(peers[index].net.id()));
+        assert_eq!(said, [Goodbye::Leaving, Goodbye::Resting].map(Some));
+        assert!(peers.iter().all(|peer| node.net.has_left(peer.net.id())));
+    });
+}
+
+#[test]
 fn a_peer_that_leaves_is_told_from_one_that_crashes_until_it_returns() {
     run(1, |bed| async move {
         let (node, peers) = (Node::new(&bed), nodes(&bed, 2));
