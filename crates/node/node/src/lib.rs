@@ -6,6 +6,7 @@ mod address_book;
 mod anchoring;
 mod bootstrap;
 mod capacity;
+mod census;
 mod config;
 mod credit;
 mod guest;
@@ -27,6 +28,7 @@ mod suspects;
 pub use address_book::{follow_names, load as remembered_members};
 pub use bootstrap::JoinError;
 pub use capacity::Capacity;
+pub use census::{Census, SwarmProtocol};
 pub use config::{Allowance, Founding, MirrorMaker, NodeConfig};
 pub use credit::{Account, Credit, CreditCounter};
 pub use guest::{Guest, connect};
@@ -34,10 +36,10 @@ pub use import::ImportList;
 pub use node::{Node, NodeStatus};
 pub use order_gossip::stored_manifests;
 pub use ordering::OrderError;
-pub use profile::{CURVE_POINTS_MAX, LossPoint, Profile, sanitize_name};
+pub use profile::{CURVE_POINTS_MAX, LossPoint, Profile, Service, sanitize_name};
 pub use progress::{Figures, HeldOutTokens, Point, Progress, Rise, ancestry, stored_curve, take_undone};
 pub use rollback::{RollbackState, SnapshotError};
-pub use run_source::stored_run_file;
+pub use run_source::{is_bookkeeping, stored_run_file};
 pub use suspects::{Evidence, Suspect};
 
 /// The timeout of small calls that no promised deadline depends on.

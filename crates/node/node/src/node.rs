@@ -12,7 +12,7 @@ use hivemesh_custody::{
 };
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_host::{Host, HostConfig, HostStatus};
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{FoundingId, PartId, PeerId};
 use hivemesh_model::Footprint;
 use hivemesh_net::{Compatibility, DialError, Duplicate, Flows, Identity, Net, NetConfig, Reachability};
 use hivemesh_run::{Invite, OrderSet, RunFile, Schedule};
@@ -28,7 +28,7 @@ use crate::progress::{Evaluator, LastCount, Progress, ScoreGossip, count};
 use crate::run_source::LoadedRun;
 use crate::spot_check::SpotCheck;
 use crate::suspects::Suspects;
-use crate::{Allowance, Capacity, JoinError, NodeConfig, Profile, Suspect, address_book, import};
+use crate::{Allowance, Capacity, JoinError, NodeConfig, Profile, Service, Suspect, address_book, import};
 
 /// A run overshoots its length by about this much training, and its steps in flight.
 const SCHEDULE_READ_EVERY: Duration = Duration::from_secs(2);
@@ -106,13 +106,7 @@ impl Node {
     pub async fn start(world: World, socket: Arc<dyn Socket>, config: NodeConfig) -> Result<Self, JoinError> {
         let loaded = LoadedRun::local(&world, &config).await?;
         let founding = loaded.as_ref().map(LoadedRun::founding).or(config.invite.founding());
-        let certificate = config.invite.personal().map(|key| key.certificate().clone());
-        let net = NetConfig {
-            founding,
-            certificate,
-            ..NetConfig::new(config.identity.clone(), config.invite.net_secret())
-        };
-        let net = Net::start(world, socket, net)?;
+        let net = Net::start(world, socket, net_config(&config, founding))?;
         Self::start_on(net.clone(), config, loaded).await.inspect_err(|_| net.close())
     }
 
@@ -465,7 +459,6 @@ impl Node {
         let loads = host.status().parts.iter().map(|held| (held.part, host.load(held.part))).collect();
         Profile {
             loads,
-            dropped_share: host.throughput().dropped_share.unwrap_or(0.0),
             uplink_bytes_per_s: self.0.net.uplink_bytes_per_s(),
             swarm_tokens: self.counted_tokens(),
             has_duplicate: self.0.net.duplicate().is_some(),
@@ -474,6 +467,20 @@ impl Node {
             ..self.0.profile.lock().clone()
         }
         .sanitized()
+    }
+
+    /// As it is just now.
+    pub fn service(&self) -> Service {
+        let Inner { host, net, run, .. } = &*self.0;
+        let experts = host.status().parts.into_iter().filter(|held| run.model.is_expert(held.part));
+        let loads = Vec::from_iter(experts.map(|held| host.load(held.part)));
+        let uplink_bytes_per_s = net.uplink_bytes_per_s() as f32;
+        let mean_load = (!loads.is_empty()).then(|| loads.iter().sum::<f32>() / loads.len() as f32);
+        Service {
+            dropped_share: host.throughput().dropped_share.unwrap_or(0.0),
+            uplink_bytes_per_s,
+            expert_bytes_per_s: mean_load.map(|load| load * uplink_bytes_per_s),
+        }
     }
 
     pub async fn profile_of(&self, peer: PeerId, with_curve: bool) -> Option<Profile> {
@@ -517,6 +524,11 @@ impl Node {
         Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser())
             .sharing(self.0.seen.clone())
     }
+}
+
+pub(crate) fn net_config(config: &NodeConfig, founding: Option<FoundingId>) -> NetConfig {
+    let certificate = config.invite.personal().map(|key| key.certificate().clone());
+    NetConfig { founding, certificate, ..NetConfig::new(config.identity.clone(), config.invite.net_secret()) }
 }
 
 fn start_corpus_store(net: &Net, dht: &Dht, run: &RunFile, config: &NodeConfig) -> Option<Arc<CorpusStore>> {

@@ -24,13 +24,15 @@ pub struct Profile {
     pub too_old: Vec<SocketAddr>,
     /// Whether its key has lately run in another place too.
     pub has_duplicate: bool,
+    /// It is handing over, in a run that stands still, and has had nothing to save since it began.
+    pub is_stopping: bool,
     /// Over all of the node's lives in this run.
     pub tokens: u64,
     pub answers: u64,
     pub online_s: u64,
     pub tokens_per_s: f32,
-    /// The share of its rows that training goes without, because its answers are refused or late.
-    pub dropped_share: f32,
+    /// How it has served at best in the last half minute. `None` until it has run for that long.
+    pub at_best: Option<Service>,
     pub uplink_bytes_per_s: u64,
     /// Its count of the whole swarm's tokens.
     pub swarm_tokens: Option<u64>,
@@ -38,6 +40,16 @@ pub struct Profile {
     pub loads: Vec<(PartId, f32)>,
     /// Its training loss, oldest first.
     pub curve: Vec<LossPoint>,
+}
+
+/// How well a member serves its experts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Service {
+    /// The share of its rows that training goes without, because its answers are refused or late.
+    pub dropped_share: f32,
+    pub uplink_bytes_per_s: f32,
+    /// What its mean expert sends, if it has any.
+    pub expert_bytes_per_s: Option<f32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,7 +85,9 @@ impl Profile {
         let sane = |number: f32| (0.0..1e12).contains(&number);
         self.name = sanitize_name(&self.name);
         self.tokens_per_s = if sane(self.tokens_per_s) { self.tokens_per_s } else { 0.0 };
-        self.dropped_share = if sane(self.dropped_share) { self.dropped_share } else { 0.0 };
+        self.at_best = self.at_best.filter(|best| {
+            [best.dropped_share, best.uplink_bytes_per_s].into_iter().chain(best.expert_bytes_per_s).all(sane)
+        });
         self.too_old.truncate(TOO_OLD_MAX);
         self.loads.retain(|&(_, load)| sane(load));
         self.loads.truncate(LOADS_MAX);

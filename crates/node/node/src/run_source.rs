@@ -25,6 +25,11 @@ pub async fn stored_run_file(disk: &dyn Disk) -> Option<SignedRunFile> {
     FILE.format.decode(&disk.read(FILE.name).await.ok()??).ok()
 }
 
+/// Whether this file of a node's disk is one that it is handed as it joins, before it has any save, text or duty.
+pub fn is_bookkeeping(name: &str) -> bool {
+    [FILE.name, "orders", "peers", "issuers", "swarm-size", "scores", "credit"].contains(&name)
+}
+
 /// Sets aside a stored run file that is damaged. One of another run stays, since that run's copies would be taken for old saves of
 /// this one, and dropped.
 async fn make_way_for(signed: &SignedRunFile, disk: &dyn Disk) -> Result<(), JoinError> {

@@ -3,12 +3,30 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use hivemesh_net::{Compatibility, Mismatch};
+use hivemesh_net::{Compatibility, Mismatch, WIRE_VERSION};
 
 use crate::words::plural;
 
 /// This many addresses are enough to begin looking for their owners.
 const ADDRESSES_SHOWN_MAX: usize = 5;
+
+/// The protocol of each earlier release. A handshake carries only that.
+const RELEASES: [(u8, &str); 4] =
+    [(4, "1.0.0-rc.1"), (5, "1.0.0-rc.2"), (6, "1.0.0-rc.3"), (7, "1.0.0-rc.4")];
+
+fn release(protocol: u8) -> String {
+    let unknown = if protocol > WIRE_VERSION { "a newer release" } else { "an older release" };
+    let mut known = RELEASES.into_iter().chain([(WIRE_VERSION, env!("CARGO_PKG_VERSION"))]);
+    format!(
+        "{} (protocol {protocol})",
+        known.find(|&(its, _)| its == protocol).map_or(unknown, |(_, name)| name)
+    )
+}
+
+/// For a swarm that speaks `theirs`.
+pub fn releases(theirs: u8) -> String {
+    format!("the swarm runs {}, and this is {}", release(theirs), release(WIRE_VERSION))
+}
 
 /// What concerns this node's own volunteer.
 pub fn troubles(compatibility: &Compatibility) -> impl Iterator<Item = String> {
@@ -38,4 +56,10 @@ pub fn too_old(addresses: &BTreeSet<SocketAddr>) -> Option<String> {
             shown.join(", ")
         )
     })
+}
+
+#[test]
+fn every_protocol_since_the_first_release_has_its_releases_name() {
+    assert_eq!(release(7), "1.0.0-rc.4 (protocol 7)");
+    assert!((4..=WIRE_VERSION).all(|protocol| release(protocol).starts_with(char::is_numeric)));
 }

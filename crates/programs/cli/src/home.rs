@@ -3,6 +3,7 @@
 //! | file | holds |
 //! | --- | --- |
 //! | `folder.json` | the newest format that any file here may have |
+//! | `last-protocol` | the protocol of the release that last took part from here; any other leaves the folder as it is until the swarm speaks its own |
 //! | `node.key` | the node's identity, unless it came with a personal invite |
 //! | `settings.json` | the run, and the volunteer's choices |
 //! | `pending-invite.json` | an invite that was given, until it has let the node in |
@@ -12,6 +13,7 @@
 //! | `control.json` | where the running node's page listens, and its token |
 //! | `node.log` | what a node in the background has printed since it started, or since this last reached 10 MB |
 //! | `store/` | the node's own disk: saves, council logs and corpus |
+//! | `earlier-1/`, and so on | the whole folder as it was before it was given to another run or member |
 
 use std::fs::File;
 use std::io::ErrorKind;
@@ -19,7 +21,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use hivemesh_net::Identity;
+use hivemesh_net::{Identity, WIRE_VERSION};
+use hivemesh_node::is_bookkeeping;
 use hivemesh_run::Invite;
 use hivemesh_world::format::{DISK_VERSION, Format, Unreadable};
 use hivemesh_world::real::Folder;
@@ -35,9 +38,11 @@ const PENDING: &str = "pending-invite.json";
 /// the settings can't be rewritten, while this can be removed. It only shapes what a resting node says of its last handover.
 const HANDED_OVER: &str = "handed-over";
 const LEAVING: &str = "told-to-leave";
+const LAST_PROTOCOL: &str = "last-protocol";
 /// All that a node writes beside its store. The mark comes last, so a removal that is cut short can be repeated.
-const FILES: [&str; 11] = [
+const FILES: [&str; 12] = [
     "settings.json",
+    LAST_PROTOCOL,
     HANDED_OVER,
     LEAVING,
     PENDING,
@@ -184,14 +189,32 @@ impl Home {
                 self.dir.display()
             )
         })?;
+        if !self.is_another_releases() {
+            self.mark()?;
+        }
+        let _if_it_had_left = std::fs::remove_file(self.dir.join(LEAVING));
+        Ok(FolderLock { path, file: Arc::new(Handle::from_file(lock)?) })
+    }
+
+    /// Whether a release with another protocol last took part from here. Its swarm may still speak that.
+    pub fn is_another_releases(&self) -> bool {
+        let last = std::fs::read_to_string(self.dir.join(LAST_PROTOCOL)).unwrap_or_default();
+        last.trim() != WIRE_VERSION.to_string() && !self.is_store_empty()
+    }
+
+    /// Takes the folder for this release. One with older formats refuses it from then on.
+    pub fn mark(&self) -> Result<()> {
         // A node must start even if its disk is full. A new mark differs from the old within one sector, so it can't be torn.
         let (mark, wanted) = (self.dir.join(MARK), files::encode_json(&FolderMarker {})?);
         if !std::fs::read(&mark).is_ok_and(|found| found == wanted) {
             files::replace(&mark, &wanted)
                 .or_else(|error| files::overwrite_json(&mark, &wanted).or(Err(error)))?;
         }
-        let _if_it_had_left = std::fs::remove_file(self.dir.join(LEAVING));
-        Ok(FolderLock { path, file: Arc::new(Handle::from_file(lock)?) })
+        let (path, protocol) = (self.dir.join(LAST_PROTOCOL), format!("{WIRE_VERSION}\n"));
+        if !std::fs::read_to_string(&path).is_ok_and(|found| found == protocol) {
+            let _or_it_asks_the_swarm_again = files::replace(&path, protocol.as_bytes());
+        }
+        Ok(())
     }
 
     /// So that a node in the background which crashes during its handover is not started again.
@@ -204,15 +227,21 @@ impl Home {
         self.dir.join(LEAVING).exists()
     }
 
-    /// Whether a run may rely on this folder, for what it holds or for its key. The settings may have been lost.
+    /// Whether a run may rely on this folder, for what it holds or for its key. The settings may have been lost, or the store.
     pub fn has_taken_part(&self, settings: &Settings) -> bool {
-        !settings.invite.is_empty() || !self.is_store_empty()
+        !self.store_has_only(is_bookkeeping) || (!settings.invite.is_empty() && self.is_store_empty())
+    }
+
+    fn is_store_empty(&self) -> bool {
+        self.store_has_only(|_| false)
     }
 
     /// One that is there and can't be listed may hold anything.
-    fn is_store_empty(&self) -> bool {
+    fn store_has_only(&self, is_meant: fn(&str) -> bool) -> bool {
         match std::fs::read_dir(self.store()) {
-            Ok(mut entries) => entries.next().is_none(),
+            Ok(mut entries) => {
+                entries.all(|entry| entry.is_ok_and(|entry| entry.file_name().to_str().is_some_and(is_meant)))
+            }
             Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory),
         }
     }
@@ -288,6 +317,34 @@ impl Home {
         let store = Folder::open(self.store()).map_err(|error| files::unwritable(&self.store(), error))?;
         files::make_private(&self.store());
         Ok(store)
+    }
+
+    /// Frees the folder for another run or member. What a run may need moves into a folder inside this one, from which
+    /// a node can be started as it is. That is returned. The volunteer's choices and the month's traffic stay.
+    pub fn begin_anew(&self) -> Result<Option<PathBuf>> {
+        let (settings, mut earlier) = (self.settings()?, None);
+        if self.has_taken_part(&settings) {
+            let mut names = (1..).map(|number| self.dir.join(format!("earlier-{number}")));
+            let dir =
+                earlier.insert(names.find(|dir| dir.symlink_metadata().is_err()).context("no name is free")?);
+            std::fs::create_dir(&dir).map_err(|error| files::unwritable(dir, error))?;
+            for name in [MARK, LAST_PROTOCOL, "settings.json", "node.key", "ledger.json"] {
+                match std::fs::read(self.dir.join(name)) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => {}
+                    bytes => files::replace(&dir.join(name), &bytes?)?,
+                }
+            }
+            if self.store().exists() {
+                files::rename(&self.store(), &dir.join("store"))?;
+            }
+        } else if self.store().exists() {
+            std::fs::remove_dir_all(self.store()).map_err(|error| files::unwritable(&self.store(), error))?;
+        }
+        self.forget_pending_invite();
+        crate::volunteer::forget_work(&self.usage_file());
+        self.mark()?;
+        self.save(&Settings { invite: String::new(), folder_needed: false, ..settings })?;
+        Ok(earlier)
     }
 
     /// Removes what nodes write, and the folder if that was all. It may also hold an organiser's key.

@@ -12,6 +12,7 @@ use hivemesh_node::NodeStatus;
 use hivemesh_train::Activity;
 use serde::{Deserialize, Serialize};
 
+use crate::compatibility::releases;
 use crate::progress::{loss_in_words, loss_warning, tokens_in_words};
 use crate::suspects;
 use crate::volunteer::{Hours, Limits, RollCall, UsageTotals};
@@ -23,6 +24,9 @@ const JOIN_S: u64 = 10;
 /// A node that has not trained for longer than this says so. It is the time to fetch `loom`'s trunk over the slowest
 /// planned link.
 const IDLE_S_MAX: u64 = 120;
+/// A trainer that has fallen behind lets its next step wait, whether or not it backs off. Up to this long that is a part of
+/// training, and shows in its speed, which is a mean over as long.
+const STEP_GAP_S_MAX: u64 = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
@@ -36,7 +40,10 @@ pub enum Phase {
 pub enum Rest {
     Leaving,
     Paused,
+    /// Today's share of the monthly cap is used up.
     Traffic,
+    /// So is every later day's, until the billing day.
+    MonthsTraffic,
     TrafficUnknown,
     /// The month's count can't be written to the disk.
     TrafficUnrecorded,
@@ -106,6 +113,12 @@ pub struct Status {
     pub is_leaving: bool,
     /// No member has answered for a while, so a fresh invite may help.
     pub is_stranded: bool,
+    /// The node is so new to its run that an invite to another may be pasted into its page.
+    #[serde(default)]
+    pub may_change_invite: bool,
+    /// While the node waits for the swarm to speak its own.
+    #[serde(default)]
+    pub swarm_protocol: Option<u8>,
     pub folder: String,
     /// Others had not taken over all that the folder holds, when the node last handed over. Leaving asks them again.
     pub folder_needed: bool,
@@ -124,7 +137,7 @@ pub struct Status {
     pub arithmetic: Option<String>,
     /// What keeps the node from doing more, while it is in the swarm.
     pub limited_by: Option<String>,
-    /// Until the next day's share of a monthly limit on traffic.
+    /// Until the next day that gets a share of a monthly limit on traffic.
     pub next_share_in_s: u64,
     /// `None` while the node is not in the swarm.
     pub node: Option<NodeStatus>,
@@ -138,10 +151,13 @@ impl Status {
             Some(DialError::Banned) => {
                 "The organiser has banned this node, so nobody will talk to it.".into()
             }
+            Some(refusal @ DialError::WrongVersion { theirs, .. }) => {
+                format!("This node is turned away, since {}: {refusal}.", releases(theirs))
+            }
             Some(refusal) => format!("The swarm turns this node away: {refusal}."),
             None => return false,
         };
-        forget_pace(node);
+        node.progress.forget_speed();
         self.state = State::Refused;
         true
     }
@@ -150,12 +166,20 @@ impl Status {
     pub fn explain(&mut self, phase: Phase) {
         let parts = self.node.as_ref().map_or(0, |node| node.host.parts.len());
         self.is_stranded = match phase {
-            Phase::Joining { since } => since.elapsed().as_secs() > JOIN_S,
+            Phase::Joining { since } => since.elapsed().as_secs() > JOIN_S && self.swarm_protocol.is_none(),
             Phase::Running => self.node.as_ref().is_some_and(|node| node.peers == 0),
             _ => false,
         };
         (self.state, self.summary) = match (phase, &self.node) {
             (Phase::Running, Some(node)) => self.at_work(node),
+            (Phase::Joining { .. }, _) if let Some(theirs) = self.swarm_protocol => (
+                State::Refused,
+                format!(
+                    "Waiting, since {}. The folder is left as it is, so the swarm's release can be started in it. \
+                     Or leave this running: it joins once the swarm runs the same.",
+                    releases(theirs)
+                ),
+            ),
             (Phase::Joining { since }, _) if since.elapsed().as_secs() > JOIN_S => (
                 State::Joining,
                 format!(
@@ -181,6 +205,13 @@ impl Status {
                     words::duration(self.next_share_in_s)
                 ),
             ),
+            (Phase::Resting(Rest::MonthsTraffic), _) => (
+                State::Resting,
+                format!(
+                    "Resting: the month's traffic is used up. Raise its limit, or wait {} for its billing day.",
+                    words::duration(self.next_share_in_s)
+                ),
+            ),
             (Phase::Resting(Rest::TrafficUnknown), _) => (
                 State::Resting,
                 "Resting: the count of the month's traffic is lost. Set its limit again, or wait for its billing day.".into(),
@@ -195,7 +226,7 @@ impl Status {
             (Phase::Resting(Rest::Duplicate(address)), _) => (
                 State::Refused,
                 format!(
-                    "Stopped: this node's key is running {}. Use another invite in a new folder, or stop that \
+                    "Stopped: this node's key is running {}. Use an invite of your own, or stop that \
                      node and `hivemesh resume`.",
                     elsewhere(address)
                 ),
@@ -215,7 +246,10 @@ impl Status {
                 "Resting: the run needs more memory than its limit allows. Raise the limit.".into(),
             ),
         };
-        self.node.iter_mut().filter(|node| sees_no_progress(node)).for_each(forget_pace);
+        self.node
+            .iter_mut()
+            .filter(|node| sees_no_progress(node))
+            .for_each(|node| node.progress.forget_speed());
         self.troubles.extend(self.node.iter().flat_map(|node| node.custody.troubles.clone()));
         self.troubles.extend(Waiting::in_words(&self.waiting));
         self.troubles.extend(self.lost.in_words());
@@ -245,7 +279,7 @@ impl Status {
         let train = self.node.as_ref()?.train.as_ref().filter(|_| self.state == State::Preparing)?;
         let remedy = match train.activity {
             _ if train.idle_s < IDLE_S_MAX => return None,
-            Activity::WaitingForProcessor => "other programs leave it too little of the processor",
+            Activity::WaitingForProcessor => "it gets too little of the processor",
             Activity::FetchingTrunk { .. } => "check the link, and the limit on upload",
             _ => "tell the organiser if this goes on",
         };
@@ -295,10 +329,11 @@ impl Status {
                 (State::Hosting, "Sending the text to other members before training on it.".into())
             }
             Activity::WaitingForText => (State::Preparing, "Fetching text to train on.".into()),
-            Activity::WaitingForProcessor => {
-                (State::Preparing, "Waiting while other programs use the processor.".into())
-            }
-            Activity::Training => match train.bits_per_token {
+            Activity::WaitingForProcessor if train.idle_s >= STEP_GAP_S_MAX => (
+                State::Preparing,
+                "Not training: this node gets too little of the processor to keep up.".into(),
+            ),
+            Activity::Training | Activity::WaitingForProcessor => match train.bits_per_token {
                 Some(bits) => (
                     State::Training,
                     format!(
@@ -316,13 +351,6 @@ impl Status {
 fn sees_no_progress(node: &NodeStatus) -> bool {
     let is_whole_run = node.custody.replicas.iter().any(|replica| replica.voters.len() == 1);
     node.custody.is_at_standstill || (node.peers == 0 && !is_whole_run)
-}
-
-/// The pace is that of the curve's last points, which says nothing of a run that this node doesn't see going on.
-fn forget_pace(node: &mut NodeStatus) {
-    if !node.progress.has_ended {
-        (node.progress.tokens_per_s, node.progress.remaining_s) = (None, None);
-    }
 }
 
 fn is_seeding(node: &NodeStatus) -> bool {
@@ -487,5 +515,20 @@ mod tests {
         };
         assert_eq!(troubles_after(30), None);
         assert!(troubles_after(300).unwrap().contains("unable to train for 5 min"));
+    }
+
+    #[test]
+    fn a_trainer_whose_next_step_waits_for_the_processor_is_still_training_and_blames_nobody() {
+        let said_after = |idle_s| {
+            let mut node = hivemesh_testbed::golden::samples::<NodeStatus>().remove(0);
+            (node.run_paused, node.short_of_memory, node.progress) = Default::default();
+            (node.custody.gathering, node.custody.is_at_standstill) = (None, false);
+            let (activity, bits_per_token) = (Activity::WaitingForProcessor, Some(2.0));
+            node.train = Some(TrainStatus { activity, idle_s, bits_per_token, ..Default::default() });
+            Status::default().at_work(&node)
+        };
+        let said = [2, 60].map(said_after);
+        assert_eq!([said[0].0, said[1].0], [State::Training, State::Preparing]);
+        assert!(said.iter().all(|(_, words)| !words.contains("other programs")), "{said:?}");
     }
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use hivemesh_net::Identity;
+use hivemesh_net::{DialError, Identity};
 use hivemesh_node::{JoinError, NodeConfig};
 use hivemesh_run::Invite;
 use hivemesh_world::real::Folder;
@@ -18,7 +18,7 @@ use crate::limits::DEFAULT_PORT;
 use crate::organiser_folder::{CORPUS, KEY, OrganiserFolder, WEIGHTS};
 use crate::page::welcome::{self, Choice};
 use crate::volunteer::{self, LimitFlags, NodePlan, Volunteer};
-use crate::{autostart, console, front, guest, in_one_line, mirror, page};
+use crate::{autostart, compatibility, console, front, guest, in_one_line, mirror, page};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -72,10 +72,13 @@ pub fn needs_a_front(args: &Args) -> bool {
         && choose(args).is_ok_and(|choices| choices.folder.is_none())
 }
 
-pub fn main(args: Args) -> Result<()> {
-    let choices = choose(&args)?;
-    let lock = args.home.lock()?;
-    run(&args, &lock, choices, &page::listen(args.page_port)?)
+pub fn main(mut args: Args) -> Result<()> {
+    // What is wrong with the command is said before a folder is made.
+    if let Some(conflict) = choose(&args)?.passed_over.filter(|_| args.home.is_locked()) {
+        return Err(conflict);
+    }
+    let (lock, listener) = (args.home.lock()?, page::listen(args.page_port)?);
+    run_until_it_leaves(&mut args, &lock, &listener)
 }
 
 /// The process that `hivemesh open` starts. It has no terminal, so it asks and complains on its page.
@@ -97,7 +100,7 @@ pub fn in_background(mut args: Args) -> Result<()> {
                 Choice::Quit => return Ok(()),
             }
         }
-        let Err(error) = choose(&args).and_then(|choices| run(&args, &lock, choices, &listener)) else {
+        let Err(error) = run_until_it_leaves(&mut args, &lock, &listener) else {
             return Ok(());
         };
         eprintln!("The node has stopped: {error:#}");
@@ -105,11 +108,34 @@ pub fn in_background(mut args: Args) -> Result<()> {
     }
 }
 
+/// An invite to another run that is pasted into the page ends one node, and begins the next.
+fn run_until_it_leaves(args: &mut Args, lock: &FolderLock, listener: &TcpListener) -> Result<()> {
+    loop {
+        if choose(args)?.passed_over.is_some() {
+            begin_anew(&args.home)?;
+        }
+        let Some(invite) = run(args, lock, choose(args)?, listener)? else { return Ok(()) };
+        begin_anew(&args.home)?;
+        // The other arguments are in the settings by now, and may have been changed there.
+        (args.invite, args.via, args.name, args.limits) =
+            (Some(invite.to_string()), None, None, LimitFlags::default());
+    }
+}
+
+fn begin_anew(home: &Home) -> Result<()> {
+    if let Some(earlier) = home.begin_anew()? {
+        tell!("The files that this node had for its earlier invite are kept in {}.", earlier.display());
+    }
+    Ok(())
+}
+
 /// The command's arguments, merged with the settings that earlier runs left in the folder.
 struct Choices {
     settings: Settings,
     folder: Option<OrganiserFolder>,
     invite: Invite,
+    /// Why the invite doesn't fit the folder, if that is to begin anew since no run needs it.
+    passed_over: Option<anyhow::Error>,
 }
 
 fn choose(args: &Args) -> Result<Choices> {
@@ -120,7 +146,16 @@ fn choose(args: &Args) -> Result<Choices> {
     };
     let mut settings = args.home.settings()?;
     let folder = organiser_folder(args, &settings)?;
-    let invite = choose_invite(given, &settings, folder.as_ref(), &args.home)?;
+    let is_free = folder.is_none()
+        && settings.organiser_folder.is_none()
+        && !(settings.folder_needed && args.home.has_taken_part(&settings));
+    let (invite, passed_over) = match choose_invite(given.clone(), &settings, folder.as_ref(), &args.home) {
+        Ok(invite) => (invite, None),
+        Err(conflict) => match given.filter(|_| is_free) {
+            Some(given) => (given, Some(conflict)),
+            None => return Err(conflict),
+        },
+    };
     settings.limits = settings.limits.with(&args.limits.changes())?;
     settings.name = args.name.clone().unwrap_or(settings.name);
     settings.host_only = args.host_only.unwrap_or(settings.host_only);
@@ -129,14 +164,15 @@ fn choose(args: &Args) -> Result<Choices> {
     // The key may have been taken out of its folder for a while.
     let without_key = settings.organiser_folder.take().filter(|dir| dir.is_dir());
     settings.organiser_folder = folder.as_ref().map(|folder| folder.dir.clone()).or(without_key);
-    Ok(Choices { settings, folder, invite })
+    Ok(Choices { settings, folder, invite, passed_over })
 }
 
-fn run(args: &Args, lock: &FolderLock, choices: Choices, listener: &TcpListener) -> Result<()> {
-    let Choices { settings, folder, invite } = choices;
+/// Returns the invite with which the folder is to begin anew, if one was pasted.
+fn run(args: &Args, lock: &FolderLock, choices: Choices, listener: &TcpListener) -> Result<Option<Invite>> {
+    let Choices { settings, folder, invite, .. } = choices;
     let (identity, invite) = choose_identity(invite, folder.as_ref(), &args.home)?;
-    let remembered =
-        remember(&settings, &invite, &args.home).inspect_err(|error| tracing::warn!("{error:#}"));
+    let is_remembered = !args.home.is_another_releases()
+        && remember(&settings, &invite, &args.home).inspect_err(|error| tracing::warn!("{error:#}")).is_ok();
     let outcome = guest::block_on(async {
         let is_unfounded =
             folder.as_ref().map_or(Ok(false), |folder| folder.may_found(&invite, identity.id()))?;
@@ -181,7 +217,7 @@ fn run(args: &Args, lock: &FolderLock, choices: Choices, listener: &TcpListener)
             identity.id(),
             page::caller::address(&control.url()),
         );
-        if remembered.is_err() {
+        if !is_remembered {
             volunteer.save_settings_later();
         }
         plan.config.accelerator = Some(Arc::new(volunteer.card.clone()));
@@ -196,14 +232,20 @@ fn run(args: &Args, lock: &FolderLock, choices: Choices, listener: &TcpListener)
             never = volunteer::watch_card(&volunteer) => never,
             never = volunteer::check_date(&volunteer) => never,
             never = volunteer::show_progress(&volunteer) => never,
-        }
+        }?;
+        Ok(volunteer.next_invite())
     });
     if let Err(Some(JoinError::Refused(..) | JoinError::OtherRun | JoinError::OtherFounding)) =
         outcome.as_ref().map_err(anyhow::Error::downcast_ref)
     {
         args.home.forget_pending_invite();
     }
-    outcome
+    outcome.map_err(|error| match error.downcast_ref() {
+        Some(&JoinError::Refused(_, DialError::WrongVersion { theirs, .. })) => {
+            error.context(compatibility::releases(theirs))
+        }
+        _ => error,
+    })
 }
 
 /// The node may rest for days before it joins, and be restarted meanwhile.

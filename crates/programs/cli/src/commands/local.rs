@@ -135,6 +135,7 @@ pub fn members(args: Args) -> Result<()> {
             true if member.too_slow => "too-slow",
             true => "online",
             false if member.has_left => "left",
+            false if member.is_resting => "resting",
             false if member.unasked => "unasked",
             false => "offline",
         };

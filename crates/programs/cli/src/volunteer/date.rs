@@ -63,8 +63,10 @@ pub async fn check_date(volunteer: &Volunteer) -> ! {
         sleep(TICK).await;
         let (node, must_visit) = {
             let state = volunteer.state.lock();
-            let is_held_up = matches!(state.reason_to_rest(), Some(Rest::Traffic | Rest::TrafficUnknown))
-                && state.reason_to_wait().is_none()
+            let is_held_up = matches!(
+                state.reason_to_rest(),
+                Some(Rest::Traffic | Rest::MonthsTraffic | Rest::TrafficUnknown)
+            ) && state.reason_to_wait().is_none()
                 && state.usage.is_visit_due(Instant::now(), OffsetDateTime::now_utc());
             (state.node.clone().filter(|_| state.usage.wants_date()), is_held_up)
         };

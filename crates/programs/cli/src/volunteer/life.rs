@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Result;
-use hivemesh_net::Net;
+use hivemesh_net::{Goodbye, Net};
 use hivemesh_world::World;
 use hivemesh_world::real::{self, Folder, TokioRuntime};
 use thread_priority::ThreadPriority;
@@ -70,11 +70,11 @@ impl Life {
     }
 
     /// Even a node at its cap does this, since peers that have heard no goodbye go on sending.
-    pub async fn say_goodbye(&self, net: Net) {
+    pub async fn say_goodbye(&self, net: Net, is_for_good: bool) {
         let socket = self.socket.clone();
         let close = async move {
             socket.allow(None);
-            net.close();
+            net.say_goodbye(if is_for_good { Goodbye::Leaving } else { Goodbye::Resting });
         };
         within(&self.world, close).await;
         // Let the last packets get out.

@@ -22,10 +22,13 @@ mod progress;
 mod records;
 mod roll_call;
 mod signals;
+mod slowness;
 mod socket;
 mod supervisor;
 mod swarm_view;
+mod together;
 mod traffic;
+mod upgrade;
 mod usage;
 mod writing;
 
@@ -56,7 +59,7 @@ pub use roll_call::RollCall;
 pub use signals::{handle_signals, stop_signal};
 pub use supervisor::{NodePlan, supervise};
 pub use swarm_view::SwarmView;
-pub use usage::UsageTotals;
+pub use usage::{UsageTotals, forget_work};
 pub use writing::Writing;
 
 use bottleneck::{RecentUse, Room};
@@ -65,6 +68,7 @@ use contention::Contention;
 use drivers::Drivers;
 use memory::MemoryGuard;
 use records::{FOLDER_MOVED, Revisions};
+use slowness::RecentService;
 use swarm_view::SwarmWatcher;
 use traffic::Calendar;
 use usage::UsageTracker;
@@ -92,18 +96,25 @@ struct VolunteerState {
     settings: Settings,
     revisions: Revisions,
     has_folder_moved: bool,
+    /// Another release last used the folder, and nothing is written there until the swarm speaks this one's protocol.
+    is_folder_held: bool,
+    /// What it speaks meanwhile, if any member has said.
+    swarm_protocol: Option<u8>,
     /// That of the last life, which may not be the usual one in the settings.
     port: Option<u16>,
     /// Why the last life could not have that port, or could not begin at all.
     port_trouble: Option<String>,
     /// What the next life joins with.
     invite: Invite,
+    /// To another run, or for another member. This node hands over, and one with that invite takes its place.
+    next_invite: Option<Invite>,
     usage: UsageTracker,
     memory: MemoryGuard,
     contention: Contention,
     card_demand: CardDemand,
     drivers: Drivers,
     recent_use: RecentUse,
+    recent_service: RecentService,
     phase: Phase,
     /// Of the whole swarm's count of tokens.
     stall: Stall,
@@ -117,6 +128,8 @@ struct VolunteerState {
     /// Since the keyboard or the mouse was last used. `None` if the system doesn't say.
     idle: Option<Duration>,
     leaving: bool,
+    /// See [`hivemesh_node::Profile::is_stopping`].
+    is_stopping: bool,
     removal: Option<Removal>,
     /// From when somebody asks whether the folder is needed, until the swarm has been asked.
     wants_confirmation: bool,
@@ -143,7 +156,8 @@ impl VolunteerState {
 
     fn traffic_in_doubt(&self) -> Option<Rest> {
         self.settings.limits.monthly_gb?;
-        let unrecorded = self.usage.is_unrecorded().then_some(Rest::TrafficUnrecorded);
+        let unrecorded =
+            (self.usage.is_unrecorded() && !self.is_folder_held).then_some(Rest::TrafficUnrecorded);
         self.usage.is_count_lost().then_some(Rest::TrafficUnknown).or(unrecorded)
     }
 
@@ -158,10 +172,14 @@ impl VolunteerState {
     fn reason_to_rest(&self) -> Option<Rest> {
         let cap_bytes = self.settings.limits.monthly_bytes();
         let reasons = [
-            (self.leaving, Rest::Leaving),
+            (self.leaving || self.next_invite.is_some(), Rest::Leaving),
             (self.settings.paused || self.removal.is_some(), Rest::Paused),
             (self.has_folder_moved, Rest::CannotStart),
             (self.yielded_to.is_some(), Rest::Duplicate(self.yielded_to.and_then(|other| other.address))),
+            (
+                cap_bytes.is_some_and(|cap| self.usage.traffic().is_used_up_for_the_month(cap)),
+                Rest::MonthsTraffic,
+            ),
             (cap_bytes.is_some_and(|cap| self.usage.traffic().is_used_up_for_today(cap)), Rest::Traffic),
             (self.is_at_traffic_cap(), Rest::Traffic),
             (self.memory.must_rest(), Rest::Memory),
@@ -215,11 +233,15 @@ impl Volunteer {
             card_demand: CardDemand::default(),
             drivers: Drivers::default(),
             recent_use: RecentUse::default(),
+            recent_service: RecentService::default(),
             usage: UsageTracker::open(home.usage_file(), calendar(&settings, id)),
             port: settings.port,
             port_trouble: None,
             revisions: Revisions::default(),
             has_folder_moved: false,
+            is_folder_held: home.is_another_releases(),
+            swarm_protocol: None,
+            next_invite: None,
             settings,
             invite,
             phase: Phase::Joining { since: Instant::now() },
@@ -231,6 +253,7 @@ impl Volunteer {
             id,
             idle: Some(Duration::ZERO),
             leaving: false,
+            is_stopping: false,
             removal: None,
             wants_confirmation: false,
             shortfalls: Vec::new(),
@@ -287,6 +310,8 @@ impl Volunteer {
             port: state.port,
             paused: state.settings.paused || state.removal.is_some(),
             is_leaving: state.leaving,
+            may_change_invite: state.may_change_invite(),
+            swarm_protocol: state.swarm_protocol,
             shortfalls: state.shortfalls.clone(),
             folder: self.home.dir.display().to_string(),
             folder_needed: state.settings.folder_needed || state.has_folder_moved,
@@ -294,7 +319,9 @@ impl Volunteer {
             totals: state.usage.totals(),
             memory_bytes: memory::used_bytes() + state.drivers.memory_bytes(),
             memory_limit_bytes: state.settings.limits.memory_bytes(),
-            next_share_in_s: state.usage.until_tomorrow_s(OffsetDateTime::now_utc()),
+            next_share_in_s: state
+                .usage
+                .until_next_share_s(OffsetDateTime::now_utc(), state.settings.limits.monthly_bytes()),
             arithmetic: state.node.as_ref().map(|_| state.arithmetic_in_words(&self.card)),
             limited_by: state.node.as_ref().map(|node| state.recent_use.bottleneck_in_words(Room::of(node))),
             troubles: state.troubles(),

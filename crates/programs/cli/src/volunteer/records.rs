@@ -9,7 +9,7 @@ use anyhow::Result;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::Volunteer;
+use super::{Volunteer, VolunteerState};
 use crate::home::Settings;
 use crate::limits::TICK;
 
@@ -18,6 +18,8 @@ const DISK_AWAITED: Duration = Duration::from_secs(20);
 
 pub const FOLDER_MOVED: &str = "this node's folder has been moved or removed; put it back, or stop the node and start it \
                                 with its new --dir";
+
+const FOLDER_HELD: &str = "this node's folder is left as it is until the swarm runs this release";
 
 /// A change that is in force, though a restart would undo it.
 #[derive(Debug, thiserror::Error)]
@@ -36,8 +38,9 @@ impl Volunteer {
             state.revisions.wanted
         };
         self.save_records().await;
-        let revisions = &self.state.lock().revisions;
-        let why = || revisions.failure.clone().unwrap_or("the disk doesn't answer".into());
+        let VolunteerState { revisions, is_folder_held, .. } = &*self.state.lock();
+        let usual = if *is_folder_held { FOLDER_HELD } else { "the disk doesn't answer" };
+        let why = || revisions.failure.clone().unwrap_or(usual.into());
         if revisions.saved >= revision { Ok(()) } else { Err(Unsaved(why()).into()) }
     }
 
@@ -66,6 +69,9 @@ impl Volunteer {
         };
         if is_in_place && is_going != self.home.was_leaving() {
             self.home.note_leaving(is_going);
+        }
+        if self.state.lock().is_folder_held {
+            return;
         }
         // Whatever is at the folder's old path now is not this node's.
         let write = |job: &dyn Fn() -> Result<()>| match is_in_place {

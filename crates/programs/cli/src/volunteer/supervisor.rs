@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hivemesh_net::DialError;
-use hivemesh_node::{JoinError, Node, NodeConfig, follow_names, stored_run_file};
+use hivemesh_node::{JoinError, Node, NodeConfig, Profile, follow_names, stored_run_file};
 use hivemesh_run::{Invite, plain_text};
 use hivemesh_world::real::{self, Folder, NoDisk, Udp};
 use hivemesh_world::{Readings, Socket};
@@ -19,6 +19,8 @@ use super::forwarding::forward_port;
 use super::handover::Handover;
 use super::life::{self, LastJobs, Life};
 use super::socket::IdlePort;
+use super::together::{ALL_HAVE_STOPPED, until_all_stop};
+use super::upgrade::await_the_swarm;
 use super::{Volunteer, calendar, memory};
 use crate::limits::TICK;
 use crate::organiser_folder::OrganiserFolder;
@@ -46,7 +48,7 @@ pub struct NodePlan {
     pub led_alone: bool,
 }
 
-/// Returns when the volunteer has left.
+/// Returns when the volunteer has left, or has a [next invite](Volunteer::next_invite).
 pub async fn supervise(volunteer: &Arc<Volunteer>, mut plan: NodePlan) -> Result<()> {
     let (mut last_jobs, mut idle_port) = (LastJobs::default(), IdlePort::default());
     // Whether a handover that has just ended left nothing behind.
@@ -54,6 +56,12 @@ pub async fn supervise(volunteer: &Arc<Volunteer>, mut plan: NodePlan) -> Result
     let mut is_first_turn = true;
     loop {
         volunteer.account(Duration::ZERO, &Readings::default(), idle_port.take_bytes());
+        if volunteer.next_invite().is_some() {
+            volunteer.state.lock().usage.save();
+            volunteer.save_records().await;
+            last_jobs.finish().await;
+            return Ok(());
+        }
         let (reason, must_ask_again, has_cap) = {
             let state = volunteer.state.lock();
             (state.reason_to_rest(), state.must_ask_again(), state.bytes_left().is_some())
@@ -90,24 +98,32 @@ pub async fn supervise(volunteer: &Arc<Volunteer>, mut plan: NodePlan) -> Result
                 continue;
             }
         };
+        let was_held = volunteer.state.lock().is_folder_held;
         let outcome = tokio::select! {
             biased;
             () = track_usage(volunteer, &life) => Ok(false),
-            outcome = live(volunteer, &life, &plan, reason) => outcome,
+            outcome = await_the_swarm(volunteer, &life, &plan, reason.is_none()), if was_held => outcome.map(|()| false),
+            outcome = live(volunteer, &life, &plan, reason), if !was_held => outcome,
         };
-        let node = volunteer.state.lock().node.clone();
+        let (node, is_for_good) = {
+            let state = volunteer.state.lock();
+            (state.node.clone(), state.leaving || state.removal.is_some() || state.next_invite.is_some())
+        };
         if let Some(node) = node {
             plan.led_alone = node.custody().may_lead_alone();
-            life.say_goodbye(node.net().clone()).await;
+            life.say_goodbye(node.net().clone(), is_for_good).await;
         }
         volunteer.account(Duration::ZERO, &Readings::default(), life.socket.take_bytes());
         last_jobs = life.end();
         {
             let state = &mut *volunteer.state.lock();
-            (state.node, state.wants_confirmation) = (None, false);
+            (state.node, state.recent_service, state.is_stopping) = Default::default();
+            // A life that has only found the swarm upgraded has asked it nothing yet.
+            state.wants_confirmation &= was_held && !state.is_folder_held;
             state.usage.save();
         }
         volunteer.save_records().await;
+        volunteer.release_folder_if_unused(&mut last_jobs).await;
         if outcome.is_err() {
             last_jobs.finish().await;
         }
@@ -171,7 +187,15 @@ async fn live(
         volunteer.state.lock().phase = Phase::HandingOver(reason);
         // Nobody would take anything from a node that is turned away, and asking takes a minute.
         let is_turned_away = volunteer.state.lock().refusal.is_some() && node.dht().peers().is_empty();
-        if node.status().banned || is_turned_away { None } else { Some(handover(reason).after_work().await) }
+        if node.status().banned || is_turned_away {
+            return None;
+        }
+        let handover = handover(reason);
+        tokio::select! {
+            biased;
+            shortfalls = handover.after_work() => Some(shortfalls),
+            () = until_all_stop(volunteer, &node) => Some(vec![ALL_HAVE_STOPPED.into()]),
+        }
     };
     let shortfalls = tokio::select! {
         biased;
@@ -282,7 +306,7 @@ async fn new_address(invite: &Invite, known: &[SocketAddr]) {
     }
 }
 
-async fn reason_to_rest(volunteer: &Volunteer) -> Rest {
+pub(super) async fn reason_to_rest(volunteer: &Volunteer) -> Rest {
     loop {
         if let Some(reason) = volunteer.state.lock().reason_to_rest() {
             return reason;
@@ -338,6 +362,21 @@ async fn track_usage(volunteer: &Volunteer, life: &Life) {
 }
 
 impl Volunteer {
+    /// A node that has yielded to another with its key makes no handover, and may have been given nothing.
+    async fn release_folder_if_unused(self: &Arc<Self>, last_jobs: &mut LastJobs) {
+        let (settings, has_yielded) = {
+            let state = self.state.lock();
+            (state.settings.clone(), state.yielded_to.is_some())
+        };
+        if has_yielded && settings.folder_needed {
+            last_jobs.finish().await;
+            let home = self.home.clone();
+            if let Ok(false) = tokio::task::spawn_blocking(move || home.has_taken_part(&settings)).await {
+                let _or_later = self.change_settings(|settings| settings.folder_needed = false).await;
+            }
+        }
+    }
+
     /// Records what the node has used, and holds the node to its limits.
     pub(super) fn account(&self, online: Duration, change: &Readings, bytes: u64) {
         let (state, wall) = (&mut *self.state.lock(), OffsetDateTime::now_utc());
@@ -365,7 +404,9 @@ impl Volunteer {
         let Some(node) = &state.node else { return };
         state.yielded_to = node.net().duplicate().filter(|other| other.has_yielded);
         state.recent_use.note(online, node.net().world().process_time(), change);
-        node.set_profile(state.usage.profile(&state.settings.name, wall));
+        state.recent_service.sample(Instant::now(), || node.service());
+        let (at_best, is_stopping) = (state.recent_service.at_best(), state.is_stopping);
+        node.set_profile(Profile { at_best, is_stopping, ..state.usage.profile(&state.settings.name, wall) });
         node.set_allowance(state.allowance());
     }
 }

@@ -9,11 +9,13 @@ use std::time::{Duration, Instant};
 use futures::future::{join, join_all, join4};
 use hivemesh_custody::{PartSurvey, Saved};
 use hivemesh_ids::{PartId, PeerId};
+use hivemesh_net::Goodbye;
 use hivemesh_node::{CreditCounter, LossPoint, Node, Profile};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::roll_call::{ExpertTraffic, RollCall};
+use super::roll_call::RollCall;
+use super::slowness::UsualService;
 use super::writing::Writing;
 use crate::limits::TICK;
 
@@ -68,6 +70,9 @@ pub struct MemberRow {
     pub online: bool,
     /// It said goodbye to this node, unlike one that has crashed.
     pub has_left: bool,
+    /// It said that it would be back: it is paused, or keeps to one of its limits.
+    #[serde(default)]
+    pub is_resting: bool,
     /// It is thought to be running, and has yet to be asked.
     pub unasked: bool,
     /// It can't keep up with an even share of the experts' calls.
@@ -305,7 +310,7 @@ impl SwarmView {
         let unasked =
             BTreeSet::from_iter(seen.members(node).into_iter().filter(|peer| !seen.asked.contains_key(peer)));
         let online = profiles.iter().filter(|&&(.., online)| online).map(|&(_, profile, _)| profile);
-        let usual = ExpertTraffic::usual(online, spec.experts());
+        let usual = UsualService::of(online.filter_map(|profile| profile.at_best));
         let member = |&(peer, profile, online): &(PeerId, &Profile, bool)| MemberRow {
             id: peer.to_string(),
             name: profile.name.clone(),
@@ -314,9 +319,10 @@ impl SwarmView {
             has_duplicate: profile.has_duplicate,
             me: peer == me,
             online,
-            has_left: !online && node.net().has_left(peer),
+            has_left: !online && node.net().goodbye_of(peer) == Some(Goodbye::Leaving),
+            is_resting: !online && node.net().goodbye_of(peer) == Some(Goodbye::Resting),
             unasked: unasked.contains(&peer),
-            too_slow: online && usual.finds_too_slow(profile, spec.experts()),
+            too_slow: online && profile.at_best.is_some_and(|best| usual.finds_too_slow(best)),
             tokens: credit.get(&peer).map_or(0, |account| account.tokens_trained),
             answers: credit.get(&peer).map_or(0, |account| account.rows_answered),
             parts: if online { profile.loads.len() } else { 0 },

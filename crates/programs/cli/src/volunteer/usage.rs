@@ -1,7 +1,7 @@
 //! What this node has given and used over all its lives, and its loss curve.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -84,6 +84,14 @@ impl Ledger {
             let count = files::encode_json(&UsageFile { curve: Vec::new(), ..self.file })?;
             files::overwrite_json(&self.path, &count).or(Err(error))
         })
+    }
+}
+
+/// For a folder that goes to another run. The month's traffic is the connection's, and stays.
+pub fn forget_work(path: &Path) {
+    if let Ok(Some(file)) = files::read_json::<UsageFile>(path) {
+        let totals = UsageTotals { month_bytes: file.totals.month_bytes, ..UsageTotals::default() };
+        let _or_its_totals_go_on = files::write_json(path, &UsageFile { totals, curve: Vec::new(), ..file });
     }
 }
 
@@ -204,8 +212,8 @@ impl UsageTracker {
         wall.saturating_sub(time::Duration::seconds(self.file.clock_ahead_s))
     }
 
-    pub fn until_tomorrow_s(&self, wall: OffsetDateTime) -> u64 {
-        self.file.traffic.until_tomorrow_s(self.corrected(wall))
+    pub fn until_next_share_s(&self, wall: OffsetDateTime, cap_bytes: Option<u64>) -> u64 {
+        self.file.traffic.until_next_share_s(self.corrected(wall), cap_bytes)
     }
 
     /// `change` is what the node's meter counted in the `online` time since the last entry.

@@ -85,3 +85,63 @@ fn an_export_from_before_formats_had_versions_still_loads_and_scores_the_same() 
     assert!((bits - 0.3588).abs() < 0.002, "{bits}");
     workspace.run("init again --from old --address 127.0.0.1");
 }
+
+/// It stands in for a member that runs the last release, until it is dropped.
+fn old_member(invite: &Invite, address: SocketAddr) -> tokio::sync::oneshot::Sender<()> {
+    let config = NetConfig {
+        founding: invite.founding(),
+        version: WIRE_VERSION - 1,
+        ..NetConfig::new(Identity::from_seed(rand::random()), invite.net_secret())
+    };
+    let ((running, ended), (ready, is_ready)) = (tokio::sync::oneshot::channel(), std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let _member =
+                Net::start(real::world(Arc::new(NoDisk)), Arc::new(Udp::bind(address).unwrap()), config);
+            ready.send(()).unwrap();
+            let _ = ended.await;
+        })
+    });
+    is_ready.recv().unwrap();
+    running
+}
+
+#[test]
+fn an_early_upgrade_leaves_the_folder_as_it_is_until_the_swarm_has_followed() {
+    let workspace = Workspace::new();
+    let invite: Invite = workspace.init("--data text").parse().unwrap();
+    let founder = workspace.join("founder", "--key run --found");
+    let eager = workspace.join("eager", &format!("{invite} --port {}", free_port()));
+    let third = workspace.join("third", &format!("{invite} --port {}", free_port()));
+    eager.until("it holds saves", |status| status["node"]["custody"]["copies_held"].as_u64() > Some(0));
+    until("it remembers the founder", || workspace.path("eager/store/peers").exists());
+    let invite: Invite = founder.invite().parse().unwrap();
+    drop((founder, eager, third));
+    let mark = format!("{{\"format\": \"hivemesh folder {}\"}}", hivemesh_world::format::DISK_VERSION - 1);
+    for name in ["founder", "eager", "third"] {
+        fs::remove_file(workspace.path(name).join("last-protocol")).unwrap();
+        fs::write(workspace.path(name).join("folder.json"), &mark).unwrap();
+    }
+    let lasting = || {
+        let mut files = files(&workspace.path("eager"));
+        files.retain(|path, _| !path.ends_with("control.json"));
+        files
+    };
+    let before = lasting();
+
+    let old_founder = old_member(&invite, invite.addresses()[0]);
+    let eager = workspace.start("eager", "--name Eager");
+    let words = format!("(protocol {}), and this is {}", WIRE_VERSION - 1, env!("CARGO_PKG_VERSION"));
+    eager.until("it says what the swarm runs", |status| status["summary"].to_string().contains(&words));
+    drop(old_founder);
+    // Several rounds in which nobody answers.
+    std::thread::sleep(Duration::from_secs(25));
+    assert!(eager.json("status")["node"].is_null() && lasting() == before);
+
+    let (founder, third) = (workspace.start("founder", ""), workspace.start("third", ""));
+    for node in [&eager, &founder, &third] {
+        node.until("it trains", |status| status["state"] == "training" && status["node"]["peers"] == 2);
+    }
+    assert_ne!(fs::read_to_string(workspace.path("eager/folder.json")).unwrap(), mark);
+    assert!(fs::read_to_string(workspace.path("eager/settings.json")).unwrap().contains("Eager"));
+}

@@ -277,3 +277,49 @@ fn via_keeps_a_personal_invite_that_has_not_let_the_node_in_yet() {
     let ada = workspace.join("ada", &format!("--via {public} --port 0 --idle-minutes none"));
     assert_eq!(ada.json("limits --billing-day none")["billing_day"], Value::Null);
 }
+
+#[test]
+fn a_paused_swarm_that_stops_together_waits_for_nobody_and_goes_on_with_all_its_saves() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(4);
+    nodes
+        .iter()
+        .for_each(|node| node.until("it trains", |status| status["totals"]["tokens"].as_u64() > Some(0)));
+    workspace.run("order --key run pause --dir founder");
+    let has_saved = |node: &Node| {
+        let status = &node.json("status")["node"];
+        status["run_paused"] == true
+            && status["train"]["steps_in_flight"] == 0
+            && status["custody"]["unsaved_age_s"] == 0.0
+    };
+    let versions = |name: &str| {
+        let has_exported = workspace.output(&format!("export {name} --dir v0")).status.success();
+        fs::read_to_string(workspace.path(name).join("versions.json")).ok().filter(|_| has_exported)
+    };
+    let mut saved = None;
+    until("all is saved", || {
+        let now = nodes.iter().all(has_saved).then(|| versions("before")).flatten();
+        std::mem::replace(&mut saved, now.clone()) == now && now.is_some()
+    });
+
+    let leave = |node: &Node| {
+        workspace
+            .command(&format!("leave --json --dir {}", node.name))
+            .stdout(std::process::Stdio::piped())
+            .spawn()
+            .unwrap()
+    };
+    for leaving in Vec::from_iter(nodes.iter().map(leave)) {
+        let said: Value = serde_json::from_slice(&leaving.wait_with_output().unwrap().stdout).unwrap();
+        assert!(
+            said["handed_over"] == false && said["shortfalls"].to_string().contains("has stopped too"),
+            "{said}"
+        );
+    }
+
+    let names = Vec::from_iter(nodes.into_iter().map(|node| node.name.clone()));
+    let _nodes = Vec::from_iter(names.iter().map(|name| workspace.join(name, "")));
+    until("it is exported again", || versions("after").is_some());
+    let weights = |name: &str| fs::read(workspace.path(name).join("model.safetensors")).unwrap();
+    assert!(weights("after") == weights("before"));
+}

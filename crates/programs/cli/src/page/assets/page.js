@@ -82,6 +82,8 @@ function showStatus() {
 
   showGathering(node?.custody.gathering);
   find("stranded").hidden = !status.is_stranded;
+  find("newcomer").hidden = !status.may_change_invite || status.is_stranded;
+  find("newcomer").firstElementChild.open ||= status.state === "refused" && status.swarm_protocol === null;
   showText(find("naming").elements.text, status.name);
 
   const facts = {
@@ -126,9 +128,9 @@ function showTiles() {
   find("running-note").textContent = experts.length ? saves : "not known yet";
 }
 
-function standing({ online, has_left, unasked, too_slow }) {
+function standing({ online, has_left, is_resting, unasked, too_slow }) {
   if (online) return too_slow ? " too slow" : "";
-  return has_left ? " left" : unasked ? "" : " offline";
+  return has_left ? " left" : is_resting ? " resting" : unasked ? "" : " offline";
 }
 
 function showBoard() {
@@ -160,7 +162,7 @@ function showGone(error) {
     error.name === "TimeoutError" ? "Hivemesh is not answering. It may have hung, or have been suspended." : "Hivemesh is not running. Start the program again.";
   showWhatIsKnown(false, false);
   showGathering(null);
-  find("stranded").hidden = true;
+  find("stranded").hidden = find("newcomer").hidden = true;
   for (const id of ["troubles", "mine", "arithmetic"]) find(id).replaceChildren();
 }
 
@@ -204,7 +206,7 @@ find("at-login").onchange = ({ target }) =>
 
 find("invite").onclick = showInvitation;
 sendOnSubmit(find("naming"), "name", "Saved.", ({ name }) => Object.assign(find("naming").elements.text, { defaultValue: name, value: name }));
-sendOnSubmit(find("fresh-invite"), "fresh-invite", "Joining through it…");
+for (const id of ["fresh-invite", "other-invite"]) sendOnSubmit(find(id), "fresh-invite", "Joining through it…");
 
 find("views").onclick = ({ target }) => {
   view = target.dataset.view ?? view;
