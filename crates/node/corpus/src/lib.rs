@@ -12,6 +12,7 @@ mod mix;
 mod originals;
 mod piece;
 mod seeding;
+mod sequence;
 mod store;
 mod text;
 mod tokens;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// A chunk is made of passages from all over its volume, so that one chunk is already a fair sample. A passage is
-/// eight of `loom`'s contexts, so few sequences are lost at the boundaries.
+/// the longest context that a model may have, and eight of `loom`'s.
 pub const PASSAGE_TOKENS: usize = 8 << 10;
 
 /// Training starts with the first chunk, and this one takes 0.2 s at 10 Mbps.

@@ -41,9 +41,12 @@ impl Tokens {
         self.bytes.len() / self.width
     }
 
+    pub fn id(&self, at: usize) -> u32 {
+        self.bytes[at * self.width..][..self.width].iter().rfold(0, |id, &byte| id << 8 | u32::from(byte))
+    }
+
     pub fn ids(&self, range: Range<usize>) -> impl Iterator<Item = u32> + use<'_> {
-        let tokens = self.bytes[range.start * self.width..range.end * self.width].chunks_exact(self.width);
-        tokens.map(|token| token.iter().rfold(0, |id, &byte| id << 8 | u32::from(byte)))
+        range.map(|at| self.id(at))
     }
 }
 

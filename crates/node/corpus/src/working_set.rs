@@ -6,8 +6,8 @@ use hivemesh_world::Rng;
 use rand::Rng as _;
 use rand::distr::weighted::WeightedIndex;
 
-use crate::limits::{FRESH_PER_DRAWN, PASSAGE_TOKENS};
-use crate::{Digest, Tokens};
+use crate::limits::FRESH_PER_DRAWN;
+use crate::{Digest, Tokens, sequence};
 
 /// The chunks in memory, from which sequences are drawn.
 const WORKING_CHUNKS_MIN: usize = 4;
@@ -23,17 +23,6 @@ pub(crate) struct WorkingSet {
 struct LoadedChunk {
     digest: Digest,
     tokens: Tokens,
-}
-
-impl LoadedChunk {
-    /// A sequence stays within one passage if it fits, since the next passage is from elsewhere.
-    fn draw(&self, rng: &mut Rng, length: usize) -> Option<impl Iterator<Item = u32>> {
-        let mut start = rng.random_range(0..=self.tokens.count().checked_sub(length)?);
-        if let Some(last_start) = PASSAGE_TOKENS.checked_sub(length) {
-            start -= (start % PASSAGE_TOKENS).saturating_sub(last_start);
-        }
-        Some(self.tokens.ids(start..start + length))
-    }
 }
 
 impl WorkingSet {
@@ -56,16 +45,12 @@ impl WorkingSet {
     }
 
     /// Chunks of all sizes are loaded equally often, so each counts by its size here.
-    pub fn draw(&mut self, rng: &mut Rng, sequences: usize, length: usize) -> Option<Vec<u32>> {
+    pub fn draw(&mut self, rng: &mut Rng, length: usize, end_of_text: Option<u32>) -> Option<Vec<u32>> {
         let sizes = self.chunks.iter().map(|chunk| chunk.tokens.count());
         let chunks = WeightedIndex::new(sizes.map(|size| if size < length { 0 } else { size })).ok()?;
-        let mut tokens = Vec::with_capacity(sequences * length);
-        for _ in 0..sequences {
-            let chunk = &self.chunks[rng.sample(&chunks)];
-            tokens.extend(chunk.draw(rng, length)?);
-        }
-        self.credit = self.credit.saturating_sub(tokens.len() as u64);
-        Some(tokens)
+        let chunk = &self.chunks[rng.sample(&chunks)];
+        self.credit = self.credit.saturating_sub(length as u64);
+        Some(sequence::draw(&chunk.tokens, rng, length, end_of_text))
     }
 }
 
@@ -74,17 +59,18 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+    use crate::limits::PASSAGE_TOKENS;
 
     #[test]
     fn sequences_stay_within_a_passage_and_drawing_calls_for_another_chunk() {
         let (mut set, mut rng) = (WorkingSet::default(), Rng::seed_from_u64(1));
-        assert_eq!(set.draw(&mut rng, 1, 10), None);
+        assert_eq!(set.draw(&mut rng, 10, None), None);
         let passages = (0..3 * PASSAGE_TOKENS - 7).map(|at| 1000 + (at / PASSAGE_TOKENS) as u16);
         let chunk = Tokens::new(passages.flat_map(u16::to_le_bytes).collect(), 2);
         (0..WORKING_CHUNKS_MIN).for_each(|_| set.admit(Digest::of(b""), chunk.clone()));
         assert!(!set.needs_chunk());
 
-        let tokens = set.draw(&mut rng, 200, 1025).unwrap();
+        let tokens = Vec::from_iter((0..200).flat_map(|_| set.draw(&mut rng, 1025, None).unwrap()));
         assert_eq!(tokens.len(), 200 * 1025);
         assert!(tokens.chunks(1025).all(|run| run[0] == run[1024] && (1000..1003).contains(&run[0])));
         assert!(set.needs_chunk());

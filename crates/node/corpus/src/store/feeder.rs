@@ -48,7 +48,7 @@ impl Mixture {
         let sources = WeightedIndex::new(weights).ok()?;
         let mut tokens = Vec::with_capacity(sequences * length);
         for _ in 0..sequences {
-            tokens.extend(self.sets[rng.sample(&sources)].draw(rng, 1, length)?);
+            tokens.extend(self.sets[rng.sample(&sources)].draw(rng, length, manifest.end_of_text)?);
         }
         self.tokens_drawn += tokens.len() as u64;
         Some(tokens)

@@ -1,12 +1,14 @@
 //! Mirrored chunks, fetched a week before they are needed so that training outlasts a mirror's absence.
 //! A node that has run out borrows from its peers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hivemesh_world::World;
+use hivemesh_world::format::Format;
 use parking_lot::Mutex;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use super::StoreInner;
 use crate::cache::Cache;
@@ -14,6 +16,10 @@ use crate::limits::{ASK_TIMEOUT, FRESH_PER_DRAWN, PIECE_BYTES_MAX, SURVEY_ASKS_A
 use crate::manifest::INDEX;
 use crate::transfer::{self, AskMirroredChunk, MirroredChunk};
 use crate::{Digest, Manifest};
+
+const USED_FILE: &str = "used-chunks";
+/// The stored chunks that have been trained on.
+const USED: Format<BTreeSet<Digest>> = Format::new("used chunks", 1);
 
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 /// It is assumed for a node that is slower, or has not begun. A node of `loom` on a home link makes about 24.
@@ -31,8 +37,9 @@ pub(super) fn bytes_max(manifest: &Manifest, disk_bytes_max: u64) -> u64 {
 
 /// Chunks on disk, each with its index, which proves to a peer that it belongs to the corpus.
 pub(super) struct ReadAhead {
+    world: World,
     cache: Cache,
-    /// The oldest first. One that has been trained on stays, for peers, until another takes its place.
+    /// In the order in which they are trained on. One that has been trained on stays, for peers, until another takes its place.
     chunks: Mutex<Vec<StoredChunk>>,
 }
 
@@ -52,7 +59,7 @@ struct FetchedChunk {
 
 impl ReadAhead {
     pub fn new(world: World) -> Self {
-        Self { cache: Cache::new(world, "ahead-"), chunks: Mutex::default() }
+        Self { cache: Cache::new(world.clone(), "ahead-"), world, chunks: Mutex::default() }
     }
 
     pub async fn scan(&self) {
@@ -67,9 +74,9 @@ impl ReadAhead {
         self.chunks.lock().len() as u64 * CHUNK_DISK_BYTES
     }
 
-    /// Finds the chunks that were saved before a restart. It doesn't know which were used, but those are soon replaced
-    /// and so are few.
+    /// Finds the chunks that were stored before a restart, or under an earlier manifest.
     pub async fn load_existing(&self, manifest: &Manifest) {
+        let used = self.world.disk().load(USED_FILE, &USED).await.ok().flatten().unwrap_or_default();
         let mut found = Vec::new();
         for (source, listed) in manifest.sources.iter().enumerate() {
             for (index, tokens) in listed.mirrored() {
@@ -80,9 +87,16 @@ impl ReadAhead {
                     .into_iter()
                     .filter(|&chunk| self.cache.holds(chunk))
                     .map(|chunk| MirroredChunk { index, chunk });
-                found.extend(names.map(|name| StoredChunk { source, name, tokens, is_used: false }));
+                found.extend(names.map(|name| StoredChunk {
+                    source,
+                    name,
+                    tokens,
+                    is_used: used.contains(&name.chunk),
+                }));
             }
         }
+        // In the manifest's order, all nodes would go through the corpus from its start to its end.
+        found.shuffle(&mut self.world.rng());
         *self.chunks.lock() = found;
         self.sweep().await;
     }
@@ -99,7 +113,7 @@ impl ReadAhead {
         }
     }
 
-    /// Gives up the used chunks first, and then the newest.
+    /// Gives up the used chunks first, and then those whose turn is last.
     async fn shrink_to(&self, count: usize) {
         {
             let mut chunks = self.chunks.lock();
@@ -107,6 +121,10 @@ impl ReadAhead {
             chunks.truncate(count);
         }
         self.sweep().await;
+    }
+
+    fn names(&self, source: usize) -> Vec<MirroredChunk> {
+        self.chunks.lock().iter().filter(|stored| stored.source == source).map(|stored| stored.name).collect()
     }
 
     fn unused(&self, source: usize) -> Vec<StoredChunk> {
@@ -119,12 +137,16 @@ impl ReadAhead {
     }
 
     async fn take(&self, source: usize) -> Option<(Digest, Bytes)> {
-        let chunk = {
+        let (chunk, used) = {
             let mut chunks = self.chunks.lock();
             let stored = chunks.iter_mut().find(|stored| stored.source == source && !stored.is_used)?;
             stored.is_used = true;
-            stored.name.chunk
+            let chunk = stored.name.chunk;
+            (chunk, chunks.iter().filter(|stored| stored.is_used).map(|stored| stored.name.chunk).collect())
         };
+        if let Err(error) = self.world.disk().create(USED_FILE, USED.encode(&used).into()).await {
+            tracing::info!(%error, "can't note which text has been trained on");
+        }
         Some((chunk, self.read(chunk).await?))
     }
 }
@@ -146,7 +168,7 @@ impl StoreInner {
     }
 
     async fn fetch_one(&self, manifest: &Manifest, source: usize) -> Option<()> {
-        let ReadAhead { cache, chunks } = &self.read_ahead;
+        let ReadAhead { cache, chunks, .. } = &self.read_ahead;
         let FetchedChunk { name, index, chunk } = self.download(manifest, source).await?;
         let count = chunks.lock().len();
         if chunks.lock().iter().any(|stored| stored.is_used) {
@@ -179,7 +201,7 @@ impl StoreInner {
         supplies.min()
     }
 
-    /// From what was read ahead, or else from the mirror, or else from a peer.
+    /// From what was read ahead, or else from the mirror, or else from a peer. Failing all those, a stored chunk is used again.
     pub(super) async fn next_mirrored(&self, manifest: &Manifest, source: usize) -> Option<(Digest, Bytes)> {
         if let Some(chunk) = self.read_ahead.take(source).await {
             return Some(chunk);
@@ -188,7 +210,13 @@ impl StoreInner {
             None => self.borrow(manifest, source).await,
             found => found,
         };
-        fetched.map(|FetchedChunk { name, chunk, .. }| (name.chunk, chunk))
+        if let Some(FetchedChunk { name, chunk, .. }) = fetched {
+            return Some((name.chunk, chunk));
+        }
+        let stored = self.read_ahead.names(source).into_iter().map(|name| name.chunk);
+        let again =
+            stored.filter(|&chunk| !self.is_in_memory(source, chunk)).choose(&mut self.net.world().rng())?;
+        Some((again, self.read_ahead.read(again).await?))
     }
 
     /// A random chunk of the source.
@@ -240,12 +268,7 @@ impl StoreInner {
     pub(super) async fn offer(&self, source: usize) -> Option<MirroredChunk> {
         let mut rng = self.net.world().rng();
         let Some(originals) = self.originals.as_ref().filter(|_| self.has_originals()) else {
-            let chunks = self.read_ahead.chunks.lock();
-            return chunks
-                .iter()
-                .filter(|stored| stored.source == source)
-                .map(|stored| stored.name)
-                .choose(&mut rng);
+            return self.read_ahead.names(source).into_iter().choose(&mut rng);
         };
         let index = self.choose_volume(&self.corpus()?.manifest, source)?;
         Some(MirroredChunk {
@@ -253,4 +276,9 @@ impl StoreInner {
             chunk: *INDEX.decode(&originals.read(index).await?).ok()?.choose(&mut rng)?,
         })
     }
+}
+
+#[test]
+fn golden() {
+    hivemesh_testbed::golden::file(&USED);
 }

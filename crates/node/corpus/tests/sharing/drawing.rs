@@ -90,3 +90,58 @@ fn dropped_text_is_not_drawn_while_the_manifest_without_it_has_yet_to_come() {
         assert_eq!(percent_of(201, &alone.store.draw(&mut bed.rng(), 10_000, 1).unwrap()), 100);
     });
 }
+
+/// The serial numbers of the passages in memory.
+fn passages_drawn(bed: &Testbed, member: &Member) -> BTreeSet<Vec<u32>> {
+    let tokens = member.store.draw(&mut bed.rng(), 600, PASSAGE_TOKENS).unwrap();
+    tokens.chunks(PASSAGE_TOKENS).map(|passage| passage[..4].to_vec()).collect()
+}
+
+#[test]
+fn while_the_mirror_is_away_each_start_goes_on_to_other_text_and_the_last_still_has_some() {
+    hivemesh_testbed::run(4, |bed| async move {
+        let (manifest, server) = mirrored(&[(1.0, 16)]);
+        let mut node = member(&bed, bed.machine(), None, through(&server, manifest, 50 << 20)).await;
+        bed.sleep(Duration::from_secs(300)).await;
+        server.is_up.store(false, Ordering::Relaxed);
+        let mut seen = BTreeSet::new();
+        // It has room for 24 chunks, and a start takes four.
+        for start in 0..10 {
+            node.machine.power_loss();
+            node = member(&bed, node.machine, None, through(&server, manifest, 50 << 20)).await;
+            bed.sleep(Duration::from_secs(5)).await;
+            let drawn = passages_drawn(&bed, &node);
+            assert!(drawn.len() > 100, "start {start} has {} passages", drawn.len());
+            assert!(start >= 5 || drawn.is_disjoint(&seen), "start {start} repeats text");
+            seen.extend(drawn);
+        }
+    });
+}
+
+#[test]
+fn both_halves_of_a_passage_are_trained_on_alike_and_no_sequence_joins_two() {
+    hivemesh_testbed::run(5, |bed| async move {
+        const END: u32 = 3;
+        // A token tells its half of the passage, and its passage from the next ones in its chunk.
+        let token = |at: usize| (10 + at / (PASSAGE_TOKENS / 2) % 202) as u8;
+        let mut manifest = Manifest::new(1);
+        manifest.sources.push(Source::new("text".into(), 1.0));
+        manifest.end_of_text = Some(END);
+        let mut pieces =
+            manifest.add_volume(0, &Vec::from_iter((0..1 << 20).map(token)), VolumeStorage::Replicated);
+        pieces.push(manifest.encode().unwrap());
+        let (manifest, server) = (pieces[pieces.len() - 1].digest, serving(pieces));
+        let alone = member(&bed, bed.machine(), None, through(&server, manifest, PLENTY)).await;
+        bed.sleep(Duration::from_secs(5)).await;
+        for context in [64, 1024, 3000, 4096, 8192] {
+            let tokens = alone.store.draw(&mut bed.rng(), 2000, context + 1).unwrap();
+            let second_halves = tokens.iter().filter(|&&token| token % 2 == 1).count();
+            assert!((46..=53).contains(&(100 * second_halves / tokens.len())), "at a context of {context}");
+            for sequence in tokens.chunks(context + 1) {
+                let mut passages = sequence.iter().filter(|&&token| token != END).map(|token| token / 2);
+                let first = passages.next();
+                assert!(passages.all(|passage| Some(passage) == first), "at a context of {context}");
+            }
+        }
+    });
+}
