@@ -291,12 +291,10 @@ fn a_row_that_has_some_of_the_headers_names_is_data() {
     }
 }
 
-/// See `journal/bug-second-header.md`.
 #[test]
-#[should_panic(expected = "the wrong column is read")]
-fn known_bug_a_second_header_of_the_same_width_may_have_other_names() {
+fn a_second_header_of_the_same_width_may_have_other_names() {
     let text = read("a.csv", b"id,text,by\n1,owl,a\ntext,by,url\nhen,b,c\n");
-    assert!(!text.is_ok_and(|text| text != "owl¶hen¶"), "the wrong column is read");
+    assert_eq!(text.as_deref(), Ok("owl¶hen¶"));
 }
 
 #[test]

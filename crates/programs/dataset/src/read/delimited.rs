@@ -3,11 +3,11 @@
 use std::fs::File;
 use std::io::BufRead;
 
-use csv_core::{ReadFieldResult, ReaderBuilder};
-
-use super::habits::{Habits, is_number};
+use super::Chunker;
+use super::cells::{Row, Rows, filled, line_breaks_before};
+use super::columns::{Columns, is_number};
+use super::habits::Habits;
 use super::unpack::START_BYTES;
-use super::{Chunker, ROW_BYTES_MAX, check_no_hole};
 use crate::error::Problem;
 
 /// Where the decimal sign is a comma, spreadsheets part cells with semicolons.
@@ -20,8 +20,6 @@ const TOP_ROWS: usize = 30;
 const NAME_CHARS_MAX: usize = 40;
 /// More short rows at a table's end are data.
 const FOOTER_ROWS_MAX: usize = 5;
-
-pub(super) type Row = Vec<Vec<u8>>;
 
 struct Header {
     separator: u8,
@@ -44,7 +42,8 @@ pub(super) fn read(
     }
     let mut header = Header::find(start, column).ok_or_else(|| no_column(start, column))?;
     let mut index = header.index_of(column)?;
-    let (mut rows, mut habits) = (Rows::new(reader, header.separator), header.habits_below(start, column));
+    let mut rows = Rows::new(reader, header.separator);
+    let (mut habits, mut columns) = header.learn_below(start, column, index);
     let (mut short_rows, ends_rows_with_lf) =
         (ShortRows::default(), ends_rows_with_lf(start, header.separator));
     let mut was_short = false;
@@ -55,22 +54,26 @@ pub(super) fn read(
             chunker.row(None)?;
         } else if filled(&row) == 0 {
             short_rows.blank(chunker)?;
-        } else if header.is_like(&row, column) {
+        } else if header.is_like(&row, column)
+            || header.gives_way_to(&row, &mut rows, &columns, column, index)
+        {
             short_rows.end_table(width, chunker)?;
             if row != header.names {
-                habits = Habits::new(header.separator, row.len());
+                (habits, columns) = (Habits::new(header.separator, row.len()), Columns::new(row.len()));
             }
+            was_short = false;
             header.names = row;
             index = header.index_of(column)?;
             chunker.row(None)?;
         } else {
-            habits.note(&row, rows.has_escaped_quote);
-            habits.check_swallowed_none(&rows.written)?;
+            habits.note(&row, rows.last.has_escaped_quote);
+            habits.check_swallowed_none(&rows.last.bytes)?;
             header.is_named_in_data |= row.iter().any(|cell| is_named(cell, column));
             let follows_short_row = std::mem::replace(&mut was_short, row.len() < width);
             if row.len() < width {
-                if rows.follows_bare_cr && ends_rows_with_lf
+                if rows.last.follows_bare_cr && ends_rows_with_lf
                     || follows_short_row && habits.is_out_of_step(&row, index)
+                    || (follows_short_row || row.len() == 1) && columns.ends_a_row(&row)
                 {
                     chunker.skip(Problem::BrokenRow)?;
                     continue;
@@ -86,6 +89,7 @@ pub(super) fn read(
                 }
                 short_rows.are_data |= is_data;
             }
+            columns.note(&row);
             for row in short_rows.release_with(row, width) {
                 if filled(&row) == 0 {
                     chunker.row(None)?;
@@ -106,7 +110,7 @@ pub(super) fn read(
 fn ends_rows_with_lf(start: &[u8], separator: u8) -> bool {
     let mut rows = Rows::new(start, separator);
     let _first_two = (rows.next(), rows.next());
-    !rows.follows_bare_cr
+    !rows.last.follows_bare_cr
 }
 
 /// Rows with too few cells are a footer if they end a table that has only whole rows above them.
@@ -205,32 +209,62 @@ impl Header {
             .or_else(|| find_with(NO_SEPARATOR))
     }
 
-    /// Those that the file's `start` shows, so that its first rows too are read in the light of others.
-    fn habits_below(&self, start: &[u8], column: &str) -> Habits {
+    /// What the file's `start` shows, so that its first rows too are read in the light of others.
+    fn learn_below(&self, start: &[u8], column: &str, index: usize) -> (Habits, Columns) {
         let whole_lines = &start[..memchr::memrchr2(b'\r', b'\n', start).unwrap_or(0)];
         let (mut rows, mut place) = (Rows::new(whole_lines, self.separator), 0);
-        let mut habits = Habits::new(self.separator, self.names.len());
+        let (mut habits, mut columns) =
+            (Habits::new(self.separator, self.names.len()), Columns::new(self.names.len()));
         while let Ok(Some(row)) = rows.next() {
-            if place > self.place && row != self.names {
-                if self.is_like(&row, column) {
+            if place > self.place && row != self.names && filled(&row) > 0 {
+                if self.is_like(&row, column) || self.gives_way_to(&row, &mut rows, &columns, column, index) {
                     break;
                 }
-                habits.note(&row, rows.has_escaped_quote);
+                habits.note(&row, rows.last.has_escaped_quote);
+                columns.note_unless_in_doubt(&row);
             }
             place += 1;
         }
-        habits
+        (habits, columns)
     }
 
     /// Tables that were joined end to end each have their header. A row of data may hold some of its names by chance.
     fn is_like(&self, row: &Row, column: &str) -> bool {
-        let has = |name: &&str| row.iter().any(|cell| is_named(cell, name));
-        let names = || self.names.iter().filter_map(|name| name_in(name)).filter(|name| !name.is_empty());
-        let known = names().filter(has).count();
-        let are_names = row.iter().all(|cell| cell.len() <= NAME_CHARS_MAX && !is_number(cell));
+        let known = self.names_among(row);
+        let has_column = || row.iter().any(|cell| is_named(cell, column));
         let has_other_width =
-            row.len() != self.names.len() && known > 1 && (has(&column) || known == filled(row));
-        known == names().count() || has_other_width && are_names && !self.is_named_in_data
+            row.len() != self.names.len() && known > 1 && (has_column() || known == filled(row));
+        known == self.names_among(&self.names)
+            || has_other_width && may_be_names(row) && !self.is_named_in_data
+    }
+
+    /// A header with mostly other names is unlike the rows above it, and the row below it has its text in another place.
+    fn gives_way_to(
+        &self,
+        row: &Row,
+        rows: &mut Rows<impl BufRead>,
+        columns: &Columns,
+        column: &str,
+        index: usize,
+    ) -> bool {
+        if filled(row) < 2 || !may_be_names(row) || columns.fit(row) && row.len() == self.names.len() {
+            return false;
+        }
+        // A value that comes twice in a column is no name.
+        let is_below_names = |below: &&Row| {
+            below.len() == row.len()
+                && below.iter().zip(row).all(|(cell, name)| cell != name || name.is_empty())
+        };
+        let Some(below) = rows.peek().filter(is_below_names) else { return false };
+        let named = row.iter().position(|cell| is_named(cell, column)).filter(|_| !self.is_named_in_data);
+        let has_text_as_named = named.is_some_and(|at| columns.has_had(index, &below[at]))
+            && (!columns.fit(below) || self.names_among(row) > 1);
+        has_text_as_named || columns.has_lost_text(below, index)
+    }
+
+    fn names_among(&self, row: &Row) -> usize {
+        let names = self.names.iter().filter_map(|name| name_in(name)).filter(|name| !name.is_empty());
+        names.filter(|name| row.iter().any(|cell| is_named(cell, name))).count()
     }
 
     /// Of `Text` and `text`, the one that is spelled as it was asked for.
@@ -251,7 +285,7 @@ impl Header {
 fn follows_gap(start: &[u8], separator: u8, place: usize) -> bool {
     let mut rows = Rows::new(start, separator);
     let mut around =
-        std::iter::from_fn(|| Some((filled(&rows.next().ok()??), line_breaks_before(&rows.written))))
+        std::iter::from_fn(|| Some((filled(&rows.next().ok()??), line_breaks_before(&rows.last.bytes))))
             .skip(place - 1);
     let [Some((above, _)), Some((_, breaks)), Some((below, breaks_below))] = [(); 3].map(|()| around.next())
     else {
@@ -260,8 +294,8 @@ fn follows_gap(start: &[u8], separator: u8, place: usize) -> bool {
     below > 0 && (above == 0 || breaks > breaks_below)
 }
 
-fn line_breaks_before(written: &[u8]) -> usize {
-    written.iter().take_while(|byte| b"\r\n".contains(byte)).count()
+fn may_be_names(row: &Row) -> bool {
+    row.iter().all(|cell| cell.len() <= NAME_CHARS_MAX && !is_number(cell) && !cell.contains(&b'@'))
 }
 
 fn is_named(name: &[u8], column: &str) -> bool {
@@ -286,87 +320,7 @@ fn lacks(column: &str, names: Row) -> Problem {
     Problem::NoColumn { wanted: column.into(), found: names.into_iter().map(shorten).collect() }
 }
 
-pub(super) fn filled(cells: &[Vec<u8>]) -> usize {
-    cells.iter().filter(|cell| !cell.trim_ascii().is_empty()).count()
-}
-
 fn top_rows(start: &[u8], separator: u8) -> Vec<Row> {
     let mut rows = Rows::new(start, separator);
     std::iter::from_fn(|| rows.next().ok()?).take(TOP_ROWS).collect()
-}
-
-/// The parser accepts anything, so that one stray quote would swallow rows. Its cells are checked against their input.
-struct Rows<R> {
-    input: R,
-    parser: csv_core::Reader,
-    separator: u8,
-    /// The last row, as the file has it.
-    written: Vec<u8>,
-    /// Whether any quoted cell so far had a quote in it.
-    has_escaped_quote: bool,
-    /// The row before the last one ended with a CR, and no LF.
-    follows_bare_cr: bool,
-}
-
-impl<R: BufRead> Rows<R> {
-    fn new(input: R, separator: u8) -> Self {
-        Self {
-            input,
-            parser: ReaderBuilder::new().delimiter(separator).build(),
-            separator,
-            written: Vec::new(),
-            has_escaped_quote: false,
-            follows_bare_cr: false,
-        }
-    }
-
-    fn may_be_cut_off(&self) -> bool {
-        !matches!(self.written.last(), Some(b'\r' | b'\n' | b'"'))
-    }
-
-    fn next(&mut self) -> Result<Option<Row>, Problem> {
-        let (mut row, mut cell, mut cell_start) = (Row::new(), Vec::new(), 0);
-        let follows_cr = self.written.ends_with(b"\r");
-        self.written.clear();
-        let mut output = [0; 1024];
-        loop {
-            let input = self.input.fill_buf().map_err(Problem::damaged)?;
-            let (result, taken, given) = self.parser.read_field(input, &mut output);
-            cell.extend(&output[..given]);
-            self.written.extend(&input[..taken]);
-            self.input.consume(taken);
-            match result {
-                _ if self.written.len() as u64 > ROW_BYTES_MAX => {
-                    return check_no_hole(&cell).and(Err(Problem::LineTooLong(ROW_BYTES_MAX >> 20)));
-                }
-                ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => {}
-                ReadFieldResult::End => return Ok(None),
-                ReadFieldResult::Field { record_end } => {
-                    // All but the file's last cell end with a separator or a line break.
-                    let written = &self.written[cell_start..self.written.len() - usize::from(taken > 0)];
-                    check_no_hole(written)?;
-                    let written = &written[line_breaks_before(written)..];
-                    let cell = self.checked(std::mem::take(&mut cell), written)?;
-                    self.has_escaped_quote |= written.starts_with(b"\"") && written.len() > cell.len() + 2;
-                    row.push(cell);
-                    cell_start = self.written.len();
-                    if record_end {
-                        let breaks = &self.written[..line_breaks_before(&self.written)];
-                        self.follows_bare_cr = follows_cr && !breaks.contains(&b'\n');
-                        return Ok(Some(row));
-                    }
-                }
-            }
-        }
-    }
-
-    fn checked(&self, cell: Vec<u8>, written: &[u8]) -> Result<Vec<u8>, Problem> {
-        let quoted_bytes = || cell.len() + memchr::memchr_iter(b'"', &cell).count() + 2;
-        if !written.starts_with(b"\"") || written.len() == quoted_bytes() && written.ends_with(b"\"") {
-            return Ok(cell);
-        }
-        // Much TSV has no quoting at all, and a cell of it may begin with speech.
-        let is_unquoted = self.separator == b'\t' && !written.iter().any(|byte| b"\t\r\n".contains(byte));
-        if is_unquoted { Ok(written.into()) } else { Err(Problem::OpenQuote) }
-    }
 }

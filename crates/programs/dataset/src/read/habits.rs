@@ -1,6 +1,7 @@
 //! What a table's other rows show of its writer, which settles how a row that could be read in two ways was meant.
 
-use super::delimited::{Row, filled};
+use super::cells::{Row, filled};
+use super::columns::is_number;
 use crate::error::Problem;
 
 /// Prose has commas and semicolons, so fewer of its lines may each have a row's number of them by chance.
@@ -81,9 +82,4 @@ impl Habits {
             && 2 * lines().filter(|&line| has_numbers(line)).count() > count;
         if are_rows { Err(Problem::QuotedRows(count - 1)) } else { Ok(()) }
     }
-}
-
-/// Or a date, or a time.
-pub(super) fn is_number(cell: &[u8]) -> bool {
-    cell.iter().all(|byte| b"0123456789+-.,:/ ".contains(byte)) && cell.iter().any(u8::is_ascii_digit)
 }

@@ -1,6 +1,8 @@
 //! One file, of any kind, as chunks of text in which each document ends with [`END_OF_TEXT`].
 
 mod bad_rows;
+mod cells;
+mod columns;
 mod delimited;
 mod habits;
 mod json;
