@@ -211,7 +211,7 @@ impl Manifest {
         pairs.take_while(|(own, others)| self.pieces_of(own) == other.pieces_of(others)).count()
     }
 
-    fn pieces_of(&self, source: &Source) -> Vec<Digest> {
+    pub(crate) fn pieces_of(&self, source: &Source) -> Vec<Digest> {
         let replicated = source.replicated().flat_map(|range| &self.pieces[range.clone()]).copied();
         replicated.chain(source.mirrored().map(|(index, _)| index)).collect()
     }
@@ -223,6 +223,10 @@ impl Manifest {
             Chunks::Mirrored(index) => *index,
         };
         one.volumes.iter().map(index).eq(other.volumes.iter().map(index))
+    }
+
+    pub fn token_bytes(&self) -> usize {
+        self.token_bytes.into()
     }
 
     pub fn tokens(&self) -> u64 {
