@@ -41,6 +41,10 @@ pub enum DatasetError {
     DeltaTable(PathBuf),
     #[error("{0} has several revisions of a dataset, and none is its main one; name the folder of one")]
     Revisions(PathBuf),
+    #[error(
+        "{0} and {1} seem to be shards of two copies of one dataset; remove the copy that you don't want, or name the other with a quoted glob"
+    )]
+    TwoUploads(PathBuf, PathBuf),
     #[error(transparent)]
     TooLarge(#[from] TooLarge),
     #[error(transparent)]
@@ -52,6 +56,8 @@ pub enum DatasetError {
 pub enum Problem {
     #[error("the file is damaged ({0}); fetch it again")]
     Damaged(String),
+    #[error("the system failed to read the file ({0}); check its disk or its network, and try again")]
+    ReadFailed(String),
     #[error("there is no column {wanted:?}; name one of {found:?} with --column")]
     NoColumn { wanted: String, found: Vec<String> },
     #[error("the column {0:?} doesn't hold text; name another with --column")]
@@ -109,11 +115,23 @@ impl Problem {
     pub(crate) fn damaged(error: impl ToString) -> Self {
         // It comes through several parsers, which keep only its words.
         let words = error.to_string();
-        if words.contains(&MixedEncodings.to_string()) { Self::MixedEncodings } else { Self::Damaged(words) }
+        match words {
+            _ if words.contains(&MixedEncodings.to_string()) => Self::MixedEncodings,
+            _ if words.contains("(os error ") => Self::ReadFailed(words),
+            _ => Self::Damaged(words),
+        }
     }
 }
 
 impl DatasetError {
+    /// It says nothing about the data, so the same files may do at the next attempt.
+    pub(crate) fn is_the_systems(&self) -> bool {
+        matches!(
+            self,
+            Self::Unreadable(..) | Self::Unwritable(..) | Self::Row { problem: Problem::ReadFailed(_), .. }
+        )
+    }
+
     pub(crate) fn unreadable(path: &Path) -> impl Fn(io::Error) -> Self {
         move |error| Self::Unreadable(path.into(), error)
     }

@@ -66,6 +66,19 @@ impl Split {
 pub(crate) type FileList = (Vec<DataFile>, Vec<DataFile>);
 
 impl DataFile {
+    pub fn new(path: PathBuf, bytes: u64, modified: SystemTime, column: &str) -> Self {
+        let column = column.into();
+        Self {
+            path,
+            bytes,
+            modified,
+            column,
+            must_be_table: false,
+            marks_documents: false,
+            is_verbatim: false,
+        }
+    }
+
     /// The kind of table that its name promises.
     pub fn table(&self) -> Option<TableFormat> {
         let name = &self.name().to_ascii_lowercase();
@@ -81,6 +94,16 @@ impl DataFile {
 
     pub fn is_named_as_packed(&self) -> bool {
         PACKED.iter().any(|ending| self.name().to_ascii_lowercase().ends_with(ending))
+    }
+
+    /// Its name without the endings that say how it is written and packed.
+    pub fn stem(&self) -> &str {
+        fn without_ending(name: &str) -> &str {
+            name.rsplit_once('.')
+                .filter(|(_, ending)| ending.bytes().all(|byte| byte.is_ascii_alphabetic()))
+                .map_or(name, |(stem, _)| stem)
+        }
+        without_ending(if self.is_named_as_packed() { without_ending(self.name()) } else { self.name() })
     }
 
     fn name(&self) -> &str {
@@ -124,7 +147,7 @@ impl DataFile {
     }
 
     fn has_word_for_scoring(&self, root: &Path) -> bool {
-        self.names_upward(root).any(|name| Split::among(&words_of(&name)) == Some(Split::Scoring))
+        self.names_upward(root).any(|name| is_scoring_split(&name))
     }
 
     fn names_upward(&self, root: &Path) -> impl Iterator<Item = Cow<'_, str>> {
@@ -135,6 +158,10 @@ impl DataFile {
         let start = read(self, &mut |_| false);
         matches!(start, Err(DatasetError::Row { problem: Problem::NoColumn { .. }, .. }))
     }
+}
+
+pub(crate) fn is_scoring_split(name: &str) -> bool {
+    Split::among(&words_of(name)) == Some(Split::Scoring)
 }
 
 fn words_of(name: &str) -> Vec<String> {
@@ -152,7 +179,7 @@ fn list(written: &Path, column: &str) -> Result<FileList, DatasetError> {
     // A source tree may have a `test/` and a small `train.py`.
     let has_splits =
         files.iter().any(is_for_training) && (is_dataset || share(&files, is_for_training) > 1.0 / 3.0);
-    let is_named_for_scoring = |file: &DataFile| Split::among(&words_of(file.name())) == Some(Split::Scoring);
+    let is_named_for_scoring = |file: &DataFile| is_scoring_split(file.name());
     let families =
         BTreeSet::from_iter(files.iter().filter(|file| !is_named_for_scoring(file)).map(DataFile::family));
     // `wiki.test.txt` beside `wiki.train.txt` is a test split, even in `training_data`.
@@ -171,8 +198,22 @@ fn list(written: &Path, column: &str) -> Result<FileList, DatasetError> {
     Ok((files, left_out))
 }
 
-/// The files to score. Of a dataset with both kinds of split, those are not the training ones.
+/// It warns here, before hours of work, and in every command that reads data. Whoever names one file means just that.
+fn check_shards(written: &Path, files: &[DataFile]) -> Result<(), DatasetError> {
+    if !Location::parse(written).is_one_file() {
+        crate::shards::check(files)?.iter().for_each(|warning| eprintln!("Warning: {warning}"));
+    }
+    Ok(())
+}
+
+/// The files to score.
 pub(crate) fn list_held_out(written: &Path, column: &str) -> Result<Vec<DataFile>, DatasetError> {
+    let files = held_out_files(written, column)?;
+    check_shards(written, &files).map(|()| files)
+}
+
+/// Of a dataset with both kinds of split, they are not the training ones.
+fn held_out_files(written: &Path, column: &str) -> Result<Vec<DataFile>, DatasetError> {
     let Folder { root, mut files, is_dataset, .. } = Folder::open(written, column)?;
     if is_dataset && files.iter().any(|file| file.split(root) == Some(Split::Scoring)) {
         files.retain(|file| file.split(root) != Some(Split::Training));
@@ -244,9 +285,11 @@ pub(crate) fn list_without(
     column: &str,
 ) -> Result<FileList, DatasetError> {
     let (mut files, mut left_out) = list(root, column)?;
+    check_shards(root, &files)?;
     if let Some(held_out) = held_out {
-        let paths =
-            Vec::from_iter(list_held_out(held_out, column)?.iter().flat_map(|file| file.path.canonicalize()));
+        let paths = Vec::from_iter(
+            held_out_files(held_out, column)?.iter().flat_map(|file| file.path.canonicalize()),
+        );
         left_out.extend(
             files.extract_if(.., |file| file.path.canonicalize().is_ok_and(|path| paths.contains(&path))),
         );
@@ -263,15 +306,7 @@ fn walk(path: &Path, column: &str, files: &mut Vec<DataFile>) -> Result<(), Data
             return Err(DatasetError::Tokens(path.into()));
         }
         let modified = metadata.modified().map_err(unreadable)?;
-        files.push(DataFile {
-            path: path.into(),
-            bytes: metadata.len(),
-            modified,
-            column: column.into(),
-            must_be_table: false,
-            marks_documents: false,
-            is_verbatim: false,
-        });
+        files.push(DataFile::new(path.into(), metadata.len(), modified, column));
         return Ok(());
     }
     let mut entries =

@@ -5,6 +5,7 @@
 
 mod attachments;
 mod build;
+mod card;
 mod cut;
 mod error;
 mod excerpt;
@@ -14,13 +15,14 @@ mod html;
 mod leftovers;
 mod location;
 mod read;
+mod shards;
 mod staging;
 mod stream;
 mod tokenizer;
 mod whole;
 
 pub use attachments::build_attachments;
-pub use build::{BuildJob, BuildProgress, Built, Input, SourceReport, build};
+pub use build::{BuildJob, BuildProgress, Built, Input, SourceReport, build, put_aside, resumable_tokens};
 pub use error::DatasetError;
 pub use read::{Skipped, TEXT_COLUMN};
 pub use staging::{discard, has_news, publish};

@@ -30,10 +30,6 @@ impl Staging {
         Ok(Self { dir: dir.into(), _lock: lock })
     }
 
-    pub fn progress(&self) -> Option<Vec<u8>> {
-        fs::read(self.dir.join(PROGRESS_FILE)).ok()
-    }
-
     /// Removes what an attempt with other inputs left.
     pub fn clear(&self) -> Result<(), DatasetError> {
         let remove = |entry: io::Result<fs::DirEntry>| match entry?.path() {
@@ -71,6 +67,15 @@ impl Staging {
         write_synced(&draft, progress)
             .and_then(|()| fs::rename(draft, &path))
             .map_err(DatasetError::unwritable(&path))
+    }
+}
+
+/// `None` if there is no record. One that can't be read just now may be of hours of work.
+pub(crate) fn read_progress(staging: &Path) -> Result<Option<Vec<u8>>, DatasetError> {
+    let path = staging.join(PROGRESS_FILE);
+    match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some).map_err(DatasetError::unwritable(&path)),
     }
 }
 

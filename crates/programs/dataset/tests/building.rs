@@ -7,7 +7,8 @@ use std::fs;
 use std::path::Path;
 
 use common::{folder_of, read};
-use hivemesh_dataset::{BuildJob, Input, Tokenizer, build, discard};
+use hivemesh_corpus::limits::VOLUME_BYTES;
+use hivemesh_dataset::{BuildJob, Built, DatasetError, Input, Tokenizer, build, discard};
 use serde_json::json;
 
 /// Builds `book.txt` without `held.txt`, and gives the number of tokens that are left.
@@ -171,4 +172,40 @@ fn tags_keep_their_letters_and_markers_stay_tokens() {
     for (text, ends) in cases {
         assert_eq!(encode(text).iter().filter(|&&token| token == 0).count(), ends, "{text}");
     }
+}
+
+#[test]
+fn a_failure_to_write_or_to_read_keeps_the_finished_volumes_and_a_fault_in_the_data_does_not() {
+    let folder =
+        folder_of(&[("held.txt", &[b'?'; 5000]), ("more.txt", &b"the owl saw the hen ".repeat(1000))]);
+    let path = |name| folder.path().join(name);
+    let line = |number| format!("{number:031}\n");
+    fs::write(path("book.txt"), String::from_iter((0..VOLUME_BYTES / 32 + 1000).map(line))).unwrap();
+    let attempt = |meanwhile: &(dyn Fn() + Sync)| -> Result<Built, DatasetError> {
+        let job = BuildJob {
+            inputs: &["book.txt", "more.txt"].map(|name| Input { path: path(name), weight: None }),
+            column: "text",
+            tokenizer: &Tokenizer::Bytes,
+            context: 64,
+            held_out: Some(&path("held.txt")),
+            base: None,
+            base_held_out: &[],
+            earlier_contributors: &[],
+            replicated_bytes: None,
+            staging: &path("staging"),
+        };
+        build(&job, &|_| meanwhile())
+    };
+    // The second file is away by the time that its turn comes.
+    let error = attempt(&|| _ = fs::rename(path("more.txt"), path("away"))).err();
+    assert!(matches!(error, Some(DatasetError::Unreadable(..))), "{error:?}");
+    fs::rename(path("away"), path("more.txt")).unwrap();
+
+    fs::create_dir(path("staging/.progress.new")).unwrap();
+    assert!(matches!(attempt(&|| {}), Err(DatasetError::Unwritable(..))));
+    fs::remove_dir(path("staging/.progress.new")).unwrap();
+    assert!(attempt(&|| {}).unwrap().resumed_tokens > VOLUME_BYTES as u64);
+
+    fs::write(path("more.txt"), [0; 20_000]).unwrap();
+    assert!(attempt(&|| {}).is_err() && !path("staging").exists());
 }

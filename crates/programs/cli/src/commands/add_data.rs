@@ -101,7 +101,10 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
         }
         let change = mix::with_added(guest, &built.manifest, &args.data);
         data::explain(&built, guest.mix().changed(&[change]), &corpus, urls);
-        order_addition(guest, folder, change, old.len(), [current.digest, built.digest]).await
+        let before = guest.mix().of_first(old.len());
+        order_addition(guest, folder, change, old.len(), [current.digest, built.digest]).await?;
+        data::repeats::warn_after_order(guest, &built.manifest, before).await;
+        Ok(())
     })?;
     println!("{KEEP_RUNNING}");
     Ok(())

@@ -1,5 +1,7 @@
 //! Turning an organiser's text into a corpus, for `init` and `order add-data`.
 
+pub mod repeats;
+
 use std::path::Path;
 
 use anyhow::Result;
@@ -11,8 +13,6 @@ use serde_json::{Value, json};
 use crate::words::{self, count, plural};
 
 const PREVIEW_CHARS: usize = 200;
-/// Up to here, text that is read again teaches about as much as new text (Muennighoff et al. 2023).
-const PASSES_MAX: f64 = 4.0;
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -48,7 +48,20 @@ pub fn build(job: &BuildJob) -> Result<Built> {
         }
     });
     bar.finish_and_clear();
+    if built.is_err() {
+        tell_of_kept_work(job.staging);
+    }
     Ok(built?)
+}
+
+fn tell_of_kept_work(staging: &Path) {
+    if let Some(tokens) = hivemesh_dataset::resumable_tokens(staging) {
+        eprintln!(
+            "{} tokens are kept in {}, and the same command goes on from them.",
+            count(tokens as f64),
+            staging.display()
+        );
+    }
 }
 
 pub fn summary(built: &Built) -> Value {
@@ -60,14 +73,7 @@ pub fn summary(built: &Built) -> Value {
 
 pub fn warn_of_repeats(built: &Built, run_tokens: u64) {
     for source in Mix::default().describe(&built.manifest) {
-        let passes = run_tokens as f64 * source.share / source.tokens as f64;
-        if passes > PASSES_MAX {
-            eprintln!(
-                "Warning: the run would read {} {} times. Past about {PASSES_MAX}, a model learns its text by heart; add text, or lower --tokens.",
-                source.name,
-                count(passes.ceil())
-            );
-        }
+        repeats::warn(&source, run_tokens as f64 * source.share, "add text, or lower --tokens");
     }
 }
 

@@ -4,6 +4,9 @@ use anyhow::{Context, Result, bail, ensure};
 use hivemesh_node::Guest;
 use hivemesh_run::Order;
 
+use super::add_data::manifest_of;
+use super::data::repeats;
+use super::missed_text::MANIFEST_AWAITED;
 use super::order::send_order;
 use super::standing;
 use crate::organiser_folder::OrganiserFolder;
@@ -18,6 +21,12 @@ pub async fn extend(guest: &Guest, folder: &OrganiserFolder, tokens: u64) -> Res
         format!("extensions add up, so repeat this one only if `hivemesh status` still ends the run at {was} tokens")
     })?;
     println!("The run now ends at {is} tokens, where it was {was}.");
+    if let Some(digest) = guest.manifest()
+        && let Ok(Some(manifest)) =
+            tokio::time::timeout(MANIFEST_AWAITED, manifest_of(guest, folder, digest)).await
+    {
+        repeats::warn_after_order(guest, &manifest, guest.mix()).await;
+    }
     Ok(())
 }
 

@@ -10,6 +10,7 @@ use hivemesh_node::Guest;
 use hivemesh_run::OrderSet;
 
 use super::add_data::{current_manifest, manifest_of};
+use super::data::repeats;
 use super::manifests::{StoredManifest, manifests_in};
 use super::order::send_order;
 use super::{missed_text, standing};
@@ -44,8 +45,10 @@ pub async fn main(guest: &Guest, folder: &OrganiserFolder, args: &Args) -> Resul
     let (_, manifest) = missed_text::take_back(guest, folder, current_manifest(guest, folder).await?).await?;
     let change = reweighted(guest, &manifest, &args.weights)?;
     date_earlier_additions(guest, folder).await?;
+    let before = guest.mix();
     send_order(guest, folder, guest.mix_order(folder.organiser()?, change, None).await).await?;
     explain(&manifest, guest.mix());
+    repeats::warn_after_order(guest, &manifest, before).await;
     Ok(())
 }
 

@@ -87,3 +87,56 @@ fn a_later_order_does_not_repeat_the_mix_of_a_rollback_that_was_undone_from_back
     nodes[0].until("it obeys", |status| status["node"]["rate_scale"] == 0.5);
     assert_eq!(nodes[0].json("status")["node"]["corpus"]["sources"][1]["share"], 0.0);
 }
+
+#[test]
+fn every_order_that_has_a_source_read_many_times_says_how_many() {
+    let workspace = Workspace::new();
+    for (name, lines) in [("large", 50_000), ("small", 1000)] {
+        let text = String::from_iter((0..lines).map(|line| format!("{name} line {line:08}\n")));
+        fs::write(workspace.path(name), text).unwrap();
+    }
+    workspace.init("--data large --held-out text --tokens 3M");
+    let _founder = workspace.join("founder", "--key run --found --host-only");
+    let warnings = |words: &str| {
+        let output = workspace.output(&format!("order --key run {words}"));
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    // They have 1,000,001 and 20,001 tokens.
+    let said = warnings("add-data small:1");
+    assert!(said.contains("would read small 75 times") && !said.contains("large"), "{said}");
+    assert!(!warnings("mix small:0.02").contains("would read"));
+    assert!(warnings("mix small:0.25").contains("would read small 30 times"));
+    assert!(warnings("extend --tokens 3M").contains("would read large 5 times"));
+}
+
+#[test]
+fn init_warns_of_missing_shards_and_refuses_two_uploads() {
+    let workspace = Workspace::new();
+    let shard = |name: &str| {
+        let rows = String::from_iter((0..1000).map(|row| format!("{{\"text\": \"{row} of {name}\"}}\n")));
+        fs::create_dir_all(workspace.path("set"))
+            .and_then(|()| fs::write(workspace.path("set").join(name), rows))
+            .unwrap();
+    };
+    let init = |run: &str, data: &str| format!("init {run} --address 127.0.0.1 {SMALL_MODEL} --data {data}");
+    let warnings = |run, data| {
+        let output = workspace.output(&init(run, data));
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    ["train-000-of-003.jsonl", "train-002-of-003.jsonl", "test-000-of-009.jsonl"].into_iter().for_each(shard);
+    fs::write(workspace.path("set/README.md"), "---\nsplits:\n- name: train\n  num_examples: 3000\n---\n")
+        .unwrap();
+    let said = warnings("a", "set");
+    assert!(
+        said.contains("1 of the 3 shards") && said.contains("(number 1)") && !said.contains("test-"),
+        "{said}"
+    );
+    assert!(said.contains("lists 3000 rows to train on, but 2000 were read"), "{said}");
+    assert_eq!(warnings("b", "set/train-000-of-003.jsonl"), "");
+
+    ["train-001-of-003.jsonl", "train-000-of-001.jsonl"].into_iter().for_each(shard);
+    workspace.refuses(&init("c", "set"), "two copies of one dataset");
+    assert_eq!(warnings("c", "set/*-of-003.jsonl"), "");
+}

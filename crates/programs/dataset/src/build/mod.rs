@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use crate::files::{self, FileList};
 use crate::location::Location;
 use crate::read::{Skipped, read};
-use crate::staging::Staging;
+use crate::staging::{Staging, read_progress};
 use crate::stream::Cursor;
 use crate::whole::{TEXT_BYTES_MIN, read_documents};
-use crate::{DatasetError, Tokenizer, discard};
+use crate::{DatasetError, Tokenizer, card, discard};
 
 const FORMAT: Format<BuildState> = Format::new("corpus-progress", 3);
 /// Taken from the ends of the sources. A quarter of a million words measure a loss to a fraction of a percent.
@@ -119,7 +119,8 @@ impl FromStr for Input {
     }
 }
 
-/// Leaves the pieces in `job.staging`, to be published. An error in the data leaves nothing.
+/// Leaves the pieces in `job.staging`, to be published. An error in the data leaves nothing, and after any other
+/// the work is [put aside](put_aside).
 pub fn build(job: &BuildJob, progress: &(dyn Fn(BuildProgress) + Sync)) -> Result<Built, DatasetError> {
     if job.inputs.iter().any(|input| input.weight.is_some() != job.inputs[0].weight.is_some()) {
         return Err(DatasetError::Weights);
@@ -138,7 +139,23 @@ pub fn build(job: &BuildJob, progress: &(dyn Fn(BuildProgress) + Sync)) -> Resul
         .resume(&staging, &file_lists, held_out)
         .and_then(|state| job.finish(state, &staging, &file_lists, progress));
     drop(staging);
-    built.inspect_err(|_| discard(job.staging))
+    built.inspect_err(
+        |error| if error.is_the_systems() { put_aside(job.staging) } else { discard(job.staging) },
+    )
+}
+
+/// Keeps an unpublished corpus for the next attempt, unless that would gain too little by it.
+pub fn put_aside(staging: &Path) {
+    if read_progress(staging).is_ok() && resumable_tokens(staging).is_none() {
+        discard(staging);
+    }
+}
+
+/// What an attempt has stored there, if that is a volume or more.
+pub fn resumable_tokens(staging: &Path) -> Option<u64> {
+    let BuildState { manifest, reports, .. } = FORMAT.decode(&read_progress(staging).ok()??).ok()?;
+    let tokens: u64 = manifest.sources.iter().rev().take(reports.len()).map(Source::tokens).sum();
+    (tokens * manifest.token_bytes() as u64 >= VOLUME_BYTES as u64).then_some(tokens)
 }
 
 impl BuildJob<'_> {
@@ -156,10 +173,11 @@ impl BuildJob<'_> {
             .collect();
         // Earlier releases read some files otherwise, so their work is not gone on with.
         let end = self.tokenizer.end_of_text();
-        let words =
-            format!("with margins {inputs:?} {column} {end:?} {base:?} {replicated_bytes:?} {files:?}");
+        let words = format!(
+            "with columns' kinds {inputs:?} {column} {end:?} {base:?} {replicated_bytes:?} {files:?}"
+        );
         let fingerprint = Digest::of(&[words.as_bytes(), self.tokenizer.json(), &held_out].concat());
-        let saved = staging.progress().and_then(|progress| FORMAT.decode(&progress).ok());
+        let saved = read_progress(self.staging)?.and_then(|progress| FORMAT.decode(&progress).ok());
         if let Some(state) = saved.filter(|state| state.fingerprint == fingerprint) {
             return Ok(state);
         }
@@ -207,6 +225,13 @@ impl BuildJob<'_> {
                 return Err(DatasetError::TooShort(input.path.clone(), TEXT_BYTES_MIN));
             }
             source.weight = self.weight(input, source.tokens());
+            if self.base.is_some() {
+                state.manifest.mark_weight(old_sources + index);
+            }
+            let SourceReport { documents, skipped, .. } = &state.reports[index];
+            if let Some(warning) = card::check(left_out, documents + skipped.rows) {
+                eprintln!("Warning: {warning}");
+            }
             staging.save_progress(&FORMAT.encode(&state))?;
         }
 
