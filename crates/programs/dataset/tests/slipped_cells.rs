@@ -131,10 +131,14 @@ fn a_second_header_with_other_names_gives_its_own_text_or_an_error() {
         ] {
             assert!(joined(second) == documents(0..ROWS), "{second}");
         }
-        for second in ["author,contact,body", "body,contact", "body,author,contact"] {
+        for second in ["author,contact,body", "body,author,contact"] {
             let words = format!("row {}: there is no column \"text\"", first_rows + 2);
             assert!(joined(second).is_err_and(|error| error.contains(&words)), "{second}");
         }
+        // Its rows look like the ends of broken ones.
+        assert!(
+            joined("body,contact").is_err_and(|error| error.contains(&format!("row {}:", first_rows + 3)))
+        );
     }
 }
 

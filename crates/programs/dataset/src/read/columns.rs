@@ -105,7 +105,8 @@ impl Columns {
         };
         let odds: f64 = row.iter().enumerate().filter_map(odds).product();
         let is_end = odds > ODDS_MIN * (1 + self.trimmed_rows) as f64;
-        self.trimmed_rows += u64::from(!is_end);
+        // If so, the row before was a first half.
+        self.trimmed_rows = self.trimmed_rows.saturating_add_signed(if is_end { -1 } else { 1 });
         is_end
     }
 

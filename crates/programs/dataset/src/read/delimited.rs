@@ -73,8 +73,10 @@ pub(super) fn read(
             if row.len() < width {
                 if rows.last.follows_bare_cr && ends_rows_with_lf
                     || follows_short_row && habits.is_out_of_step(&row, index)
-                    || (follows_short_row || row.len() == 1) && columns.ends_a_row(&row)
+                    || (follows_short_row || row.len() == 1 && index == 0) && columns.ends_a_row(&row)
                 {
+                    // Its first half is no footer.
+                    take(std::mem::take(&mut short_rows.held), index, width, &habits, chunker)?;
                     chunker.skip(Problem::BrokenRow)?;
                     continue;
                 }
@@ -90,20 +92,29 @@ pub(super) fn read(
                 short_rows.are_data |= is_data;
             }
             columns.note(&row);
-            for row in short_rows.release_with(row, width) {
-                if filled(&row) == 0 {
-                    chunker.row(None)?;
-                } else if row.len() <= index || habits.may_have_spilt(&row, index) {
-                    chunker.skip(Problem::Ragged { expected: width, found: row.len() })?;
-                } else {
-                    chunker.row_unless_bad(
-                        str::from_utf8(&row[index]).map(Some).map_err(|_| Problem::NotUtf8),
-                    )?;
-                }
-            }
+            take(short_rows.release_with(row, width), index, width, &habits, chunker)?;
         }
     }
     short_rows.end_table(header.names.len(), chunker)
+}
+
+/// Gives the chunker the cell at `index` of each.
+fn take(
+    rows: Vec<Row>,
+    index: usize,
+    width: usize,
+    habits: &Habits,
+    chunker: &mut Chunker,
+) -> Result<(), Problem> {
+    rows.into_iter().try_for_each(|row| {
+        if filled(&row) == 0 {
+            chunker.row(None)
+        } else if row.len() <= index || habits.may_have_spilt(&row, index) {
+            chunker.skip(Problem::Ragged { expected: width, found: row.len() })
+        } else {
+            chunker.row_unless_bad(str::from_utf8(&row[index]).map(Some).map_err(|_| Problem::NotUtf8))
+        }
+    })
 }
 
 /// Or with CR and LF. Then a CR alone is more likely to be in a text, where Python's writer leaves it unquoted.
@@ -259,7 +270,8 @@ impl Header {
         let named = row.iter().position(|cell| is_named(cell, column)).filter(|_| !self.is_named_in_data);
         let has_text_as_named = named.is_some_and(|at| columns.has_had(index, &below[at]))
             && (!columns.fit(below) || self.names_among(row) > 1);
-        has_text_as_named || columns.has_lost_text(below, index)
+        let may_be_halves = named.is_none() && row.len() < self.names.len();
+        has_text_as_named || !may_be_halves && columns.has_lost_text(below, index)
     }
 
     fn names_among(&self, row: &Row) -> usize {
