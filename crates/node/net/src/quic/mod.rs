@@ -2,8 +2,6 @@
 
 mod acks;
 mod tls;
-#[cfg(test)]
-mod trial;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -86,7 +84,7 @@ fn transport(acks: &AckFeed) -> TransportConfig {
         .stream_receive_window(limits::WINDOW_BYTES_MAX.into())
         .send_window(limits::WINDOW_BYTES_MAX.into())
         .send_fairness(false)
-        .datagram_receive_buffer_size(Some(1 << 16))
+        .datagram_receive_buffer_size(None)
         .allow_spin(false);
     config
 }
