@@ -41,11 +41,11 @@ If the folder is a backup too, nothing in reach may know of an order. Each comma
 
 - An addition then takes the place of a missed one, since both put their text in the same place of the manifest. That text used to be dropped for good. Now each addition leaves an order
   that no later one replaces, and the next `mix` or `add-data` merges the manifests by their tokens (`an_addition_through_members_with_old_disks_drops_no_text`). Nodes keep its pieces meanwhile, but repair none.
-  At first the text came back with no weight. Mixes name sources by their places, so a change from the missed history couldn't be told from one that meant the other text.
-  We thought that every order about the mix would have to name its manifest, which is a new form of a stored order. But each change already has its author's weights, as 32-bit floats.
-  So an added source's weight now ends in 13 bits of its tokens' hash, and the merge replays the changes, each on the text that it meant (`text_that_an_addition_has_missed_keeps_its_weight`).
-  The order that comes with an addition sets its true share, so those bits change no mix. Text still gets no weight after a rollback, or if both texts have the same float, as two that an earlier release added may.
-  The cost is up to 5 s more for those commands if a manifest can't be had.
+  That is half a fix. The text comes back with no weight (`known_bug_text_that_an_addition_has_missed_keeps_its_weight`). Mixes name sources by their places, so a change from the missed history can't be told from one that
+  meant the other text, and we would rather not train on what the organiser may have taken out. Every order about the mix would have to name its manifest. The cost is up to 5 s more for those commands if a manifest can't be had.
+  `e6498021` gave the text its weight with no new format. Each change already has its author's weights, so it put 13 bits of an added source's hash into the end of that float, and the merge replayed each change on
+  the text that it meant. The known bug's test passed. We took it out: it hid a name in stored numbers, compared floats for identity, and failed for one pair of texts in 8,192 and for all that earlier releases added.
+  The replay is right, and needs only a new form of `ChangeMix` that has the sources' hashes, with a new disk version.
 - A new key voids a missed order, and no rule can prevent that. When its holder returns, it shows an order of the old key with an early stamp that the new key never saw.
   A thief can sign just the same after the replacement, and that one must be void.
 

@@ -211,7 +211,7 @@ impl Manifest {
         pairs.take_while(|(own, others)| self.pieces_of(own) == other.pieces_of(others)).count()
     }
 
-    pub(crate) fn pieces_of(&self, source: &Source) -> Vec<Digest> {
+    fn pieces_of(&self, source: &Source) -> Vec<Digest> {
         let replicated = source.replicated().flat_map(|range| &self.pieces[range.clone()]).copied();
         replicated.chain(source.mirrored().map(|(index, _)| index)).collect()
     }

@@ -1,22 +1,9 @@
 //! Two manifests of one run that have each added other text.
 
+use crate::Manifest;
 use crate::manifest::Chunks;
-use crate::{Digest, Manifest};
-
-/// They change a weight by at most 0.1%, and two texts have the same by a chance of one in 8,192.
-const MARK_BITS: u32 = 13;
 
 impl Manifest {
-    /// Puts some of the hash of an added source's tokens into the last bits of its weight. A [`MixChange`](crate::MixChange)
-    /// has its author's weights, and so tells which text it means, even if other text has that place since.
-    pub fn mark_weight(&mut self, source: usize) {
-        let names = String::from_iter(self.pieces_of(&self.sources[source]).iter().map(Digest::to_string));
-        let [low, high, ..] = Digest::of(names.as_bytes()).place().0;
-        let mark = u32::from(u16::from_le_bytes([low, high])) % (1 << MARK_BITS);
-        let weight = &mut self.sources[source].weight;
-        *weight = f32::from_bits((*weight as f32).to_bits() >> MARK_BITS << MARK_BITS | mark).into();
-    }
-
     /// Adds the sources whose tokens only the `other` has. Its own keep their places.
     pub fn merge(&mut self, other: &Self) {
         for source in &other.sources {

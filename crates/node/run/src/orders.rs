@@ -523,7 +523,7 @@ impl OrderSet {
     }
 
     /// The last `Mix`, and its stamp.
-    pub fn whole_mix(&self) -> (Mix, u64) {
+    fn whole_mix(&self) -> (Mix, u64) {
         match self.newest.get(&Subject::Mix) {
             Some(&SignedOrder { order: Order::Mix(mix), stamp, .. }) => (mix, stamp),
             _ => (Mix::default(), 0),

@@ -15,8 +15,8 @@ use crate::{files, words};
 /// One that doesn't come in this time is looked for again by the next command.
 pub(super) const MANIFEST_AWAITED: Duration = Duration::from_secs(5);
 
-/// Adds such text to the `current` manifest, and returns the one that stands then. It gets the weight that was last
-/// ordered for it, and none if a rollback has come since.
+/// Adds such text to the `current` manifest, and returns the one that stands then. It gets no weight, since a missed mix or
+/// rollback may have left it out.
 pub async fn take_back(
     guest: &Guest,
     folder: &OrganiserFolder,
@@ -41,11 +41,12 @@ pub async fn take_back(
     };
     let corpus = folder.dir.join(CORPUS);
     files::replace(&corpus.join(&piece.path), &piece.bytes)?;
-    let change = guest
-        .orders(|orders| MixChange::restoring(&merged, known, orders.whole_mix().0, &orders.mix_changes()));
+    let named = Vec::from_iter((0..merged.sources.len()).map(|place| (place >= known).then_some(0.0)));
+    let change = MixChange::new(&merged, &named, &guest.orders(OrderSet::mix_changes));
     order_addition(guest, folder, change, known, [current.0, piece.digest]).await?;
-    println!("An `add-data` had missed an earlier one. That text is back: {names}.");
-    println!("With it, the mix is: {}.", words::mix(&guest.mix().describe(&merged)));
+    println!(
+        "An `add-data` had missed an earlier one. That text is back, with no weight until `order mix` gives it one: {names}."
+    );
     if let Some(url) = guest.run.data.iter().flat_map(|data| &data.urls).next() {
         println!("Copy all that is in {} to {url}", corpus.display());
     }

@@ -225,9 +225,6 @@ impl BuildJob<'_> {
                 return Err(DatasetError::TooShort(input.path.clone(), TEXT_BYTES_MIN));
             }
             source.weight = self.weight(input, source.tokens());
-            if self.base.is_some() {
-                state.manifest.mark_weight(old_sources + index);
-            }
             let SourceReport { documents, skipped, .. } = &state.reports[index];
             if let Some(warning) = card::check(left_out, documents + skipped.rows) {
                 eprintln!("Warning: {warning}");
