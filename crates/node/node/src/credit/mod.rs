@@ -261,9 +261,7 @@ impl CreditCounter {
         let votes: [Vec<Vote>; 2] = join(votes_of(&any_hosts), votes_of(&any_trainers)).await.into();
         let mut table = own.1.clone();
         for (work, votes) in WORKS.into_iter().zip(&votes) {
-            let all = Vec::from_iter(votes.iter().chain([&own]));
-            table.take_medians(work, &all);
-            table.place(work, due[work as usize], &Credit::highest(work, &all));
+            table.settle(work, due[work as usize], &Vec::from_iter(votes.iter().chain([&own])));
             table.take_names(votes);
         }
         // Most of those peers then saw no hosting. The few who did can take no credit away, but may place what is left.

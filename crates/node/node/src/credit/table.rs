@@ -56,8 +56,17 @@ impl Credit {
         }
     }
 
+    /// Takes the medians of the `votes`, and makes up what they lack of the total that is `due`. That goes back to where
+    /// this table had it. Only what is then left, as on a node that saw no work, goes by others' word.
+    pub(super) fn settle(&mut self, work: Work, due: u64, votes: &[&Vote]) {
+        let before = self.clone();
+        self.take_medians(work, votes);
+        self.place(work, due, &before);
+        self.place(work, due, &Self::highest(work, votes));
+    }
+
     /// Sets each member's credit for `work` to the lower median of what the other members' votes say.
-    pub(super) fn take_medians(&mut self, work: Work, votes: &[&Vote]) {
+    fn take_medians(&mut self, work: Work, votes: &[&Vote]) {
         self.take_ranked(work, votes, |count| count.saturating_sub(1) / 2);
     }
 
@@ -106,7 +115,7 @@ impl Credit {
     }
 
     /// The same for one kind of work, and without names.
-    pub(super) fn highest(work: Work, votes: &[&Vote]) -> Self {
+    fn highest(work: Work, votes: &[&Vote]) -> Self {
         let mut table = Self::default();
         table.take_ranked(work, votes, |count| count.saturating_sub(2));
         table
@@ -206,9 +215,7 @@ mod tests {
                 let own = node.clone();
                 let votes =
                     Vec::from_iter(all.choose_multiple(&mut rng, super::super::PEERS_ASKED).chain([&own]));
-                node.1.take_medians(Work::Training, &votes);
-                let due = round * (0..60).map(rate).sum::<u64>();
-                node.1.place(Work::Training, due, &Credit::highest(Work::Training, &votes));
+                node.1.settle(Work::Training, round * (0..60).map(rate).sum::<u64>(), &votes);
             }
         }
         let agreed = Credit::agreed_by(&nodes);
