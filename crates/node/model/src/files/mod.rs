@@ -26,6 +26,7 @@ pub use self::safetensors::Storage;
 pub use config::Vocabulary;
 pub use floats::FloatType;
 pub use gguf::{GGUF_FILE, Gguf, byte_tokenizer_json};
+pub use origin::Replaced;
 pub use reader::Export;
 pub use swap::locate;
 pub use writer::{ExportWriter, is_free_for_export};
@@ -71,7 +72,7 @@ pub fn save(dir: &Path, model: &Model, versions: &PartVersions, storage: Storage
             part,
             &exact(&model.weights(part)),
             model.bias(part),
-            versions.get(&part).copied(),
+            versions.get(&part).map(|&version| (version, 0.0)),
         )?;
     }
     writer.finish(&[]).map(drop)

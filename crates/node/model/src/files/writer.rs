@@ -18,7 +18,7 @@ use super::floats::q8_blocks;
 use super::gguf::seal;
 use super::hashes::{self, Hashes};
 use super::nemotron_h::{self, Dialect};
-use super::origin::Origin;
+use super::origin::{Origin, Replaced};
 use super::safetensors::{FACTORS, INDEX, Storage, is_weights_file, read_span};
 use super::tensors::{self, FileLayout, Location, Saved};
 use super::{
@@ -40,8 +40,8 @@ pub struct ExportWriter {
     pub vocabulary: Vocabulary,
     /// That of the run whose saves these are.
     pub founding: Option<FoundingId>,
-    /// The last that they have been through, if that is known.
-    pub rollback: u64,
+    /// The last that they have been through, or zero. `None` if they are a snapshot's, and not the last saves.
+    pub rollback: Option<u64>,
     dir: PathBuf,
     spec: ModelSpec,
     float_type: FloatType,
@@ -51,9 +51,13 @@ pub struct ExportWriter {
     lock: File,
     written: BTreeSet<PartId>,
     versions: PartVersions,
+    rows_learned: BTreeMap<PartId, f64>,
     /// The saves that have been written since the last sync, and the size of all that has.
-    unsynced: (PartVersions, usize),
+    unsynced: (Saves, usize),
 }
+
+/// Each part's version, and the rows that it has learned from.
+type Saves = BTreeMap<PartId, (Version, f64)>;
 
 /// Whether a [`ExportWriter`] would replace nothing but its own work: the folder is new or empty, or holds an export.
 pub fn is_free_for_export(dir: &Path) -> bool {
@@ -124,11 +128,11 @@ impl ExportWriter {
             open_synced(&drafts.join(JOURNAL), File::options().append(true)).map(|journal| (files, journal))
         };
         let (files, journal) = open().map_err(|source| FileError::Write { path: dir.into(), source })?;
-        let versions = resumed.unwrap_or_default();
+        let saves = resumed.unwrap_or_default();
         Ok(Self {
             vocabulary: Vocabulary::default(),
             founding: None,
-            rollback: 0,
+            rollback: None,
             dir: dir.into(),
             spec: spec.clone(),
             float_type,
@@ -136,8 +140,9 @@ impl ExportWriter {
             files,
             journal,
             lock,
-            written: versions.keys().copied().collect(),
-            versions,
+            written: saves.keys().copied().collect(),
+            versions: saves.iter().map(|(&part, save)| (part, save.0)).collect(),
+            rows_learned: saves.iter().map(|(&part, save)| (part, save.1)).collect(),
             unsynced: Default::default(),
         })
     }
@@ -147,24 +152,24 @@ impl ExportWriter {
         &self.versions
     }
 
-    /// The parts of which the export that it would replace has later saves, or more steps that no rollback has undone.
-    /// Nodes that come back from backups save their old weights in new epochs.
-    pub fn behind_the_folder(&self) -> Result<Vec<PartId>, FileError> {
+    /// The tokens that these weights have learned from in their run, by the experts' own checkpoints.
+    pub fn tokens(&self) -> u64 {
+        let experts = self.rows_learned.range(..PartId(self.spec.experts()));
+        (experts.map(|(_, rows)| rows).sum::<f64>() / self.spec.visits_per_token() as f64).round() as u64
+    }
+
+    /// What it would cost to replace the folder's export.
+    pub fn replaced(&self) -> Result<Replaced, FileError> {
         let is_replaced =
             |name: &String| if is_gguf(&self.layout) { name == GGUF_FILE } else { is_weights_file(name) };
         if !names(&self.dir).iter().any(is_replaced) {
-            return Ok(Vec::new());
+            return Ok(Replaced::default());
         }
         let origin = Origin::read(&self.dir, is_gguf(&self.layout))?;
-        let was_rolled_back = self.rollback > origin.as_ref().map_or(0, |origin| origin.rollback);
+        let rollback = origin.as_ref().filter(|origin| origin.is_latest).map(|origin| origin.rollback);
         let noted = origin.and_then(|origin| origin.versions);
-        let mut earlier = noted.map_or_else(|| config::read_versions(&self.dir, &self.spec), Ok)?;
-        earlier.retain(|part, version| {
-            self.versions
-                .get(part)
-                .is_none_or(|own| own < version || (own.step < version.step && !was_rolled_back))
-        });
-        Ok(earlier.into_keys().collect())
+        let versions = noted.map_or_else(|| config::read_versions(&self.dir, &self.spec), Ok)?;
+        Ok(Replaced { versions, rollback })
     }
 
     /// Whether the export that it would replace says that it is another run's.
@@ -177,12 +182,13 @@ impl ExportWriter {
         let saved = Checkpoint::decode(&self.spec, part, checkpoint)
             .map_err(|why| FileError::Checkpoint { part: self.spec.part_name(part), why })?;
         self.forget(part)?;
-        self.put_weights(part, &saved.weights, saved.bias, Some(version))
+        self.put_weights(part, &saved.weights, saved.bias, Some((version, saved.age.rows)))
     }
 
     /// Gives up the save that it has of this part, if any. The journal says so before a crash can leave half of it.
     pub fn forget(&mut self, part: PartId) -> Result<(), FileError> {
         self.written.remove(&part);
+        self.rows_learned.remove(&part);
         if self.versions.remove(&part).is_none() {
             return Ok(());
         }
@@ -198,7 +204,7 @@ impl ExportWriter {
         part: PartId,
         weights: &Quantized,
         bias: f32,
-        version: Option<Version>,
+        save: Option<(Version, f64)>,
     ) -> Result<(), FileError> {
         let (values, mut start) = (LazyCell::new(|| weights.values()), 0);
         for (place, numbers) in self.layout.locations.spans(&self.spec, part) {
@@ -213,9 +219,10 @@ impl ExportWriter {
             self.write(self.layout.locations.saved[&Saved::Biases].0.after(part.0 as usize), &[bias])?;
         }
         self.written.insert(part);
-        if let Some(version) = version {
-            self.versions.insert(part, version);
-            self.unsynced.0.insert(part, version);
+        if let Some(save) = save {
+            self.versions.insert(part, save.0);
+            self.rows_learned.insert(part, save.1);
+            self.unsynced.0.insert(part, save);
         }
         if self.unsynced.1 >= UNSYNCED_BYTES_MAX { self.sync() } else { Ok(()) }
     }
@@ -285,7 +292,8 @@ impl ExportWriter {
         let origin = |founding| {
             json!(Origin {
                 founding,
-                rollback: self.rollback,
+                rollback: self.rollback.unwrap_or(0),
+                is_latest: self.rollback.is_some(),
                 versions: is_gguf.then(|| self.versions.clone())
             })
         };
@@ -342,7 +350,7 @@ fn check_replaceable(dir: &Path, spec: &ModelSpec, layout: &FileLayout) -> Resul
 }
 
 /// The parts that an earlier writer of the same export has synced.
-fn read_journal(drafts: &Path, identity: &str, layout: &FileLayout) -> Option<PartVersions> {
+fn read_journal(drafts: &Path, identity: &str, layout: &FileLayout) -> Option<Saves> {
     let is_whole = |file: &tensors::FileEntry| {
         let length = file.header.len() as u64 + file.data_bytes;
         fs::metadata(drafts.join(&file.name)).is_ok_and(|found| found.len() == length)
@@ -350,9 +358,9 @@ fn read_journal(drafts: &Path, identity: &str, layout: &FileLayout) -> Option<Pa
     let journal = fs::read_to_string(drafts.join(JOURNAL)).ok()?;
     let mut lines = journal.lines();
     (lines.next() == Some(identity) && layout.files.iter().all(is_whole)).then(|| {
-        let latest: BTreeMap<PartId, Option<Version>> =
+        let latest: BTreeMap<PartId, Option<_>> =
             lines.filter_map(|line| serde_json::from_str(line).ok()).collect();
-        latest.into_iter().filter_map(|(part, version)| Some((part, version?))).collect()
+        latest.into_iter().filter_map(|(part, save)| Some((part, save?))).collect()
     })
 }
 
@@ -412,6 +420,12 @@ mod tests {
     use super::super::SYNCED;
     use super::*;
 
+    impl ExportWriter {
+        fn behind_the_folder(&self) -> Result<Vec<PartId>, FileError> {
+            Ok(self.replaced()?.ahead_of(&self.versions, self.rollback.unwrap_or(0)))
+        }
+    }
+
     #[test]
     fn a_gguf_beside_safetensors_is_judged_by_its_own_saves() {
         let out = tempfile::tempdir().unwrap();
@@ -444,7 +458,7 @@ mod tests {
             let mut writer = ExportWriter::open(out.path(), &spec, Storage::COMPACT, None).unwrap();
             let checkpoint = crate::TrainablePart::initial(&spec, PartId(0)).checkpoint();
             writer.put(PartId(0), Version { generation: 0, epoch, step }, &checkpoint).unwrap();
-            (writer.founding, writer.rollback) = (Some(FoundingId(7.try_into().unwrap())), rollback);
+            (writer.founding, writer.rollback) = (Some(FoundingId(7.try_into().unwrap())), Some(rollback));
             writer
         };
         writer(1, 50, 3).finish(&[]).unwrap();
@@ -453,10 +467,8 @@ mod tests {
         assert_eq!(writer(9, 50, 3).behind_the_folder().unwrap(), []);
     }
 
-    /// It notes no rollback, since a snapshot must always give the same files.
     #[test]
-    #[should_panic(expected = "it would be replaced")]
-    fn known_bug_a_restored_swarm_that_was_once_rolled_back_replaces_no_snapshots_export() {
+    fn a_restored_swarm_that_was_once_rolled_back_replaces_no_snapshots_export() {
         let out = tempfile::tempdir().unwrap();
         let spec = std::sync::Arc::new(ModelSpec::tiny().with_layers(1));
         let writer = |epoch, step| {
@@ -468,8 +480,16 @@ mod tests {
         };
         writer(2, 50).finish(&[]).unwrap();
         let mut restored = writer(9, 20);
-        restored.rollback = 3;
+        restored.rollback = Some(3);
         assert_eq!(restored.behind_the_folder().unwrap(), [PartId(0)], "it would be replaced");
+    }
+
+    #[test]
+    fn only_a_later_rollback_excuses_a_part_that_has_no_save() {
+        let saves = PartVersions::from([(PartId(0), Version { generation: 0, epoch: 1, step: 50 })]);
+        let lost =
+            |rollback| Replaced { versions: saves.clone(), rollback }.ahead_of(&PartVersions::new(), 3);
+        assert_eq!([Some(2), Some(3), None].map(|rollback| lost(rollback).len()), [0, 1, 1]);
     }
 
     #[test]

@@ -71,7 +71,7 @@ enum OrderCommand {
     Unban { peer: String },
     /// Make a new organiser's key and void the old one, with the recovery key
     ReplaceKey(key::ReplaceArgs),
-    /// Keep the model as it is now, to export or roll back to. Prints the snapshot's id and name
+    /// Keep each part's last save, which may be a minute or two behind training, to export or roll back to. Prints the snapshot's id and name
     Snapshot,
     /// Take the weights, the rate, the mix and the schedule back to a snapshot. `hivemesh snapshots` lists them
     Rollback {

@@ -50,6 +50,14 @@ fn a_rollback_restores_a_snapshots_weights_and_rate() {
     nodes.iter().for_each(|node| node.until("it obeys", |status| status["node"]["rate_scale"] == 0.5));
     assert_eq!(saved_bits_per_byte(&workspace, &nodes[1]), old_loss);
     assert!(exported(&workspace, "after", &format!("--snapshot {id}")) == before);
+    let claim = |out: &str| {
+        let card = fs::read_to_string(workspace.path(out).join("README.md")).unwrap();
+        card.split_once("were trained on ").unwrap().1.split_once(" tokens").unwrap().0.to_owned()
+    };
+    assert!(
+        claim("model") == claim("before") && claim("model") != "0",
+        "the same weights claim other tokens"
+    );
 
     // A snapshot lists no contributors, and must not cost the folder its list.
     let contributors = workspace.path("after/contributors.json");

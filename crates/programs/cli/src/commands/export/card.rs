@@ -30,6 +30,8 @@ pub struct Card<'a> {
     pub snapshot: Option<&'a str>,
     /// Parts that have an older save or initial weights in place of the save that was wanted.
     pub stand_ins: usize,
+    /// What the weights have learned from, by their own checkpoints. The swarm's count and curve may be further on.
+    pub tokens: u64,
     pub training: &'a Training,
     pub contributors: &'a [Contributor],
 }
@@ -93,9 +95,7 @@ impl Card<'_> {
         let Training { sources, knows_shares, curve } = self.training;
         let start = if self.run.import.is_some() { "an earlier model's weights" } else { "random weights" };
         write!(f, "## Training\n\nThe run began from {start}.")?;
-        if let Some(last) = curve.last() {
-            write!(f, " By its last count, it had trained on {} tokens.", count(last.tokens as f64))?;
-        }
+        write!(f, " In it, these weights were trained on {} tokens.", count(self.tokens as f64))?;
         if let Some(name) = self.snapshot {
             write!(f, " This is its snapshot `{name}`.")?;
         }
@@ -110,8 +110,14 @@ impl Card<'_> {
             let share = if *knows_shares { format!("{:.1}%", 100.0 * share) } else { "not known".into() };
             writeln!(f, "| {} | {} | {share} |", escaped(name), count(*tokens as f64))?;
         }
-        let scored = Vec::from_iter(curve.iter().filter(|point| point.bits_per_token.is_some()));
+        // Members count rows in 32-bit floats, so the weights' own point may be a hair ahead of them.
+        let led_here = curve.iter().filter(|point| point.tokens <= self.tokens + self.tokens / 1_000_000);
+        let scored = Vec::from_iter(led_here.filter(|point| point.bits_per_token.is_some()));
         if !scored.is_empty() {
+            writeln!(
+                f,
+                "\nThe swarm scored its model on the way here. `hivemesh eval` scores these weights."
+            )?;
             writeln!(f, "\n| tokens | held-out bits a token | bits a byte |\n| --- | --- | --- |")?;
         }
         for point in scored.iter().rev().step_by(scored.len().div_ceil(CURVE_ROWS_MAX).max(1)).rev() {
@@ -185,11 +191,15 @@ mod tests {
     use super::*;
 
     fn card(out: &Path, tokens: u64) -> Option<String> {
+        card_with_curve_to(out, tokens, tokens)
+    }
+
+    fn card_with_curve_to(out: &Path, tokens: u64, curve_tokens: u64) -> Option<String> {
         let run = RunFile { licence: Some("apache-2.0".into()), ..RunFile::new("Owls", ModelSpec::loom()) };
         let point = |step: u64| Point {
             rollback: None,
             unix_s: step,
-            tokens: step * tokens / 100,
+            tokens: step * curve_tokens / 100,
             bits_per_token: Some(400.0 / step as f32),
             bits_per_byte: Some(100.0 / step as f32),
             scorers: 7,
@@ -201,6 +211,7 @@ mod tests {
             has_tokenizer: true,
             snapshot: None,
             stand_ins: 0,
+            tokens,
             training: &Training {
                 knows_shares: true,
                 sources: vec![SourceShare { name: "books".into(), tokens: 2_000_000, share: 0.25 }],
@@ -225,6 +236,13 @@ mod tests {
         ] {
             assert!(text.contains(expected), "no {expected:?} in {text}");
         }
+    }
+
+    #[test]
+    fn a_card_claims_no_tokens_and_no_loss_from_beyond_its_weights() {
+        let text = card_with_curve_to(tempfile::tempdir().unwrap().path(), 505_000, 1_000_000).unwrap();
+        assert!(text.contains("trained on 505.0k tokens"), "{text}");
+        assert!(text.contains("| 500.0k | 8.000 | 2.000 |\n\n"), "{text}");
     }
 
     #[test]

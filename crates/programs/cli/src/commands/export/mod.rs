@@ -10,6 +10,7 @@ mod source;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -61,6 +62,9 @@ pub struct Args {
     /// Put older saves or initial weights in place of parts that can't be had, instead of failing
     #[arg(long)]
     partial: bool,
+    /// Replace an export that has later saves than the run now has. They may be the last copies
+    #[arg(long)]
+    force: bool,
     /// gguf writes OUT/model.gguf, for llama.cpp and Ollama
     #[arg(long, default_value = "safetensors", value_parser = ["safetensors", "gguf"])]
     format: String,
@@ -194,8 +198,11 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
     writer.sync()?;
     fetched?;
     ensure!(source.is_unchanged().await?, RolledBack);
-    (writer.founding, writer.rollback) = (source.founding(), source.rollback());
-    outcome.check_loses_no_save(&writer, source, !args.from_folders.is_empty())?;
+    writer.founding = source.founding();
+    writer.rollback = outcome.snapshot.is_none().then(|| source.rollback());
+    if !args.force {
+        outcome.check_loses_no_save(&writer, source, !args.from_folders.is_empty()).await?;
+    }
     let attachments = Attachments::fetch(source).await;
     if attachments.lacks_tokenizer {
         ensure!(
@@ -233,6 +240,7 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
         has_tokenizer: attachments.lacks_tokenizer || !attachments.tokenizer.is_empty(),
         snapshot: outcome.snapshot.as_deref(),
         stand_ins: outcome.older.len() + outcome.missed.len(),
+        tokens: writer.tokens(),
         training: &training,
         contributors: &all,
     };
@@ -305,31 +313,35 @@ async fn fetch_into(
 impl Outcome {
     /// The folder's export may have the last copies of the saves that can't be had. Nodes' folders, and a swarm that was
     /// started from them, may be a backup from before it, and can't show that themselves.
-    fn check_loses_no_save(
+    async fn check_loses_no_save(
         &self,
         writer: &ExportWriter,
         source: &impl ExportSource,
         is_from_folders: bool,
     ) -> Result<()> {
-        let is_partial = !self.older.is_empty() || !self.missed.is_empty();
-        let behind = match writer.behind_the_folder() {
-            behind if is_partial => behind.context("a partial export needs another folder")?,
-            // An export whose parts have other names is another model's.
-            behind => behind.unwrap_or_default(),
-        };
-        let is_meant = !is_from_folders && (self.snapshot.is_some() || writer.replaces_another_run()?);
-        let lost = Vec::from_iter(behind.into_iter().filter_map(|part| {
-            let name = source.run().model.part_name(part);
-            // A rollback may have taken it back to its initial weights, which have no version.
-            let is_undone = source.rollback() > 0 && !writer.versions().contains_key(&part);
-            let is_stand_in = self.older.contains(&name) || self.missed.contains(&name);
-            (is_stand_in || !(is_meant || is_undone)).then_some(name)
-        }));
+        let out = self.out.display();
+        let is_another_runs = !is_from_folders && writer.replaces_another_run()?;
+        let stand_ins = BTreeSet::from_iter(self.older.iter().chain(&self.missed));
+        if is_another_runs && stand_ins.is_empty() {
+            return Ok(());
+        }
+        let replaced = writer.replaced().with_context(|| {
+            format!("{out} has an export whose saves can't be compared with these; name another folder, or add --force")
+        })?;
+        let (spec, mut lost) = (&source.run().model, replaced.ahead_of(writer.versions(), 0));
+        if !lost.is_empty() {
+            let (saves, rollback) =
+                source.latest().await?.unwrap_or((writer.versions().clone(), source.rollback()));
+            let last_copies = replaced.ahead_of(&saves, rollback);
+            lost.retain(|&part| {
+                stand_ins.contains(&spec.part_name(part)) || (!is_another_runs && last_copies.contains(&part))
+            });
+        }
         ensure!(
             lost.is_empty(),
-            "{} has later saves of {} than can be had now, which may be their last copies; name another folder",
-            self.out.display(),
-            words::list(&lost)
+            "{out} has later saves of {} than can be had now, which may be their last copies; name another folder, or \
+             add --force",
+            words::list(&Vec::from_iter(lost.iter().map(|&part| spec.part_name(part))))
         );
         Ok(())
     }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use hivemesh_corpus::{Digest, Manifest, SourceShare};
 use hivemesh_custody::{ArchiveError, PartState, SnapshotName, SnapshotReader};
 use hivemesh_ids::{FoundingId, PartId, Version};
+use hivemesh_model::files::PartVersions;
 use hivemesh_node::{Credit, Guest, Point, RollbackState};
 use hivemesh_run::{Invite, RunFile};
 
@@ -53,6 +54,11 @@ pub trait ExportSource {
     }
 
     async fn fetch(&self, part: PartId) -> Result<Fetched>;
+
+    /// The run's last saves and its last rollback, if it gives older ones.
+    async fn latest(&self) -> Result<Option<(PartVersions, u64)>> {
+        Ok(None)
+    }
 
     /// Whether a part that an earlier attempt fetched at this version would be the same now.
     async fn is_still(&self, _part: PartId, _version: Version) -> bool {
@@ -250,6 +256,12 @@ impl ExportSource for SnapshotSource<'_> {
     async fn fetch(&self, part: PartId) -> Result<Fetched> {
         let fetched = self.reader.fetch(part, self.run().model.checkpoint_bytes(part)).await?;
         Ok(fetched.map_or(Fetched::NeverSaved, Fetched::Saved))
+    }
+
+    async fn latest(&self) -> Result<Option<(PartVersions, u64)>> {
+        let survey = self.guest.archive.survey().await?;
+        let saves = survey.into_iter().filter_map(|one| Some((one.part, one.saved?.version)));
+        Ok(Some((saves.collect(), self.guest.rollback_state().await.last)))
     }
 
     async fn piece(&self, digest: Digest) -> Option<Bytes> {

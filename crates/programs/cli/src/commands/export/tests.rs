@@ -5,7 +5,8 @@ use clap::{Args as _, FromArgMatches as _};
 use hivemesh_corpus::Digest;
 use hivemesh_custody::PartState;
 use hivemesh_ids::{Fingerprint, FoundingId, Version};
-use hivemesh_model::{ModelSpec, TrainablePart};
+use hivemesh_model::files::PartVersions;
+use hivemesh_model::{ModelSpec, StepTiming, TrainablePart};
 use hivemesh_node::Credit;
 use hivemesh_run::RunFile;
 
@@ -105,4 +106,112 @@ fn a_partial_export_replaces_no_save_that_it_lacks() {
     let before = versions();
     assert!(attempt(3, 2).is_err_and(|error| error.to_string().contains("their last copies")));
     assert_eq!(versions(), before);
+}
+
+/// A run whose parts are all saved at `step`, and whose experts have each learned from one row a step.
+struct SteadySource {
+    run: RunFile,
+    version: Version,
+    rollback: u64,
+    /// If it is a snapshot, the version of the run's last saves.
+    latest: Option<Version>,
+}
+
+fn swarm(epoch: u32, step: u64, rollback: u64) -> SteadySource {
+    let run = RunFile::new("test", ModelSpec { grid: vec![4, 4], ..ModelSpec::tiny().with_layers(1) });
+    SteadySource { run, version: Version { generation: 0, epoch, step }, rollback, latest: None }
+}
+
+fn snapshot(step: u64, of: SteadySource) -> SteadySource {
+    SteadySource { latest: Some(of.version), ..swarm(1, step, of.rollback) }
+}
+
+impl ExportSource for SteadySource {
+    fn founding(&self) -> Option<FoundingId> {
+        Some(FoundingId(7.try_into().unwrap()))
+    }
+
+    fn run(&self) -> &RunFile {
+        &self.run
+    }
+
+    fn rollback(&self) -> u64 {
+        if self.latest.is_some() { 0 } else { self.rollback }
+    }
+
+    fn identity(&self) -> Option<String> {
+        None
+    }
+
+    fn snapshot(&self) -> Option<SnapshotName> {
+        self.latest.map(|_| self.version.step.to_string().parse().unwrap())
+    }
+
+    async fn latest(&self) -> Result<Option<(PartVersions, u64)>> {
+        let saves = |version| (0..self.run.model.parts()).map(|part| (PartId(part), version)).collect();
+        Ok(self.latest.map(|version| (saves(version), self.rollback)))
+    }
+
+    async fn fetch(&self, part: PartId) -> Result<Fetched> {
+        if self.version.step == 0 {
+            return Ok(Fetched::NeverSaved);
+        }
+        let mut trainable = TrainablePart::initial(&Arc::new(self.run.model.clone()), part);
+        if trainable.is_expert() {
+            let rows = vec![0.5; self.version.step as usize * self.run.model.expert_width];
+            trainable.backward(&rows, &rows);
+            let elapsed = std::time::Duration::ZERO;
+            trainable.step(StepTiming { elapsed, planned: None, rate_scale: 1.0, staleness: 0.0 });
+        }
+        let (version, bytes) = (self.version, trainable.checkpoint().into());
+        Ok(Fetched::Saved(PartState { version, weights: Fingerprint::default(), bytes }))
+    }
+
+    async fn piece(&self, _: Digest) -> Option<Bytes> {
+        None
+    }
+
+    async fn later_manifests(&self) -> Vec<Digest> {
+        Vec::new()
+    }
+
+    async fn credit(&self) -> Credit {
+        Credit::default()
+    }
+}
+
+/// Whether the second export takes the first's place. The card must be of whichever is left.
+fn replaces(first: SteadySource, second: SteadySource, flags: &[&str]) -> bool {
+    let out = tempfile::tempdir().unwrap();
+    let words = Args::augment_args(clap::Command::new("export").no_binary_name(true)).get_matches_from(flags);
+    let args = Args { out: out.path().into(), ..Args::from_arg_matches(&words).unwrap() };
+    guest::block_on(export(&first, &args)).unwrap();
+    let refusal = guest::block_on(export(&second, &args)).err();
+    assert!(refusal.iter().all(|refusal| refusal.to_string().contains("their last copies")), "{refusal:?}");
+    // Each of the 16 experts has had a row a step, and a token visits two.
+    let tokens = 8 * if refusal.is_none() { second } else { first }.version.step;
+    let card = std::fs::read_to_string(out.path().join(CARD_FILE)).unwrap();
+    assert!(card.contains(&format!("trained on {tokens} tokens")), "{card}");
+    refusal.is_none()
+}
+
+#[test]
+fn a_restored_swarm_replaces_no_export_that_is_ahead_of_it_whatever_it_was_rolled_back_to() {
+    for rollback in [0, 3] {
+        for kept in [|rollback| swarm(1, 50, rollback), |rollback| snapshot(50, swarm(1, 60, rollback))] {
+            assert!(!replaces(kept(rollback), swarm(9, 20, rollback), &[]));
+            assert!(!replaces(kept(rollback), swarm(9, 0, rollback), &[]));
+            assert!(!replaces(kept(rollback), snapshot(10, swarm(9, 20, rollback)), &[]));
+            assert!(replaces(kept(rollback), swarm(9, 20, rollback), &["--force"]));
+            assert!(replaces(kept(rollback), swarm(9, 50, rollback), &[]));
+            assert!(replaces(kept(rollback), snapshot(10, swarm(1, 60, rollback)), &[]));
+        }
+    }
+}
+
+#[test]
+fn a_rollback_throws_away_an_export_of_the_last_saves_and_not_a_snapshots() {
+    assert!(replaces(swarm(1, 50, 3), swarm(2, 20, 4), &[]));
+    assert!(replaces(swarm(1, 50, 0), snapshot(20, swarm(2, 20, 4)), &[]));
+    assert!(!replaces(snapshot(50, swarm(1, 60, 3)), swarm(2, 20, 4), &[]));
 }
