@@ -126,3 +126,37 @@ fn the_monitor_outlasts_files_that_it_cant_write_and_others_may_read_them() {
     until("it has caught up", || rows() > before);
     assert_eq!(modes[0], modes[1]);
 }
+
+#[test]
+fn the_public_page_has_the_run_with_names_as_text_and_nothing_private() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("--data text --name <i>Owls</i>");
+    let _nodes = [
+        workspace.join("founder", "--key run --found"),
+        workspace.join("v0", &format!("{invite} --port 0 --name <script>ann</script>")),
+        workspace.join("v1", &format!("{invite} --port 0")),
+    ];
+    workspace.refuses("monitor --html run --dir v0 --once", "must not be published");
+    fs::create_dir(workspace.path("blog")).unwrap();
+    fs::write(workspace.path("blog/index.html"), "mine").unwrap();
+    workspace.refuses("monitor --html blog --dir v0 --once", "not a monitor's page");
+    assert_eq!(fs::read_to_string(workspace.path("blog/index.html")).unwrap(), "mine");
+
+    let log = File::create(workspace.path("monitor.log")).unwrap();
+    let mut command = workspace.command("monitor --html site --dir v0");
+    let process = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+    let _monitor = Node { workspace: &workspace, name: "monitor".into(), process };
+    let mut page = String::new();
+    until("it has the curve, the rate, the experts and the contributors", || {
+        page = fs::read_to_string(workspace.path("site/index.html")).unwrap_or_default();
+        assert!(page.is_empty() || page.ends_with("</html>\n"), "{page}");
+        ["<polyline", "<title>1.3: step ", "&lt;script&gt;ann&lt;/script&gt;"]
+            .iter()
+            .all(|part| page.contains(part))
+            && page.split_once("Rate</h2><b>").is_some_and(|(_, rate)| rate.starts_with(char::is_numeric))
+    });
+    assert!(page.contains("<h1>&lt;i&gt;Owls&lt;/i&gt;</h1>"));
+    for private in ["<script", "127.0.0.1", &invite[invite.len() / 2..][..20], "src=", "href="] {
+        assert!(!page.contains(private), "{private}");
+    }
+}

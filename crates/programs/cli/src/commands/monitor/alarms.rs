@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use futures::future::join;
 use hivemesh_custody::PartSurvey;
 use hivemesh_ids::Version;
 use hivemesh_node::{Guest, Progress};
 use hivemesh_run::{OrderSet, Validation};
 use serde::Serialize;
 
+use super::Survey;
 use crate::progress::loss_warning;
 use crate::stall::{Stall, idle_warning};
 use crate::waiting::Waiting;
@@ -65,15 +65,14 @@ struct Parts {
 }
 
 impl Look {
-    pub async fn at(guest: &Guest, progress: Option<Progress>) -> Option<Self> {
+    pub fn at(guest: &Guest, progress: Option<Progress>, survey: Option<&Survey>) -> Option<Self> {
         let progress = progress?;
-        let (survey, waiting) = join(guest.archive.survey(), guest.archive.waiting()).await;
-        let parts = survey.ok().zip(waiting.ok()).map(|(survey, waiting)| Parts {
+        let parts = survey.map(|Survey { parts: survey, waiting }| Parts {
             have_begun: survey
                 .iter()
                 .any(|PartSurvey { owner, saved, .. }| owner.is_some() || saved.is_some()),
             saved: survey.iter().flat_map(|part| &part.saved).map(|saved| saved.version).collect(),
-            waiting: Waiting::list(&guest.run.model, &waiting).into_iter().map(|one| one.part).collect(),
+            waiting: Waiting::list(&guest.run.model, waiting).into_iter().map(|one| one.part).collect(),
         });
         Some(Self { progress, is_paused: guest.orders(OrderSet::paused), parts })
     }

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod curve_log;
+mod public;
 mod webhook;
 
 use std::io::Write;
@@ -9,7 +10,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join;
 use hivemesh_corpus::Manifest;
+use hivemesh_custody::{PartSurvey, WaitingPart};
 use hivemesh_node::{Guest, Progress};
 use hivemesh_run::Invite;
 
@@ -17,6 +20,7 @@ use crate::guest::{self, Target};
 use crate::progress::{loss_in_words, loss_warning, tokens_in_words};
 use alarms::{Alarms, Look};
 use curve_log::CurveLog;
+use public::PublicPage;
 use webhook::Webhook;
 
 /// The first member that is asked may be a newcomer with no history, or may just have left.
@@ -26,7 +30,11 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to write to, for `tensorboard --logdir`. An earlier monitor's files are carried on
-    out: PathBuf,
+    #[arg(required_unless_present = "html")]
+    out: Option<PathBuf>,
+    /// Keep DIR/index.html up to date: a static page for the public, with no secret and no address
+    #[arg(long, value_name = "DIR")]
+    html: Option<PathBuf>,
     /// Write what there is so far, and stop
     #[arg(long)]
     once: bool,
@@ -38,6 +46,19 @@ pub struct Args {
     target: Target,
 }
 
+/// What the councils say of the parts.
+struct Survey {
+    parts: Vec<PartSurvey>,
+    waiting: Vec<WaitingPart>,
+}
+
+impl Survey {
+    async fn of(guest: &Guest) -> Option<Self> {
+        let (parts, waiting) = join(guest.archive.survey(), guest.archive.waiting()).await;
+        Some(Self { parts: parts.ok()?, waiting: waiting.ok()? })
+    }
+}
+
 pub fn main(args: Args) -> Result<()> {
     ensure!(
         !args.once || args.webhook.is_none(),
@@ -45,6 +66,7 @@ pub fn main(args: Args) -> Result<()> {
     );
     let webhook = args.webhook.as_deref().map(Webhook::new).transpose()?;
     let invite = args.target.invite()?.context("no node runs here; give the run's invite with --invite")?;
+    args.html.as_deref().map(public::check_folder).transpose()?;
     guest::block_on(async {
         let mut guest = guest::connect(&invite).await?;
         let outcome = follow(&mut guest, &invite, &args, webhook).await;
@@ -55,7 +77,8 @@ pub fn main(args: Args) -> Result<()> {
 
 async fn follow(guest: &mut Guest, invite: &Invite, args: &Args, mut webhook: Option<Webhook>) -> Result<()> {
     let validation = guest.run.validation().context("this run has no [validation], so it keeps no curve")?;
-    let mut log = CurveLog::open(&args.out)?;
+    let mut log = args.out.as_deref().map(CurveLog::open).transpose()?;
+    let mut page = args.html.as_deref().map(|dir| PublicPage::new(dir, &guest.run, validation.every_s));
     if let Some(webhook) = &mut webhook {
         webhook.greet(&guest.run.name).await?;
     }
@@ -63,23 +86,32 @@ async fn follow(guest: &mut Guest, invite: &Invite, args: &Args, mut webhook: Op
     let mut is_behind = false;
     loop {
         let progress = ask_for_progress(guest, said.curve.is_empty()).await;
-        if let Some(progress) = &progress {
+        let wants_survey = progress.is_some() && (page.is_some() || !args.once);
+        let survey = if wants_survey { Survey::of(guest).await } else { None };
+        let mut written = Ok(());
+        if let Some((log, _)) = log.as_mut().zip(progress.as_ref()) {
             let history = guest.history();
             if names.is_empty()
                 && history.iter().flat_map(|(_, figures)| figures).any(|one| !one.source_bits.is_empty())
             {
                 names = source_names(guest).await.unwrap_or_default();
             }
-            // The alarms must outlast a full disk, or a spreadsheet that has the file open.
-            match log.update(&history, guest.orders(hivemesh_node::ancestry), &names) {
-                Err(error) if args.once => return Err(error),
-                Err(error) if !is_behind => {
-                    is_behind = true;
-                    let _if_it_can =
-                        writeln!(std::io::stderr(), "Warning: {error:#}. The monitor will try again.");
-                }
-                written => is_behind = written.is_err(),
+            written = log.update(&history, guest.orders(hivemesh_node::ancestry), &names);
+        }
+        if let Some(page) = &mut page {
+            written = written.and(page.update(guest, progress.as_ref(), survey.as_ref()).await);
+        }
+        // The alarms must outlast a full disk, or a spreadsheet that has the file open.
+        match written {
+            Err(error) if args.once => return Err(error),
+            Err(error) if !is_behind => {
+                is_behind = true;
+                let _if_it_can =
+                    writeln!(std::io::stderr(), "Warning: {error:#}. The monitor will try again.");
             }
+            written => is_behind = written.is_err(),
+        }
+        if let Some(progress) = &progress {
             say_news(&said, progress);
             said = progress.clone();
         }
@@ -89,7 +121,7 @@ async fn follow(guest: &mut Guest, invite: &Invite, args: &Args, mut webhook: Op
                 .context("no member gave its curve; check your connection and try again");
         }
         let is_cut_off = progress.is_none();
-        let news = alarms.review(Instant::now(), Look::at(guest, progress).await);
+        let news = alarms.review(Instant::now(), Look::at(guest, progress, survey.as_ref()));
         news.iter().for_each(|alert| alert.print());
         if let Some(webhook) = &mut webhook {
             webhook.tell(&guest.run.name, news).await;
