@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hivemesh_ids::PartId;
 
-use crate::{Batch, Model, ModelSpec, Pass, Routes, StepTiming, TrainablePart, Trunk};
+use crate::{Batch, CheckpointError, Model, ModelSpec, Pass, Routes, StepTiming, TrainablePart, Trunk};
 
 /// A synchronous trainer that owns every part. The caller keeps the clock and draws the batches.
 pub struct Solo {
@@ -27,6 +27,20 @@ impl Solo {
             rows: vec![0; spec.experts() as usize],
             spec,
         }
+    }
+
+    /// Goes on from a checkpoint of each part, in their order.
+    pub fn restore(spec: &ModelSpec, checkpoints: &[Vec<u8>]) -> Result<Self, CheckpointError> {
+        let mut solo = Self::new(spec);
+        for (part, checkpoint) in (0..spec.parts()).map(PartId).zip(checkpoints) {
+            let trainable = TrainablePart::restore(&solo.spec, part, checkpoint)?;
+            match spec.is_expert(part) {
+                true => solo.routes.set(part, Some(trainable.bias())),
+                false => solo.trunk.load_shard(part, Arc::new(trainable.quantized().clone()))?,
+            }
+            solo.trainables[part.0 as usize] = trainable;
+        }
+        Ok(solo)
     }
 
     /// Adds a batch's gradients to the next step, and returns its loss in nats a token.
@@ -77,6 +91,10 @@ impl Solo {
             let served = Arc::new(self.trainables[part.0 as usize].quantized().clone());
             self.trunk.load_shard(part, served).expect("a learner serves weights that fit");
         }
+    }
+
+    pub fn rows_learned(&self, part: PartId) -> f64 {
+        self.trainables[part.0 as usize].rows_learned()
     }
 
     pub fn checkpoint(&self, part: PartId) -> Vec<u8> {

@@ -5,8 +5,10 @@
 
 mod config;
 mod derived;
+mod first_saves;
 mod floats;
 mod gguf;
+mod growth;
 mod hashes;
 mod nemotron_h;
 mod origin;
@@ -24,8 +26,10 @@ use hivemesh_ids::{PartId, Version};
 
 pub use self::safetensors::Storage;
 pub use config::Vocabulary;
+pub use first_saves::FirstSaves;
 pub use floats::FloatType;
 pub use gguf::{GGUF_FILE, Gguf, byte_tokenizer_json};
+pub use growth::{Growth, GrowthError};
 pub use origin::Replaced;
 pub use reader::Export;
 pub use swap::locate;

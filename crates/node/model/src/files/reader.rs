@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
-use hivemesh_ids::{Fingerprint, PartId};
+use hivemesh_ids::PartId;
 use memmap2::Mmap;
 
 use super::nemotron_h::unfold::{Unfolder, scale_columns};
@@ -15,7 +15,6 @@ use super::{FileError, PartVersions, Vocabulary, config, damaged, derived, exact
 use crate::architecture::balance::BIAS_MAX;
 use crate::architecture::expert::Expert;
 use crate::architecture::layout::{Block, Weight};
-use crate::codecs::checkpoint::Checkpoint;
 use crate::codecs::quantized::max_abs;
 use crate::inference::all_cores::product;
 use crate::inference::{CachedText, Inference};
@@ -39,10 +38,10 @@ pub struct Export {
 
 /// A matrix's shards are read one after another, so it is kept until the next one's are.
 #[derive(Default)]
-struct LastMatrix(Option<Weight>, Vec<f32>);
+pub(super) struct LastMatrix(Option<Weight>, Vec<f32>);
 
 impl LastMatrix {
-    fn rows(
+    pub fn rows(
         &mut self,
         block: &Block,
         read: impl FnOnce(Weight) -> Result<Vec<f32>, FileError>,
@@ -99,11 +98,6 @@ impl Export {
         })
     }
 
-    /// No weight depends on the context. The spec must be validated again.
-    pub fn set_context(&mut self, context: usize) {
-        self.spec.context = context;
-    }
-
     /// How far a gate in its checkpoints is from the folder's, at worst, as a share of its size. Fine-tuning gives each
     /// expert of a `nemotron_h` a row of its own, while a run has only sums of its coordinates' rows.
     pub fn gate_error(&self) -> Result<f32, FileError> {
@@ -125,12 +119,6 @@ impl Export {
 
     pub fn versions(&self) -> &PartVersions {
         &self.versions
-    }
-
-    /// The part as a new run's first save: these weights and this bias, with no training behind them.
-    pub fn checkpoint(&self, part: PartId) -> Result<(Fingerprint, Vec<u8>), FileError> {
-        let checkpoint = Checkpoint::of(part, &self.weights(part)?, self.bias(part)?);
-        Ok((checkpoint.weights.fingerprint(), checkpoint.encode()))
     }
 
     /// As [`crate::Model::bits_per_token_on`].
@@ -220,14 +208,14 @@ impl Export {
         }
     }
 
-    fn matrix(&self, weight: Weight) -> Result<Vec<f32>, FileError> {
+    pub(super) fn matrix(&self, weight: Weight) -> Result<Vec<f32>, FileError> {
         match self.unfolder() {
             Some(unfolder) => unfolder.matrix(weight),
             None => self.files.numbers(&[self.files.locations.saved[&Saved::Trunk(weight)]]),
         }
     }
 
-    fn unfolder(&self) -> Option<Unfolder<'_>> {
+    pub(super) fn unfolder(&self) -> Option<Unfolder<'_>> {
         let Self { spec, files, factors, .. } = self;
         spec.nemotron_h().map(|_| Unfolder { spec, files, factors: factors.as_ref() })
     }

@@ -3,29 +3,40 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail};
 use hivemesh_corpus::Digest;
 use hivemesh_ids::PartId;
-use hivemesh_model::files::Export;
+use hivemesh_model::files::{Export, FirstSaves};
 use hivemesh_node::ImportList;
 use indicatif::{ProgressBar, ProgressIterator};
 
+use super::sizes;
 use crate::files;
 
 /// Rounding to 8 bits moves a gate by about this share of its size anyway.
 const GATE_ERROR_MAX: f32 = 0.005;
 
-/// The model to start from. Of the `settings` of `--set`, only one of the context is allowed, which gave `context`.
-pub fn open(dir: &Path, settings: &[String], context: usize) -> Result<Export> {
-    let mut export = Export::open(dir)?;
-    for setting in settings {
-        ensure!(
-            setting.trim_start_matches("model.").starts_with("context"),
-            "--from takes its sizes from the export, so only context can be set; leave out --set {setting}"
-        );
-        export.set_context(context);
+/// The model to start from, with the `settings` of `--set`.
+pub fn open(dir: &Path, settings: &[String]) -> Result<FirstSaves> {
+    let mut saves = FirstSaves::of(Export::open(dir)?)?;
+    for (key, value) in sizes::settings(settings)? {
+        let malformed = |such_as| format!("--set {key} takes {such_as}, and not {value}");
+        match key.as_str() {
+            "context" => {
+                saves.set_context(
+                    value.clone().try_into().ok().with_context(|| malformed("a number of tokens"))?,
+                );
+            }
+            "grid" => {
+                let such_as = "a list of sides below 65,536, such as [16,8,8]";
+                saves.grow(value.clone().try_into().ok().with_context(|| malformed(such_as))?)?;
+            }
+            _ => bail!(
+                "--from takes its sizes from the export, so only context and grid can be set; leave out --set {key}"
+            ),
+        }
     }
-    let error = export.gate_error()?;
+    let error = saves.export().gate_error()?;
     if error > GATE_ERROR_MAX {
         eprintln!(
             "Warning: fine-tuning changed this model's gates in a way that a swarm's grid can't hold. The run starts from \
@@ -34,15 +45,15 @@ pub fn open(dir: &Path, settings: &[String], context: usize) -> Result<Export> {
             100.0 * error
         );
     }
-    Ok(export)
+    Ok(saves)
 }
 
 /// Makes the folder `weights`, with one part in memory at a time. Returns what the run file is to say of it.
-pub fn write(export: &Export, weights: &Path) -> Result<Digest> {
+pub fn write(saves: &mut FirstSaves, weights: &Path) -> Result<Digest> {
     fs::create_dir_all(weights).map_err(|error| files::unwritable(weights, error))?;
-    let (mut list, parts) = (ImportList::new(export.spec().clone()), export.spec().parts());
+    let (mut list, parts) = (ImportList::new(saves.spec().clone()), saves.spec().parts());
     for part in (0..parts).map(PartId).progress_with(ProgressBar::new(parts.into())) {
-        let (fingerprint, checkpoint) = export.checkpoint(part)?;
+        let (fingerprint, checkpoint) = saves.checkpoint(part)?;
         files::create(&weights.join(list.push(fingerprint, &checkpoint)), &checkpoint)?;
     }
     let (list, digest) = list.encode();

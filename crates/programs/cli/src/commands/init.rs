@@ -10,11 +10,12 @@ use clap::builder::PossibleValuesParser;
 use hivemesh_corpus::{Digest, Mix};
 use hivemesh_dataset::{BuildJob, Built, Input, Tokenizer, build_attachments};
 use hivemesh_model::ModelSpec;
-use hivemesh_model::files::Export;
-use hivemesh_node::{Allowance, Capacity};
+use hivemesh_model::files::{Export, FirstSaves};
+use hivemesh_node::Capacity;
 use hivemesh_run::{Data, Invite, Organiser, RunFile, Schedule, Validation};
 
 use super::export::{contributors, tokenizer_file};
+use super::sizes::{self, Text};
 use super::{data, import, plan, run_template};
 use crate::limits::MEMORY_DEFAULT_BYTES;
 use crate::organiser_folder::{
@@ -66,7 +67,8 @@ pub struct Args {
     /// Changes one of the model's settings, such as grid=[4,4,4], architecture=nemotron_h or dense_params=100000
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
-    /// Start from the model in a folder that `export` wrote, with its sizes and its tokenizer. Only its context can be --set
+    /// Start from the model in a folder that `export` wrote, with its sizes and its tokenizer. --set can give it a longer
+    /// context, or a larger grid, whose new experts begin as copies
     #[arg(long, value_name = "EXPORT", conflicts_with_all = ["preset", "tokenizer"])]
     from: Option<PathBuf>,
     /// The run's length in the whole swarm's tokens, such as 250B. Learning rates decay over it [default: no end]
@@ -94,9 +96,6 @@ impl Args {
 }
 
 pub fn main(mut args: Args) -> Result<()> {
-    if let (Some(volunteers), None, None) = (args.volunteers, &args.preset, &args.from) {
-        args.preset = Some(plan::recommended_preset(volunteers, args.tokens)?);
-    }
     let dir = std::path::absolute(&args.dir)?;
     let _claim = Claim::new(&args.dir)?;
     if dir.join(KEY_DRAFT).exists() && dir.join(CORPUS).exists() {
@@ -113,16 +112,17 @@ pub fn main(mut args: Args) -> Result<()> {
         invite = address::leading_to(&invite, &args.address)?;
     }
     check_mirror_is_reachable(&args, &invite)?;
-    let mut run = draft_run_file(&args, &dir)?;
-    let export =
-        args.from.as_deref().map(|from| import::open(from, &args.set, run.model.context)).transpose()?;
-    (run.invite_only, run.recovery_key) = (!is_open(&args, &invite), Some(recovery.id().to_string()));
-    if let Some((from, export)) = args.from.as_ref().zip(export.as_ref()) {
+    let import = args.from.as_deref().map(|from| import::open(from, &args.set)).transpose()?;
+    let export = import.as_ref().map(FirstSaves::export);
+    if let Some((from, export)) = args.from.as_ref().zip(export) {
         args.tokenizer = tokenizer_file(from, export)?;
-        run.model = export.spec().clone();
     }
-    let corpus = build_corpus(&args, &dir, export.as_ref(), &mut run)?;
-    let import = export.map(|export| import::write(&export, &dir.join(WEIGHTS)));
+    let tokenizer = read_tokenizer(&args, export)?;
+    let mut run = draft_run_file(&mut args, &dir, import.as_ref(), tokenizer.as_ref())?;
+    (run.invite_only, run.recovery_key) = (!is_open(&args, &invite), Some(recovery.id().to_string()));
+    sizes::warn_of_cards(&run.model);
+    let corpus = build_corpus(&args, &dir, export, tokenizer, &mut run)?;
+    let import = import.map(|mut saves| import::write(&mut saves, &dir.join(WEIGHTS)));
     run.import = import.transpose().inspect_err(|_| undo(&dir))?;
     run.councils =
         args.volunteers.map(|volunteers| hivemesh_run::councils_for(run.model.parts(), volunteers));
@@ -230,53 +230,11 @@ fn is_free(dir: &Path) -> bool {
         .is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(|entry| is_ours(entry.file_name()))))
 }
 
-fn draft_run_file(args: &Args, dir: &Path) -> Result<RunFile> {
-    let mut model = toml::Table::from_iter([("preset".into(), args.preset().into())]);
-    for setting in &args.set {
-        let malformed = || anyhow!("--set {setting} is not KEY=VALUE, such as grid=[4,4,4]");
-        let (key, value) = setting.trim_start_matches("model.").split_once('=').ok_or_else(malformed)?;
-        // A name needs no quotes, which a shell would take off anyway.
-        let parsed = format!("{key}={value}").parse().or_else(|_| format!("{key}={value:?}").parse());
-        let earlier = std::mem::replace(&mut model, parsed.map_err(|_| malformed())?);
-        hivemesh_run::fill_in(&mut model, earlier);
-    }
-    // Trainers that bring their own text may bring their own layers too, and each of those needs experts.
-    if !args.data.is_empty() {
-        hivemesh_run::choose_architecture(&mut model, args.tokenizer.is_some());
-    }
-    let name = args.name.clone().unwrap_or_else(|| dir.file_name().unwrap_or_default().display().to_string());
-    let file = toml::Table::from_iter([("name".into(), name.into()), ("model".into(), model.into())]);
-    Ok(RunFile {
-        schedule: Schedule { tokens: args.tokens, ..Schedule::default() },
-        licence: args.licence.clone(),
-        validation: Some(Validation::default()),
-        ..RunFile::from_toml(&file.to_string())?
-    })
-}
-
-/// Also sets the run's vocabulary and data, and validates the run before the long work begins.
-fn build_corpus(
-    args: &Args,
-    dir: &Path,
-    export: Option<&Export>,
-    run: &mut RunFile,
-) -> Result<Option<Built>> {
-    let contributors = args.from.as_deref().map(contributors::of_export).transpose()?.unwrap_or_default();
+/// That of the run's text, if it has any.
+fn read_tokenizer(args: &Args, export: Option<&Export>) -> Result<Option<Tokenizer>> {
     if args.data.is_empty() {
-        run.validate()?;
-        let end = export.and_then(Export::end_of_text);
-        if !contributors.is_empty() || args.tokenizer.is_some() || end.is_some() {
-            let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?;
-            let manifest = build_attachments(&tokenizer, end, &contributors, &dir.join(STAGING))?;
-            run.attachments = Some(Data { manifest, vocab: tokenizer.vocab(), urls: Vec::new() });
-        }
         return Ok(None);
     }
-    ensure!(
-        args.preset() == "tiny" || args.tokenizer.is_some() || args.bytes,
-        "`{}` is made for a tokenizer, and on bytes would read a quarter as much text; give --tokenizer, or --bytes",
-        args.preset()
-    );
     let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?
         .ending_with(export.and_then(Export::end_of_text))
         .with_end_of_text()?;
@@ -285,11 +243,63 @@ fn build_corpus(
         tokenizer.json().is_empty() || vocab != Tokenizer::Bytes.vocab(),
         "a tokenizer of exactly {vocab} tokens would be taken for bytes; add a token, or leave it out"
     );
-    if args.from.is_none()
-        && !args.set.iter().any(|setting| setting.trim_start_matches("model.").starts_with("vocab"))
-    {
-        run.model.vocab = vocab;
+    Ok(Some(tokenizer))
+}
+
+/// Also chooses the preset, if `--volunteers` is to.
+fn draft_run_file(
+    args: &mut Args,
+    dir: &Path,
+    import: Option<&FirstSaves>,
+    tokenizer: Option<&Tokenizer>,
+) -> Result<RunFile> {
+    let name = args.name.clone().unwrap_or_else(|| dir.file_name().unwrap_or_default().display().to_string());
+    let words = args.tokenizer.as_ref().and(tokenizer).map(Tokenizer::vocab);
+    if let (Some(volunteers), None, None) = (args.volunteers, &args.preset, import) {
+        args.preset = Some(plan::recommended_preset(volunteers, args.tokens, words, &args.set)?);
     }
+    let text = match (tokenizer, words) {
+        (None, _) => Text::TheirOwn,
+        (_, None) => Text::Bytes,
+        _ => Text::Words(words),
+    };
+    let run = match import {
+        Some(saves) => RunFile::new(&name, saves.spec().clone()),
+        None => sizes::draft(&name, args.preset(), &args.set, text)?,
+    };
+    ensure!(
+        args.preset() == "tiny" || !matches!(text, Text::Bytes) || args.bytes,
+        "`{}` is made for a tokenizer, and on bytes would read a quarter as much text; give --tokenizer, or --bytes",
+        args.preset()
+    );
+    Ok(RunFile {
+        schedule: Schedule { tokens: args.tokens, ..Schedule::default() },
+        licence: args.licence.clone(),
+        validation: Some(Validation::default()),
+        ..run
+    })
+}
+
+/// Also sets the run's data, and validates the run before the long work begins.
+fn build_corpus(
+    args: &Args,
+    dir: &Path,
+    export: Option<&Export>,
+    tokenizer: Option<Tokenizer>,
+    run: &mut RunFile,
+) -> Result<Option<Built>> {
+    let contributors = args.from.as_deref().map(contributors::of_export).transpose()?.unwrap_or_default();
+    let Some(tokenizer) = tokenizer else {
+        run.validate()?;
+        let end = export.and_then(Export::end_of_text);
+        if !contributors.is_empty() || args.tokenizer.is_some() || end.is_some() {
+            let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?;
+            let manifest = build_attachments(&tokenizer, end, &contributors, &dir.join(STAGING))?;
+            run.attachments = Some(Data { manifest, vocab: tokenizer.vocab(), urls: Vec::new() });
+        }
+        return Ok(None);
+    };
+    let vocab = tokenizer.vocab();
     let data = |manifest| Some(Data { manifest, vocab, urls: args.url.clone() });
     RunFile { data: data(Digest::of(&[])), ..run.clone() }.validate()?;
     let built = data::build(&BuildJob {
@@ -386,10 +396,8 @@ fn explain(dir: &Path, run: &RunFile, invite: &Invite) {
     }
 }
 
-/// What a volunteer with this much memory, and no other limit, brings to the run.
 fn room(run: &RunFile, memory_bytes: u64) -> Capacity {
-    let allowance = Allowance { memory_bytes: Some(memory_bytes), ..Allowance::default() };
-    Capacity::of(run, &allowance, run.data.is_some())
+    sizes::room(run, memory_bytes, run.data.is_some())
 }
 
 fn explain_gathering(run: &RunFile) {

@@ -23,5 +23,6 @@ pub mod plan;
 mod recover;
 mod run_template;
 pub mod sample;
+mod sizes;
 pub mod snapshots;
 mod standing;

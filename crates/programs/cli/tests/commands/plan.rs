@@ -32,8 +32,9 @@ fn one_card_beats_a_club_and_not_thousands_for_a_week() {
 
 #[test]
 fn the_forecast_is_within_a_quarter_of_the_real_run_of_a_hundred_nodes() {
-    let plan =
-        Workspace::new().json("plan --volunteers 100 --tokens 20B --preset loom --cores 3 --memory-mb 6000");
+    let half_loom = "--preset loom --set grid=[16,16,8]";
+    let plan = Workspace::new()
+        .json(&format!("plan --volunteers 100 --tokens 20B {half_loom} --cores 3 --memory-mb 6000"));
     let number = |value: &Value| value.as_f64().unwrap();
     let report: Value =
         serde_json::from_str(include_str!("../../../../../docs/results/loom-half-1601.json")).unwrap();
@@ -112,4 +113,65 @@ fn known_bug_the_forecast_is_within_a_quarter_of_the_real_run_of_a_thousand_node
         (0.75..1.25).contains(&(forecast / measured)),
         "the forecast is off: {forecast}, and not {measured}"
     );
+}
+
+#[test]
+fn plan_and_init_agree_on_members_and_memory() {
+    let workspace = Workspace::new();
+    let vocab = serde_json::Map::from_iter((0..49_152).map(|id| (format!("w{id}"), id.into())));
+    let model = serde_json::json!({ "type": "WordLevel", "unk_token": "w0", "vocab": vocab });
+    let tokenizer = serde_json::json!({ "model": model, "pre_tokenizer": { "type": "Whitespace" } });
+    fs::write(workspace.path("tokenizer.json"), tokenizer.to_string()).unwrap();
+    for (run, (preset, sizes)) in
+        [("--preset loom", ""), ("--preset medium", "--set grid=[24,8,8]"), ("", "")].iter().enumerate()
+    {
+        let flags = format!("--volunteers 300 --tokens 20B --tokenizer tokenizer.json {sizes}");
+        let plan = workspace.json(&format!("plan {flags} {preset}"));
+        let made = workspace.json(&format!("init {run} --data text {flags} {preset}"));
+        assert_eq!(plan["volunteers_needed"], made["volunteers"], "{preset}");
+        let run = fs::read_to_string(workspace.path(&format!("{run}/run.toml"))).unwrap();
+        assert!(["preset", "vocab"].iter().all(|key| run.contains(&format!("{key} = {}", plan[key]))));
+
+        let (least, preset) = (plan["memory_mb"].as_u64().unwrap(), plan["preset"].as_str().unwrap());
+        let accepts = |mb| {
+            workspace.output(&format!("plan {flags} --preset {preset} --memory-mb {mb}")).status.success()
+        };
+        assert_eq!([least - 1, least].map(accepts), [false, true], "{preset}");
+    }
+    let flags = "--volunteers 4000 --preset loom --tokenizer tokenizer.json --set vocab=131072";
+    assert!(
+        workspace
+            .run(&format!("init wide --data text {flags}"))
+            .contains("by default, which is too little to train")
+    );
+    workspace.refuses(&format!("plan --days 30 {flags}"), "4.0 GB is too little to train");
+}
+
+#[test]
+fn caps_shared_evenings_and_cards_change_the_forecast() {
+    let workspace = Workspace::new();
+    let plan = |flags| workspace.json(&format!("plan --volunteers 90 --days 30 --preset small {flags}"));
+    let figure = |flags, key| plan(flags)[key].as_f64().unwrap();
+    let rate = |flags| figure(flags, "useful_tokens_per_s");
+    assert!((400.0..=500.0).contains(&figure("--monthly-gb 1000", "upload_gb_per_month")));
+    assert!(rate("--monthly-gb 1000") < 0.2 * rate("") && rate("--monthly-gb 100000") == rate(""));
+    assert_eq!(
+        ["--hours 4", "--hours 4 --same-hours"].map(|flags| figure(flags, "volunteers_online")),
+        [15.0, 90.0]
+    );
+    assert!((6.0 * rate("--hours 4 --same-hours") / rate("") - 1.0).abs() < 1e-9);
+    let slow = "--cores 0.2 --up-mbps 100";
+    assert!(rate("--cores 0.2 --up-mbps 100 --cards 50") > 2.0 * rate(slow));
+    workspace.refuses("plan --volunteers 300 --days 30 --preset loom --monthly-gb 500", "within their caps");
+}
+
+#[test]
+fn init_says_when_graphics_cards_could_not_help() {
+    let workspace = Workspace::new();
+    let said = |line| String::from_utf8(workspace.output(line).stderr).unwrap();
+    assert!(
+        said("init stateful --data text --set architecture.mamba.state=8")
+            .contains("graphics cards can't train")
+    );
+    assert_eq!(said("init plain --data text"), "");
 }

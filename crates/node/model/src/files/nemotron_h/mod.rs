@@ -52,7 +52,7 @@ pub fn padded_rows(spec: &ModelSpec, locations: &Locations) -> Vec<Span> {
     inputs.map(padding).collect()
 }
 
-fn with_state(spec: &ModelSpec, state: usize) -> ModelSpec {
+pub fn with_state(spec: &ModelSpec, state: usize) -> ModelSpec {
     let mut spec = spec.clone();
     if let Architecture::NemotronH(description) = &mut spec.architecture {
         description.mamba.state = state;

@@ -36,9 +36,7 @@ impl Unfolder<'_> {
             match sublayer {
                 Sublayer::Attention(_) => {}
                 Sublayer::Mamba(block) => {
-                    let of_x = crate::CONVOLUTION_TAPS * self.spec.mamba().inner_width();
-                    needs_state |= !all_are(&self.stored(Derived::D(block))?, 1.0)
-                        || !all_are(&self.stored(Derived::Taps(block))?[of_x..], 0.0);
+                    needs_state |= self.skips(block)?.is_none_or(|skips| !all_are(&skips, 1.0));
                 }
                 Sublayer::Experts(layer) => {
                     let [input, output] =
@@ -50,6 +48,14 @@ impl Unfolder<'_> {
             }
         }
         Ok(if needs_state { Dialect::Transformers.padded(self.spec) } else { self.spec.clone() })
+    }
+
+    /// Each head's `D`, if that is all that the block has of a state. Training can't wake a state that was padded with
+    /// zeros, since the gradients of `B` and `C` are each a multiple of the other.
+    pub fn skips(&self, block: usize) -> Result<Option<Vec<f32>>, FileError> {
+        let of_x = crate::CONVOLUTION_TAPS * self.spec.mamba().inner_width();
+        let is_unused = self.stored(Derived::Taps(block))?[of_x..].iter().all(|&tap| tap == 0.0);
+        is_unused.then(|| self.stored(Derived::D(block))).transpose()
     }
 
     /// The spec of [`Self::dense_matrix`], and its experts' biases.

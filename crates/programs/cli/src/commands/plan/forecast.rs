@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use hivemesh_model::{Footprint, ModelSpec};
+use hivemesh_model::ModelSpec;
 
 /// The share of a link's narrower direction that a node fills.
 const LINK_SHARE: f64 = 0.85;
@@ -32,44 +32,83 @@ const ROW_S: f64 = 29e-12;
 const STEP_S: f64 = 28e-9;
 /// The time between an expert's steps.
 const STEP_INTERVAL_S: f64 = 6.5;
-/// Real swarms have reached their links' and processors' limit with up to this many hosts. Larger ones fell short of
-/// it about as the square of their size, which is the number of their connections, down to this share.
-const HOSTS_AT_FULL_RATE: f64 = 100.0;
+/// Real swarms have reached their links' and processors' limit with up to about this many hosts, and larger ones this
+/// share of it.
+const HOSTS_AT_FULL_RATE: u32 = 96;
 const LARGE_SWARM_SHARE: f64 = 1.0 / 3.0;
+/// Every size of swarm up to this is worked out, and beyond it sizes that are one part in this many apart.
+const SIZES_EXACT: u32 = 5000;
 
 #[derive(Clone, Debug)]
 pub struct Volunteers {
-    /// How many are online at a time.
-    pub online: f64,
+    /// How many could be online at a time.
+    pub online: u32,
+    /// What all their monthly caps allow, in both directions together, spread over the time in which the run trains.
+    pub traffic_bytes_per_s: f64,
     pub up_mbps: RangeInclusive<f64>,
     pub down_mbps: RangeInclusive<f64>,
     /// What each lends.
     pub cores: f64,
+    /// The share of them that have a graphics card, and so are held back only by their links.
+    pub card_share: f64,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Forecast {
+    /// How many are online at a time. The others rest, to keep within their caps.
+    pub online: u32,
     /// Of the whole swarm.
     pub useful_tokens_per_s: f64,
-    /// The mean for one node, while it is online.
     pub upload_bytes_per_s: f64,
     /// The share of nodes that their processors hold back, and not their links.
     pub processor_bound_share: f64,
-    /// What one node's share of the parts and one training step need.
-    pub memory_bytes: u64,
 }
 
 impl Forecast {
+    /// A swarm is taken to be as fast as the fastest that some of its members could form, so more are never slower.
     pub fn of(spec: &ModelSpec, volunteers: &Volunteers) -> Self {
-        let (experts, expert) = (f64::from(spec.experts()), spec.expert_params() as f64);
+        let next_size = |size: u32| size + (size / SIZES_EXACT).max(1);
+        let sizes = std::iter::successors(Some(1), |&size| Some(next_size(size)));
+        let (links, mut fastest, mut forecast) = (narrower_bytes_per_s(volunteers), 0.0, Self::default());
+        for online in sizes.take_while(|&size| size <= volunteers.online) {
+            let swarm = Swarm::of(spec, volunteers, &links, online);
+            fastest = swarm.tokens_per_s.max(fastest);
+            let upload_bytes_per_s = fastest * swarm.token_bytes + swarm.steady_bytes_per_s;
+            if 2.0 * upload_bytes_per_s <= volunteers.traffic_bytes_per_s {
+                let (useful_tokens_per_s, processor_bound_share) =
+                    (fastest * USEFUL_SHARE, swarm.processor_bound_share);
+                forecast = Self { online, useful_tokens_per_s, upload_bytes_per_s, processor_bound_share };
+            }
+        }
+        if next_size(forecast.online) > volunteers.online {
+            forecast.online = volunteers.online;
+        }
+        forecast
+    }
+}
+
+/// The figures of one size of swarm, for all its members together.
+struct Swarm {
+    tokens_per_s: f64,
+    token_bytes: f64,
+    /// What it sends beside calls.
+    steady_bytes_per_s: f64,
+    processor_bound_share: f64,
+}
+
+impl Swarm {
+    fn of(spec: &ModelSpec, volunteers: &Volunteers, links: &[f64], online: u32) -> Self {
+        let attained = if online.min(spec.experts()) <= HOSTS_AT_FULL_RATE { 1.0 } else { LARGE_SWARM_SHARE };
+        let (experts, expert, online) =
+            (f64::from(spec.experts()), spec.expert_params() as f64, f64::from(online));
         let (visits, trunk) = (spec.visits_per_token() as f64, spec.trunk_params() as f64);
-        let hosted_weights = experts * expert / volunteers.online;
+        let hosted_weights = experts * expert / online;
         // A step has about a thousand tokens or more, and calls each expert once.
         let step_tokens = spec.context.max(1024) as f64;
         let calls = visits.min(experts / step_tokens);
-        let messages = calls.min(volunteers.online * spec.rounds as f64 / step_tokens);
+        let messages = calls.min(online * spec.rounds as f64 / step_tokens);
         // Half of a token's bytes and all of its experts' arithmetic fall on the nodes that have an expert.
-        let crowding = (volunteers.online / experts).max(1.0);
+        let crowding = (online / experts).max(1.0);
 
         let bits = spec.precision();
         let rows = [bits.input, bits.output, bits.output_gradient, bits.input_gradient]
@@ -85,23 +124,17 @@ impl Forecast {
         let by_processor =
             left(volunteers.cores * PROCESSOR_SHARE, hosted_weights * STEP_S / STEP_INTERVAL_S) / token_s;
 
-        let links = narrower_bytes_per_s(volunteers);
         let by_link =
             |link: f64| left(link * LINK_SHARE, steady) / token_bytes / f64::midpoint(1.0, crowding);
         let mean =
             |of: &dyn Fn(f64) -> f64| links.iter().map(|&link| of(link)).sum::<f64>() / links.len() as f64;
-        let attained =
-            (HOSTS_AT_FULL_RATE / volunteers.online.min(experts)).powi(2).clamp(LARGE_SWARM_SHARE, 1.0);
-        let tokens_per_s = attained * mean(&|link| by_link(link).min(by_processor));
-        let footprint = Footprint::of(spec);
+        let (cards, no_cards) = (volunteers.card_share, 1.0 - volunteers.card_share);
+        let each = mean(&|link| cards * by_link(link) + no_cards * by_link(link).min(by_processor));
         Self {
-            useful_tokens_per_s: volunteers.online * tokens_per_s * USEFUL_SHARE,
-            upload_bytes_per_s: tokens_per_s * token_bytes
-                + mean(&|link| link * LINK_SHARE - left(link * LINK_SHARE, steady)),
-            processor_bound_share: mean(&|link| f64::from(by_processor < by_link(link))),
-            memory_bytes: footprint.trainer
-                + footprint.sequence
-                + ((footprint.model as f64 / volunteers.online) as u64).max(footprint.expert),
+            tokens_per_s: online * attained * each,
+            token_bytes,
+            steady_bytes_per_s: online * mean(&|link| link * LINK_SHARE - left(link * LINK_SHARE, steady)),
+            processor_bound_share: no_cards * mean(&|link| f64::from(by_processor < by_link(link))),
         }
     }
 }
@@ -115,4 +148,22 @@ fn narrower_bytes_per_s(Volunteers { up_mbps, down_mbps, .. }: &Volunteers) -> V
         .into_iter()
         .flat_map(|up| sample(down_mbps).map(|down| up.min(down) * 1e6 / 8.0))
         .collect()
+}
+
+#[test]
+fn more_volunteers_are_never_forecast_to_be_slower() {
+    let presets = ModelSpec::PRESETS.map(|name| ModelSpec::forms_of_preset(name).unwrap()[1].clone());
+    for (spec, (mbps, cores, cap)) in presets.iter().flat_map(|spec| {
+        [(10.0, 3.0, f64::INFINITY), (1000.0, 0.5, f64::INFINITY), (50.0, 8.0, 400_000.0)]
+            .map(|kind| (spec, kind))
+    }) {
+        let rates = [3, 50, 96, 97, 100, 120, 150, 173, 200, 300, 600, 1500].map(|online| {
+            let (up_mbps, down_mbps, traffic_bytes_per_s) =
+                (mbps..=mbps, mbps..=mbps, cap * f64::from(online));
+            let volunteers =
+                Volunteers { online, traffic_bytes_per_s, up_mbps, down_mbps, cores, card_share: 0.0 };
+            Forecast::of(spec, &volunteers).useful_tokens_per_s
+        });
+        assert!(rates.is_sorted() && rates[1] < rates[11], "{rates:?}");
+    }
 }

@@ -4,20 +4,23 @@ mod forecast;
 mod one_card;
 
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::builder::PossibleValuesParser;
 use forecast::{Forecast, Volunteers};
+use hivemesh_dataset::Tokenizer;
 use hivemesh_model::ModelSpec;
-use hivemesh_node::{Allowance, Capacity};
 use hivemesh_run::RunFile;
 use one_card::CARDS;
 use serde_json::json;
 
+use super::sizes::{self, Text};
 use crate::limits::MEMORY_DEFAULT_BYTES;
 use crate::words;
 
 const DAY_S: f64 = 86_400.0;
+const MONTH_S: f64 = 30.0 * DAY_S;
 /// Chinchilla's rule: with fewer tokens than this for each active weight, a smaller model would learn more.
 const TOKENS_PER_WEIGHT_MIN: f64 = 20.0;
 /// Nothing is saved by fewer.
@@ -53,6 +56,23 @@ pub struct Args {
     /// How many hours a day each is online [default: 24]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=24))]
     hours: Option<u8>,
+    /// They are all online in the same --hours, such as one region's evenings [default: spread round the clock]
+    #[arg(long, requires = "hours")]
+    same_hours: bool,
+    /// Each one's cap on traffic in a month, up and down together, as `join` takes it
+    #[arg(long, value_name = "N", value_parser = positive)]
+    monthly_gb: Option<f64>,
+    /// The percentage of them that lend a graphics card [default: 0]
+    #[arg(long, value_name = "PERCENT", value_parser = percent)]
+    cards: Option<f64>,
+    /// The tokenizer that you will give `init`. A larger one takes more memory [default: one of the preset's size]
+    #[arg(long)]
+    tokenizer: Option<PathBuf>,
+    #[arg(skip)]
+    vocab: Option<usize>,
+    /// Changes one of the model's settings, as for `init`
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
     /// Forecast this model, in place of the recommended one
     #[arg(long, value_parser = PossibleValuesParser::new(ModelSpec::PRESETS))]
     preset: Option<String>,
@@ -76,22 +96,26 @@ fn range(text: &str) -> Result<RangeInclusive<f64>, &'static str> {
         .ok_or("give the lower figure first")
 }
 
+fn percent(text: &str) -> Result<f64, &'static str> {
+    let number = text.trim().trim_end_matches('%').parse().ok();
+    number.filter(|number| (0.0..=100.0).contains(number)).ok_or("give a percentage, from 0 to 100")
+}
+
 struct Plan {
     preset: String,
-    model: ModelSpec,
+    run: RunFile,
     forecast: Forecast,
     tokens: f64,
-    /// How many must be online for it to start, if their memory lets them both host and train.
-    members_needed: Option<u32>,
 }
 
 impl Args {
-    fn online(&self) -> f64 {
-        f64::from(self.volunteers) * self.share_online()
-    }
-
     fn share_online(&self) -> f64 {
         f64::from(self.hours.unwrap_or(24)) / 24.0
+    }
+
+    /// The share of the day in which the run trains.
+    fn share_training(&self) -> f64 {
+        if self.same_hours { self.share_online() } else { 1.0 }
     }
 
     fn memory_bytes(&self) -> u64 {
@@ -99,24 +123,26 @@ impl Args {
     }
 
     fn plan(&self, preset: &str) -> Result<Plan> {
-        let mut table = toml::Table::from_iter([("preset".into(), preset.into())]);
-        hivemesh_run::choose_architecture(&mut table, true);
-        let run = RunFile::new(preset, hivemesh_run::model_from_table(table).map_err(anyhow::Error::msg)?);
+        let mut run = sizes::draft(preset, preset, &self.set, Text::Words(self.vocab))?;
+        run.councils = Some(hivemesh_run::councils_for(run.model.parts(), self.volunteers));
         let up_mbps = self.up_mbps.clone().unwrap_or(MBPS_DEFAULT);
+        let hours = self.hours.filter(|_| !self.same_hours).unwrap_or(24);
+        let caps_bytes = f64::from(self.volunteers) * self.monthly_gb.unwrap_or(f64::INFINITY) * 1e9;
         let volunteers = Volunteers {
-            online: self.online(),
+            online: self.volunteers * u32::from(hours) / 24,
+            traffic_bytes_per_s: caps_bytes / (MONTH_S * self.share_training()),
             down_mbps: self.down_mbps.clone().unwrap_or(up_mbps.clone()),
             up_mbps,
             cores: self.cores.unwrap_or(CORES_DEFAULT),
+            card_share: self.cards.unwrap_or_default() / 100.0,
         };
-        let forecast = Forecast::of(&run.model, &volunteers);
+        let mut forecast = Forecast::of(&run.model, &volunteers);
+        forecast.useful_tokens_per_s *= self.share_training();
+        forecast.upload_bytes_per_s *= self.share_training();
         let in_days = self.days.unwrap_or_default() * DAY_S * forecast.useful_tokens_per_s;
-        let allowance = Allowance { memory_bytes: Some(self.memory_bytes()), ..Allowance::default() };
-        let room = Capacity::of(&run, &allowance, true);
         Ok(Plan {
             preset: preset.into(),
-            members_needed: room.members_needed(&run).filter(|_| room.can_train),
-            model: run.model,
+            run,
             forecast,
             tokens: self.tokens.map_or(in_days, |tokens| tokens as f64),
         })
@@ -125,43 +151,72 @@ impl Args {
     /// The largest model that the volunteers have room for and that would read enough, or else the smallest.
     fn recommend(&self) -> Result<Plan> {
         let [smallest, larger @ ..] = ModelSpec::PRESETS;
-        for preset in larger.into_iter().rev() {
-            let plan = self.plan(preset)?;
-            let reads_enough = plan.tokens >= TOKENS_PER_WEIGHT_MIN * plan.model.active_params() as f64;
-            if reads_enough && self.check_room(&plan).is_ok() {
-                return Ok(plan);
-            }
-        }
-        self.plan(smallest)
+        let suits = |plan: &Plan| {
+            plan.tokens >= TOKENS_PER_WEIGHT_MIN * plan.run.model.active_params() as f64
+                && self.check_room(plan).is_ok()
+        };
+        // A setting may not fit every preset.
+        let found = larger.into_iter().rev().flat_map(|preset| self.plan(preset)).find(suits);
+        found.map_or_else(|| self.plan(smallest), Ok)
     }
 
-    /// Returns how many must be online.
-    fn check_room(&self, Plan { preset, members_needed, .. }: &Plan) -> Result<u32> {
-        let memory = words::bytes(self.memory_bytes());
-        let needed = members_needed
-            .with_context(|| format!("{memory} is too little to train `{preset}`; raise --memory-mb"))?
-            .max(*VOLUNTEERS.start() as u32);
-        ensure!(
-            f64::from(needed) <= self.online(),
-            "`{preset}` needs about {needed} volunteers online at once with {memory} each, and these would be {}",
-            self.online().floor()
-        );
-        Ok(needed)
+    /// Returns how many must be online for the run to start, and the least memory with which these would do.
+    fn check_room(&self, Plan { preset, run, forecast, .. }: &Plan) -> Result<(u32, u64)> {
+        let (memory, room) = (words::bytes(self.memory_bytes()), sizes::room(run, self.memory_bytes(), true));
+        let least = sizes::least_memory_bytes(run, forecast.online);
+        let needed = room.members_needed(run).filter(|_| room.can_train).with_context(|| {
+            let to = least.map(|least| format!(" to {}", least / 1_000_000)).unwrap_or_default();
+            format!("{memory} is too little to train `{preset}`; raise --memory-mb{to}")
+        })?;
+        let to_save = needed.max(*VOLUNTEERS.start() as u32);
+        let least = least.filter(|_| to_save <= forecast.online).with_context(|| {
+            format!(
+                "`{preset}` needs about {to_save} volunteers online at once with {memory} each, and these would be {}{}",
+                forecast.online,
+                if self.monthly_gb.is_some() { " within their caps" } else { "" }
+            )
+        })?;
+        Ok((needed, least))
+    }
+
+    /// The flags that give `init` the model that was planned.
+    fn flags_for_init(&self, model: &ModelSpec) -> String {
+        let tokenizer = self.tokenizer.as_ref().map(|path| path.display().to_string());
+        let tokenizer = tokenizer.or((model.vocab > 256).then(|| "tokenizer.json".into()));
+        let flags =
+            tokenizer.iter().map(|path| ("tokenizer", path)).chain(self.set.iter().map(|one| ("set", one)));
+        let quoted = |text: &str| match text
+            .chars()
+            .all(|letter| letter.is_alphanumeric() || "=._-/".contains(letter))
+        {
+            true => text.into(),
+            false => format!("'{}'", text.replace('\'', r"'\''")),
+        };
+        flags.map(|(flag, value)| format!(" --{flag} {}", quoted(value))).collect()
     }
 }
 
 /// The preset that `plan` recommends for ordinary volunteers. A run with no end is planned as a month.
-pub fn recommended_preset(volunteers: u32, tokens: Option<u64>) -> Result<String> {
-    Ok(Args { volunteers, tokens, days: Some(30.0), ..Args::default() }.recommend()?.preset)
+pub fn recommended_preset(
+    volunteers: u32,
+    tokens: Option<u64>,
+    vocab: Option<usize>,
+    settings: &[String],
+) -> Result<String> {
+    let args = Args { volunteers, tokens, days: Some(30.0), vocab, set: settings.into(), ..Args::default() };
+    Ok(args.recommend()?.preset)
 }
 
-pub fn main(args: Args) -> Result<()> {
+pub fn main(mut args: Args) -> Result<()> {
+    if let Some(path) = &args.tokenizer {
+        args.vocab = Some(Tokenizer::read(Some(path))?.with_end_of_text()?.vocab());
+    }
     let plan = args.preset.as_deref().map_or_else(|| args.recommend(), |preset| args.plan(preset))?;
-    let needed = args.check_room(&plan)?;
-    let Plan { preset, model, forecast, tokens, .. } = plan;
+    let (needed, memory) = args.check_room(&plan)?;
+    let Plan { preset, run: RunFile { model, .. }, forecast, tokens } = plan;
+    sizes::warn_of_cards(&model);
     let seconds = tokens / forecast.useful_tokens_per_s;
-    let upload = forecast.upload_bytes_per_s * args.share_online() * 30.0 * DAY_S;
-    let memory = Capacity::limit_for(&model, forecast.memory_bytes);
+    let upload = forecast.upload_bytes_per_s * MONTH_S / f64::from(args.volunteers);
     let limit = if forecast.processor_bound_share > 0.5 { "processors" } else { "links" };
     let sparsity = f64::from(model.experts()) / model.visits_per_token() as f64;
     let flops = one_card::flops_to_match(model.active_params() as f64, sparsity, tokens);
@@ -173,23 +228,34 @@ pub fn main(args: Args) -> Result<()> {
             "preset": preset, "parameters": model.params(), "active_parameters": model.active_params(),
             "tokens": tokens as u64, "useful_tokens_per_s": forecast.useful_tokens_per_s, "days": seconds / DAY_S,
             "memory_mb": memory / 1_000_000, "upload_gb_per_month": upload / 1e9, "volunteers_needed": needed,
-            "limited_by": limit, "one_card": cards, "one_card_is_sooner": is_card_sooner,
+            "volunteers_online": forecast.online, "vocab": model.vocab, "limited_by": limit, "one_card": cards, "one_card_is_sooner": is_card_sooner,
         });
         println!("{plan}");
         return Ok(());
     }
     let (count, time) = (words::count, |seconds: f64| words::duration(seconds.ceil() as u64));
     println!(
-        "Model    `{preset}`: {} parameters, of which {} are active. It starts with about {needed} volunteers online.",
+        "Model    `{preset}`: {} parameters, of which {} are active. Its vocabulary has {} tokens{}.",
         count(model.params() as f64),
-        count(model.active_params() as f64)
+        count(model.active_params() as f64),
+        model.vocab,
+        if args.tokenizer.is_none() && model.vocab > 256 {
+            "; give --tokenizer to plan for yours"
+        } else {
+            ""
+        }
+    );
+    println!(
+        "Members  It starts with about {needed} online who each give {}. These would be {}.",
+        words::bytes(args.memory_bytes()),
+        forecast.online
     );
     println!(
         "Rate     about {} useful tokens/s, limited by their {limit}",
         count(forecast.useful_tokens_per_s)
     );
     println!("Length   {} tokens in {}", count(tokens), time(seconds));
-    println!("Memory   at least {} for each volunteer", words::bytes(memory));
+    println!("Memory   at least {} MB for each volunteer", memory / 1_000_000);
     println!("Upload   {} a month for each, and as much download\n", words::bytes(upload as u64));
     println!(
         "By a published scaling law, which is a rough guide, one graphics card trains as good a dense model in:"
@@ -205,9 +271,9 @@ pub fn main(args: Args) -> Result<()> {
             "So the swarm is sooner than either."
         }
     );
-    let tokenizer = if model.vocab > 256 { " --tokenizer tokenizer.json" } else { "" };
+    let flags = args.flags_for_init(&model);
     println!(
-        "    hivemesh init RUN --data TEXT{tokenizer} --preset {preset} --volunteers {} --tokens {}",
+        "    hivemesh init RUN --data TEXT{flags} --preset {preset} --volunteers {} --tokens {}",
         args.volunteers,
         count(tokens)
     );
