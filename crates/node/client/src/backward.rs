@@ -144,13 +144,12 @@ impl Client {
         let mut ends = Vec::with_capacity(calls.len());
         let finish = |(position, part, id, rows, earlier): (_, _, _, _, Earlier)| {
             let result = reply.as_mut().map_err(|error| error.clone()).and_then(|results| {
-                let Accepted { staleness, counted, is_ahead, input_gradient } =
+                let Accepted { staleness, counted, input_gradient, .. } =
                     results.next().unwrap_or(Err(Refusal::Invalid)).map_err(|why| earlier.error_for(why))?;
                 self.world().saw_work(Work::Hosting, host, rows as u64);
                 let counted_share = f32::from(counted) / 255.0;
                 self.shared.owners.lock().note_taught(part, rows as f64 * f64::from(counted_share));
-                let surplus_share = if is_ahead { 1.0 - counted_share } else { 0.0 };
-                Ok(GradientAck { input_gradient, staleness, surplus_share })
+                Ok(GradientAck { input_gradient, staleness })
             });
             let known = match result {
                 Ok(_) | Err(CallError::Duplicate) => Earlier::Taken,

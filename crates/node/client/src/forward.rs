@@ -245,6 +245,7 @@ impl Client {
             first_number: 0,
             fair_rows: Vec::new(),
             outcomes: None,
+            pace: *self.shared.pace.lock(),
             swarm_tokens: self.shared.owners.lock().token_count(),
             reply_bits: self.bits.replies,
             items: Vec::new(),

@@ -35,6 +35,7 @@ use hivemesh_ids::{CallId, ClientId, PartId, PeerId, Version};
 use hivemesh_model::{Bits, ModelSpec, Quantized, Routes};
 use hivemesh_net::{Net, OrganiserKeys};
 use hivemesh_protocol::RecentNumbers;
+use hivemesh_protocol::calls::{Allowance, TrainerPace};
 use hivemesh_trust::TrustStore;
 use hivemesh_world::{Task, World};
 use parking_lot::Mutex;
@@ -80,6 +81,7 @@ struct Shared {
     spec: Arc<ModelSpec>,
     owners: Mutex<OwnerCache>,
     provenances: Mutex<provenance::Provenances>,
+    pace: Mutex<Option<TrainerPace>>,
     throttle: throttle::Throttle,
     sampler: sampler::CallSampler,
     next_number: AtomicU64,
@@ -99,6 +101,7 @@ impl Client {
             id: ClientId(net.world().rng().random()),
             owners: Mutex::new(OwnerCache::new(spec.parts())),
             provenances: Mutex::default(),
+            pace: Mutex::default(),
             throttle: Default::default(),
             sampler: Default::default(),
             next_number: AtomicU64::new(0),
@@ -166,6 +169,16 @@ impl Client {
     /// another way, as by a download. It must have been checked: a false one would make the client refuse the part.
     pub fn note_seen(&self, part: PartId, version: Version) {
         self.shared.owners.lock().note_seen(part, version);
+    }
+
+    /// Hosts are told of it with each forward message.
+    pub fn set_pace(&self, pace: Option<TrainerPace>) {
+        *self.shared.pace.lock() = pace;
+    }
+
+    /// By the host's last notice.
+    pub fn allowance(&self, host: PeerId) -> Option<Allowance> {
+        self.shared.owners.lock().allowance(host)
     }
 
     pub fn id(&self) -> ClientId {

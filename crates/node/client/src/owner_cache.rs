@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::{ModelSpec, Routes, bounded_bias};
-use hivemesh_protocol::calls::{CERTIFICATES_MAX, HostNotice, OutcomeTotals, TokenCount};
+use hivemesh_protocol::calls::{Allowance, CERTIFICATES_MAX, HostNotice, OutcomeTotals, TokenCount};
 
 use crate::CallError;
 use crate::bias_discount::BiasDiscount;
@@ -130,6 +130,7 @@ struct HostEntry {
     answers: bool,
     /// From its last notice.
     appetite: Option<f32>,
+    allowance: Option<Allowance>,
     rollback_of_all: Option<u64>,
     called_at: Option<Instant>,
     /// The parts that it claims and has not proven, and when we last asked it to.
@@ -440,12 +441,17 @@ impl OwnerCache {
         Some(self.hosts.get(&host)?.outcomes)
     }
 
+    pub fn allowance(&self, host: PeerId) -> Option<Allowance> {
+        self.hosts.get(&host)?.allowance
+    }
+
     /// A host's notice counts only for the parts that it owns.
     pub fn note_notice(&mut self, host: PeerId, notice: &HostNotice) {
         if let Some(entry) = self.hosts.get_mut(&host) {
             entry.answers = true;
             entry.rollback_of_all = notice.rollback_of_all;
             entry.appetite = Some(notice.appetite());
+            entry.allowance = notice.allowance;
         }
         for (place, &(part, bias)) in notice.biases.iter().enumerate() {
             if let Some(entry) = self.parts.get_mut(part.0 as usize)

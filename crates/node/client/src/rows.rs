@@ -54,12 +54,8 @@ impl Client {
         let gradients = calls.iter().map(|(ticket, rows)| self.gradient(ticket, rows));
         let results = client.backward_quantized(gradients.collect::<Result<_, _>>()?).all().await.into_iter();
         let acks = results.zip(calls).map(|(result, (ticket, _))| {
-            let GradientAck { input_gradient, staleness, surplus_share } = result?;
-            Ok(GradientAck {
-                input_gradient: self.input_gradient_rows(&input_gradient, ticket)?,
-                staleness,
-                surplus_share,
-            })
+            let GradientAck { input_gradient, staleness } = result?;
+            Ok(GradientAck { input_gradient: self.input_gradient_rows(&input_gradient, ticket)?, staleness })
         });
         Ok(acks.collect())
     }

@@ -30,9 +30,6 @@ pub struct GradientAck<Rows = Vec<f32>> {
     pub input_gradient: Rows,
     /// How many versions the part had moved since the forward call.
     pub staleness: u8,
-    /// The share of an expert's rows that the bound on a member's influence has discarded, if this member is far
-    /// faster than most. Otherwise slowing down would gain nothing, and it is zero.
-    pub surplus_share: f32,
 }
 
 /// A backward call, as it is sent.

@@ -16,6 +16,7 @@ impl Host {
     pub(crate) async fn forward(&self, caller: PeerId, message: Forward, is_program: bool) -> ForwardReply {
         self.count_outcomes(caller, &message);
         self.count_demand(&message);
+        self.note_pace(caller, &message);
         if let Some(tokens) = message.swarm_tokens {
             let member = self.net.member_behind(caller);
             self.reported_tokens.lock().note(member, tokens, self.world.now());

@@ -4,6 +4,7 @@
 //! calls that come before it, and `part_host.rs` takes parts from custody and gives them back.
 
 mod admission;
+mod allowance;
 #[cfg(feature = "hostile")]
 mod attack;
 mod batcher;
@@ -41,12 +42,14 @@ use hivemesh_model::device::Accelerator;
 use hivemesh_model::{Footprint, ModelSpec};
 use hivemesh_net::Net;
 use hivemesh_protocol::listing;
+use hivemesh_rate::HostRate;
 use hivemesh_world::{Lane, Task, World};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use admission::{Admission, USAGE_HALF_LIFE};
+use allowance::WorkAsked;
 use cpu::CpuScheduler;
 use dropped_rows::DroppedRows;
 use fault_hook::FaultHook;
@@ -114,6 +117,9 @@ pub struct Host {
     /// Raised when the parts to announce may have changed.
     changed: Notify,
     admission: Mutex<Admission>,
+    rate: Mutex<HostRate>,
+    /// Since the last review of that.
+    asked: Mutex<WorkAsked>,
     cpu: CpuScheduler,
     fault_hook: Box<dyn FaultHook>,
     accelerator: Mutex<Option<Arc<dyn Accelerator>>>,
@@ -159,6 +165,8 @@ impl Host {
             searches: Mutex::default(),
             changed: Notify::new(),
             admission: Mutex::default(),
+            rate: Mutex::default(),
+            asked: Mutex::default(),
             cpu: CpuScheduler::new(world.clone()),
             fault_hook: fault_hook::new(&world, &spec),
             accelerator: Mutex::default(),
@@ -296,6 +304,7 @@ impl Host {
             self.expert_tickets.lock().expire(self.world.now());
             self.shard_tickets.lock().expire(self.world.now());
             self.admission.lock().decay(UPKEEP_INTERVAL);
+            self.review_rate();
             self.cpu.decay();
             self.dropped_rows.lock().review(self.world.now(), UPKEEP_INTERVAL);
             for held in self.parts.lock().values() {

@@ -94,7 +94,16 @@ impl Host {
         let rows_learned = told.iter().filter(|one| one.0 == rollback).map(|&(.., rows)| rows).collect();
         let held = parts.values().map(|held| held.part.summary.lock().rollback);
         let rollback_of_all = held.chain(rollback_of_drained).min();
-        HostNotice { rows_learned, rollback, rollback_of_all, biases, certificates, ..self.load_notice() }
+        let allowance = self.rate.lock().allowance();
+        HostNotice {
+            rows_learned,
+            rollback,
+            rollback_of_all,
+            biases,
+            allowance,
+            certificates,
+            ..self.load_notice()
+        }
     }
 
     /// The part of a notice from which the host and its trainers work out the same appetite.

@@ -151,6 +151,11 @@ impl Host {
             reply_bytes,
         };
         let fits = reply_bytes <= CALL_BYTES_MAX;
+        if fits && lane == Lane::Calls {
+            let mut asked = self.asked.lock();
+            asked.sending += if caller == self.net.id() { Duration::ZERO } else { sending };
+            asked.computing += Duration::from_secs_f64(flops / self.cpu.flops_per_s());
+        }
         let member = self.net.member_behind(caller);
         if fits && self.admission.lock().admit(member, op, estimate) {
             return Some(self.cpu.enqueue(lane, flops));

@@ -38,6 +38,8 @@ pub struct Forward {
     pub fair_rows: Vec<(u8, f32)>,
     /// What became of the rows that this trainer's steps have had for this host.
     pub outcomes: Option<OutcomeTotals>,
+    /// From a trainer that is training.
+    pub pace: Option<TrainerPace>,
     /// The tokens that the swarm has trained on, if the caller follows enough experts to know.
     pub swarm_tokens: Option<TokenCount>,
     /// Experts answer at this precision, or at that of the rows that they were sent if it is lower.
@@ -58,6 +60,31 @@ pub struct TokenCount {
     /// The last rollback that the experts which were counted had been through.
     pub rollback: u64,
     pub tokens: f32,
+}
+
+/// In tokens a second.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TrainerPace {
+    pub made: f32,
+    /// What it would make if hosts set no limit.
+    pub wanted: f32,
+}
+
+/// The most that a host lets any one trainer make.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Allowance {
+    pub tokens_per_s: f32,
+    pub limit: HostLimit,
+    /// What half of the trainers want, and at least four of them. It is zero where there are fewer.
+    pub usual_tokens_per_s: f32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostLimit {
+    Link,
+    Processor,
+    /// Its experts would discard a faster trainer's rows, by the bound on a member's influence.
+    Influence,
 }
 
 /// Only a trainer knows whether its step used an answer, and of the calls that never reached their host. It sends
@@ -131,7 +158,7 @@ pub enum OutputBody {
     Deltas(#[serde(deserialize_with = "at_most::<DELTAS_MAX, _, _>")] Vec<ShardDelta>),
 }
 
-/// What a host says of itself: how the gates should weigh its experts, and its proofs of ownership.
+/// What a host says of itself: how the gates should weigh its experts, how fast trainers may go, and its proofs of ownership.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HostNotice {
     /// Each expert's selection bias, unrounded. Balancing brings experts near to ties, which trainers must break as an
@@ -150,6 +177,8 @@ pub struct HostNotice {
     pub pressure: u8,
     /// How many of its rows trainers' steps have lately gone without, from 0 (none) to 255 (all).
     pub dropped: u8,
+    /// `None` sets no limit.
+    pub allowance: Option<Allowance>,
     /// Those of the ownership certificates wanted that it holds, each with a version of its epoch.
     #[serde(deserialize_with = "at_most::<CERTIFICATES_MAX, _, _>")]
     pub certificates: Vec<(PartId, Version, OwnershipCertificate)>,
@@ -345,6 +374,7 @@ macro_rules! rpc {
             const METHOD: u8 = $method;
             const CLASS: Class = Class::Call;
             const PURPOSE: Purpose = Purpose::$purpose;
+            const IS_TRAINING: bool = true;
             const BYTES_MAX: usize = MESSAGE_BYTES_MAX;
             const REPLY_BYTES_MAX: usize = MESSAGE_BYTES_MAX;
         }

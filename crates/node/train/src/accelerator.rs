@@ -11,13 +11,6 @@ use tokio::sync::{Notify, oneshot};
 /// A stage gets helpers once it has run this long. A shorter one's pieces are too small to be worth waking them.
 const HELP_AFTER: Duration = Duration::from_millis(10);
 
-pub struct StageTime {
-    /// On all of its threads together.
-    pub cpu: Duration,
-    /// By the clock, from when its turn came.
-    pub elapsed: Duration,
-}
-
 /// The default is the processor.
 #[derive(Clone, Default)]
 pub struct Hardware {
@@ -35,26 +28,26 @@ impl Hardware {
     }
 
     /// [`Self::compute`] for a stage of about `flops`. On the processor it waits for the stages of steps that began
-    /// earlier, and then spreads over the cores that are free.
+    /// earlier, and then spreads over the cores that are free. Also returns the processor time of all its threads.
     pub async fn stage<T: Send + 'static>(
         &self,
         world: &World,
         step_began: Instant,
         flops: f64,
         job: impl FnOnce() -> T + Send + 'static,
-    ) -> (T, StageTime) {
+    ) -> (T, Duration) {
         let turn = if self.is_processor() { Some(world.turn(Lane::Stages, step_began).await) } else { None };
         let (began, spreads, [runner, helper]) =
             (world.now(), turn.is_some(), [world.clone(), world.clone()]);
         let may_help = Arc::new(move || helper.since(began) > HELP_AFTER && helper.has_spare_core());
         let timed = move || match spreads {
-            true => (runner.spread(flops, || helped_while(may_help, job)), runner.now()),
-            false => (runner.timed(flops, job), runner.now()),
+            true => runner.spread(flops, || helped_while(may_help, job)),
+            false => runner.timed(flops, job),
         };
-        let ((result, cpu), ended) = self.compute(world, timed).await;
+        let (result, cpu) = self.compute(world, timed).await;
         world.meter().count("job_cpu_us", "stages", cpu.as_micros() as u64);
         world.meter().count("job_elapsed_us", "stages", world.since(began).as_micros() as u64);
-        (result, StageTime { cpu, elapsed: ended - began })
+        (result, cpu)
     }
 
     /// Once the card has failed this never returns, so nothing that it gave is ever sent. Call it only within

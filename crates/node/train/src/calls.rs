@@ -1,13 +1,10 @@
 //! A round's calls to experts while they are on their way, and the counts of how they ended.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use hivemesh_client::{CallError, Replies};
 use hivemesh_ids::PeerId;
 use hivemesh_world::World;
-
-use crate::pacing::HostRows;
 
 pub struct Calls<T> {
     pub replies: Replies<T>,
@@ -23,14 +20,6 @@ pub struct Calls<T> {
 pub type Results<T> = [Option<Result<T, CallError>>];
 
 impl<T: Send + 'static> Calls<T> {
-    pub fn by_host(&self, results: &Results<T>) -> BTreeMap<PeerId, HostRows> {
-        let mut by_host = BTreeMap::<PeerId, HostRows>::new();
-        for ((result, &rows), host) in results.iter().zip(&self.rows).zip(&self.hosts) {
-            host.inspect(|&host| by_host.entry(host).or_default().count(rows, result));
-        }
-        by_host
-    }
-
     pub fn count_answers(&self, world: &World, results: &Results<T>) {
         for (result, &rows) in results.iter().zip(&self.rows) {
             world.meter().count("forward_rows", result.as_ref().map_or("cut_off", outcome), rows as u64);

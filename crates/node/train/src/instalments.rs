@@ -11,9 +11,8 @@ use std::time::{Duration, Instant};
 use hivemesh_client::{Client, Replies};
 use hivemesh_ids::PartId;
 use hivemesh_net::Class;
+use hivemesh_world::OldestFirst;
 use parking_lot::Mutex;
-
-use crate::pacing::OldestFirst;
 
 /// An instalment of a round takes this long of the link. The network layer orders it so that both directions are busy,
 /// which it does best if it has the whole round. The last message still has time for a round trip and a host's queue.
@@ -141,6 +140,6 @@ fn by_host<T>(client: &Client, calls: Vec<T>, describe: Describe<T>) -> Vec<Host
 }
 
 /// A message's reply is about as large as it is, so the narrower direction counts.
-pub fn link_bytes_per_s(client: &Client) -> f64 {
+fn link_bytes_per_s(client: &Client) -> f64 {
     client.net().uplink_bytes_per_s().min(client.net().downlink_bytes_per_s()) as f64
 }

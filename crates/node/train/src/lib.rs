@@ -2,7 +2,7 @@
 //! runs no optimizer: every gradient goes to the owner of its part.
 //!
 //! - `step.rs` is one step, forward and backward.
-//! - `pacing/` decides how large a step is and when it starts.
+//! - `pacing.rs` starts steps, at the size and the rate that `hivemesh-rate` gives.
 //! - `trunk/` keeps this trainer's copy of the trunk, and pushes its gradients.
 
 mod accelerator;
@@ -14,13 +14,12 @@ mod gradients;
 mod instalments;
 mod memory;
 mod near_hosts;
-mod neglect;
 mod pacing;
 mod rollbacks;
 mod round;
 mod saved_experts;
+mod slots;
 mod step;
-mod stragglers;
 mod trunk;
 
 use std::pin::Pin;
@@ -33,7 +32,7 @@ use hivemesh_corpus::Batches;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::device::Accelerator;
 use hivemesh_model::{Batch, OutputFilter, Pass, Quantized};
-
+use hivemesh_rate::TrainerRate;
 use hivemesh_world::Task;
 use parking_lot::Mutex;
 
@@ -43,9 +42,9 @@ use tokio::sync::{Notify, watch};
 use fault_hook::FaultHook;
 pub use instalments::Instalments;
 use memory::TrainerMemory;
-use pacing::{EXPERTS_WANTED_SHARE, Slots, StepPlanner};
+use pacing::EXPERTS_WANTED_SHARE;
 use saved_experts::{Patience, SavedExperts};
-use stragglers::Stragglers;
+use slots::Slots;
 use trunk::{TrunkExchange, catch_up};
 
 /// Keeps a limit of zero from dividing.
@@ -94,6 +93,12 @@ pub struct TrainStatus {
     pub idle_s: u64,
     /// Steps that have begun go on after a pause, and their gradients still count.
     pub steps_in_flight: u32,
+    /// What kept its last step from beginning sooner: a label of the counter `steps_limited_by`.
+    #[serde(default)]
+    pub limited_by: Option<String>,
+    /// It is paused, since it has too little to spare for training to be worth the trunk's traffic.
+    #[serde(default)]
+    pub only_hosts: bool,
 }
 
 /// Starts paused. Cheap to clone.
@@ -103,14 +108,13 @@ pub struct Trainer {
     _training: Arc<Task>,
 }
 
-/// All of a trainer's state, which its handle, its loop (`pacing/mod.rs`) and its steps share.
+/// All of a trainer's state, which its handle, its loop (`pacing.rs`) and its steps share.
 struct Shared {
     client: Client,
     batches: Arc<dyn Batches>,
     saves: Option<SavedParts>,
     accelerator: Mutex<Option<Arc<dyn Accelerator>>>,
-    planner: Mutex<StepPlanner>,
-    stragglers: Stragglers,
+    rate: Mutex<TrainerRate>,
     /// While the trainer is enabled, once the trunk has been built.
     exchange: Mutex<Weak<TrunkExchange>>,
     slots: Slots,
@@ -118,6 +122,8 @@ struct Shared {
     /// The node's cap.
     cores: Mutex<f32>,
     enabled: watch::Sender<bool>,
+    /// Its training isn't worth the trunk's cost, so it keeps no trunk.
+    only_hosts: watch::Sender<bool>,
     running: AtomicBool,
     /// It has given up waiting for the usual share of the experts.
     makes_do: AtomicBool,
@@ -144,14 +150,14 @@ impl Trainer {
     ) -> Self {
         client.watch_all();
         let shared = Arc::new(Shared {
-            planner: Mutex::new(StepPlanner::new(client.spec(), config.step_tokens_max)),
-            stragglers: Stragglers::new(client.clone()),
+            rate: Mutex::new(TrainerRate::new(client.spec(), config.step_tokens_max, client.world().now())),
             accelerator: Mutex::default(),
             exchange: Mutex::default(),
             slots: Slots::new(client.spec()),
             instalments: Arc::default(),
             cores: Mutex::new(1.0),
             enabled: watch::Sender::new(true),
+            only_hosts: watch::Sender::new(false),
             running: AtomicBool::new(false),
             makes_do: AtomicBool::new(false),
             idle_since: Mutex::new(client.world().now()),
@@ -260,14 +266,29 @@ impl Trainer {
 
 impl Shared {
     async fn train_while_enabled(self: Arc<Self>) {
-        let mut enabled = self.enabled.subscribe();
+        let (mut enabled, mut only_hosts) = (self.enabled.subscribe(), self.only_hosts.subscribe());
         while enabled.wait_for(|&enabled| enabled).await.is_ok() {
+            let _measuring = self.client.world().spawn_owned(self.clone().keep_measuring());
+            let train_while_worth_it = async {
+                while only_hosts.wait_for(|&only_hosts| !only_hosts).await.is_ok() {
+                    tokio::select! {
+                        biased;
+                        _ = only_hosts.wait_for(|&only_hosts| only_hosts) => self.note_stopped(),
+                        () = self.clone().train() => return,
+                    }
+                }
+            };
             tokio::select! {
                 biased;
-                _ = enabled.wait_for(|&enabled| !enabled) => self.status.lock().activity = Activity::Paused,
-                () = self.clone().train() => return,
+                _ = enabled.wait_for(|&enabled| !enabled) => self.note_stopped(),
+                () = train_while_worth_it => return,
             }
         }
+    }
+
+    fn note_stopped(&self) {
+        self.status.lock().activity = Activity::Paused;
+        self.client.set_pace(None);
     }
 
     async fn train(self: Arc<Self>) {
@@ -288,7 +309,6 @@ impl Shared {
         let trainer = self.clone();
         let _refreshing =
             world.spawn_owned(exchange.clone().keep_fresh(move || trainer.running.load(Ordering::Relaxed)));
-        let _measuring = world.spawn_owned(self.clone().keep_measuring());
 
         *self.exchange.lock() = Arc::downgrade(&exchange);
         self.keep_starting_steps(exchange, rng).await;
@@ -302,7 +322,8 @@ impl Shared {
 
     fn status(&self) -> TrainStatus {
         let idle_s = self.client.world().since(*self.idle_since.lock()).as_secs();
-        let status = TrainStatus { idle_s, ..self.status.lock().clone() };
+        let status =
+            TrainStatus { idle_s, only_hosts: *self.only_hosts.borrow(), ..self.status.lock().clone() };
         let running = self.running.load(Ordering::Relaxed);
         if running { status } else { TrainStatus { activity: Activity::Paused, ..status } }
     }

@@ -1,7 +1,7 @@
 //! Whose replies a backward round waits for. No clock and no I/O.
 //!
 //! Every expert is sent its gradient, and learns from it. Its reply is the gradient of its input, which the trunk only
-//! needs as a sum over thousands of rows. While the model is young, a step takes that sum from its nearer hosts, and
+//! needs as a sum over thousands of rows. A step takes that sum from its nearer hosts, and
 //! doesn't wait for the rest. Other trainers are near to those (journal/a-shorter-step.md).
 
 use std::collections::{BTreeMap, BTreeSet};

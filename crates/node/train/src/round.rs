@@ -10,9 +10,9 @@ use hivemesh_world::World;
 /// of the calls doesn't raise the loss, and waiting out a resend doubles the round.
 pub const ROUND_QUORUM: f32 = 0.9;
 const ROUND_GRACE: f32 = 1.15;
-/// With half of its rows back, a round also stops at this many times the usual round: more than a
+/// With half of its rows back, a round also stops at this many times the quorum's usual time: more than a
 /// tenth of the hosts may have crashed together.
-const ROUND_OVERRUN: f32 = 1.4;
+const ROUND_OVERRUN: f32 = 1.6;
 /// No answer is dropped sooner than this. Where rounds take tens of milliseconds, a sound host often overruns them.
 pub const WAIT_MIN: Duration = Duration::from_millis(300);
 /// A host that is further than this is waited for only as if it were this far. A path through a relay has two
@@ -24,6 +24,8 @@ pub struct RoundResults<T> {
     pub results: Vec<Option<Result<T, CallError>>>,
     pub missed_share: f32,
     pub took: Duration,
+    /// Until the quorum was back, if that was sooner. A few late hosts don't change it.
+    pub most_took: Duration,
 }
 
 /// Waits for most of the calls, whose sizes are `rows` and which were made at `began`. The rest stay in `pending`.
@@ -41,7 +43,7 @@ pub async fn gather<T>(
     let total = rows.iter().sum::<usize>().max(1) as f32;
     let mut results: Vec<_> = rows.iter().map(|_| None).collect();
     let (mut returned, mut answered) = (0, 0);
-    let mut limit: Option<Duration> = None;
+    let (mut limit, mut most_took) = (None::<Duration>, None);
     loop {
         let arrival = match limit {
             Some(limit) => world.before(began + limit.max(least), pending.next()).await.flatten(),
@@ -53,13 +55,15 @@ pub async fn gather<T>(
             answered += if result.is_ok() { rows[position] } else { 0 };
             results[position] = Some(result);
         }
+        most_took = most_took.or((returned as f32 >= ROUND_QUORUM * total).then(|| world.since(began)));
         let at_once = (answered as f32 >= enough * total).then_some(Duration::ZERO);
         limit = [limit, at_once, time_limit(returned as f32 / total, world.since(began), usual)]
             .into_iter()
             .flatten()
             .min();
     }
-    RoundResults { results, missed_share: 1.0 - answered as f32 / total, took: world.since(began) }
+    let (took, missed_share) = (world.since(began), 1.0 - answered as f32 / total);
+    RoundResults { results, missed_share, took, most_took: most_took.unwrap_or(took) }
 }
 
 /// The least wait for these experts. A few hosts that are further than the rest would otherwise miss every round,
@@ -96,7 +100,7 @@ mod tests {
         let limit_ms =
             |share, elapsed| time_limit(share, seconds(elapsed), Some(seconds(1.0))).map(|d| d.as_millis());
         assert_eq!(limit_ms(0.4, 2.0), None);
-        assert!(limit_ms(0.6, 0.5).is_some_and(|ms| (1300..1500).contains(&ms)));
+        assert!(limit_ms(0.6, 0.5).is_some_and(|ms| (1500..1700).contains(&ms)));
         assert!(limit_ms(0.95, 0.9).is_some_and(|ms| (1000..1100).contains(&ms)));
     }
 }

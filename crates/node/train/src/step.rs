@@ -8,13 +8,14 @@ use hivemesh_client::{Answer, CallError, Client, Gradient, GradientAck, InputGra
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::{Batch, ModelSpec, Pass, Quantized};
 use hivemesh_protocol::CALL_DEADLINE;
+use hivemesh_rate::StepCost;
 use hivemesh_world::history::Op;
 
 use crate::Shared;
 use crate::accelerator::Hardware;
 use crate::calls::Calls;
-use crate::pacing::{Slot, StepStats};
 use crate::saved_experts::Patience;
+use crate::slots::Slot;
 use crate::trunk::{ShardTickets, TrunkExchange};
 use crate::{gradients, near_hosts, round};
 
@@ -33,10 +34,9 @@ struct Step<'a> {
     hardware: Hardware,
     /// An estimate for each of its jobs of arithmetic.
     job_flops: f64,
-    /// Its jobs' processor time, and their time by the clock.
+    /// Its jobs' processor time.
     cpu_time: Duration,
-    elapsed: Duration,
-    /// The same with their waits for a turn.
+    /// Their time by the clock, with their waits for a turn.
     clock_time: Duration,
     began: Instant,
     phase_began: Instant,
@@ -79,20 +79,15 @@ async fn learn(mut step: Step<'_>, exchange: &Arc<TrunkExchange>, pass: Pass, to
     }
     exchange.push(step.hardware.clone(), pass.take_lazy_gradients().collect(), first_tickets, tokens);
 
-    let Step { cpu_time, elapsed, clock_time, hardware, .. } = step;
-    // Waiting for a card is not waiting for a core.
-    let stalled_share =
-        if hardware.is_processor() { (1.0 - cpu_time.div_duration_f64(elapsed)).max(0.0) } else { 0.0 };
+    let Step { cpu_time, clock_time, hardware, .. } = step;
     if !hardware.is_processor() {
         world.meter().count("gpu_tokens", "", tokens as u64);
     }
-    world.meter().observe("stalled_share", stalled_share);
     world.meter().observe("step_cpu_s", cpu_time.as_secs_f64());
     // A machine that was asleep, or taken by a game, mustn't keep the next steps waiting.
     let clock_time =
         clock_time.min(if hardware.is_processor() { STRETCH_MAX * cpu_time } else { CARD_TIME_MAX });
-    let cores = *trainer.cores.lock();
-    trainer.planner.lock().note_step(&StepStats { tokens, cpu_time, clock_time, stalled_share }, cores);
+    trainer.rate.lock().note_finished(&StepCost { tokens, cpu_time, clock_time });
     trainer.note_step(tokens, nats, world.since(began));
 }
 
@@ -163,7 +158,6 @@ impl<'a> Step<'a> {
             hardware: Hardware::default(),
             job_flops,
             cpu_time: Duration::ZERO,
-            elapsed: Duration::ZERO,
             clock_time: Duration::ZERO,
             began: trainer.client.world().now(),
             phase_began: trainer.client.world().now(),
@@ -184,7 +178,7 @@ impl<'a> Step<'a> {
         mut pass: Pass,
     ) -> Option<(Pass, StepTickets)> {
         let trainer = self.trainer;
-        let usual_round = || trainer.planner.lock().usual_round(Op::Forward);
+        let usual_round = || trainer.rate.lock().usual_round(true);
         let first_tickets = exchange.load(exchange.pull(0), &mut pass, usual_round()).await;
         self.end_phase("first_pulls");
 
@@ -196,7 +190,7 @@ impl<'a> Step<'a> {
             let pulls = exchange.pull(round + 1);
             (pass, visits) = self.dispatch(pass).await;
             let pending = self.call_forward(&self.client, visits.clone());
-            let answers = self.gather_answers(pending, &visits).await;
+            let answers = self.gather_answers(pending).await;
             (pass, tickets) = self.take_outputs(pass, visits, answers, Patience::Step).await;
             expert_tickets.push(tickets?);
             shard_tickets.push(exchange.load(pulls, &mut pass, usual_round()).await);
@@ -244,36 +238,17 @@ impl<'a> Step<'a> {
 
     /// For a round that begins now. It retries a refusal only if the answer would come within a usual round.
     fn retrying(&self, client: &Client) -> Client {
-        let usual = self.trainer.planner.lock().usual_round(Op::Forward);
+        let usual = self.trainer.rate.lock().usual_round(true);
         client.retrying_until(client.world().now() + usual.unwrap_or_default())
     }
 
-    /// The answers that come in time, and those of hosts that have been dropped too often. Each host is told how many of
-    /// its own came in time.
-    async fn gather_answers(
-        &mut self,
-        mut calls: ForwardCalls,
-        visits: &[(PartId, Quantized)],
-    ) -> Vec<Option<Answer<Quantized>>> {
-        let mut results = self.gather(&mut calls, Op::Forward).await;
+    /// The answers that come in time. Each host is told how many of its own did.
+    async fn gather_answers(&mut self, mut calls: ForwardCalls) -> Vec<Option<Answer<Quantized>>> {
+        self.trainer.rate.lock().note_hosts(calls.hosts.iter().flatten().copied());
+        let results = self.gather(&mut calls, Op::Forward).await;
         calls.count_answers(self.client.world(), &results);
-        let mut by_host = calls.by_host(&results);
-        self.trainer.planner.lock().note_rows(&by_host);
-        let in_time = Vec::from_iter(results.iter().map(|result| matches!(result, Some(Ok(_)))));
-
-        let (stragglers, now) = (&self.trainer.stragglers, self.client.world().now());
-        by_host.retain(|&host, rows| stragglers.neglect.lock().must_wait(host, rows.missed_in_all(), now));
-        let wanted =
-            Vec::from_iter(calls.hosts.iter().map(|host| host.filter(|host| by_host.contains_key(host))));
-        // The hosts have counted these rows toward their biases already.
-        let ask_again = |left: &[usize]| {
-            self.call_forward(&self.client.probing(), left.iter().map(|&call| visits[call].clone()).collect())
-                .replies
-        };
-        stragglers.wait_for(&wanted, &mut calls.replies, &mut results, ask_again).await;
-        self.end_phase("slow_hosts");
-        for ((host, rows), in_time) in calls.hosts.into_iter().zip(calls.rows).zip(in_time) {
-            host.inspect(|&host| self.client.count_outcome(host, rows, in_time));
+        for ((host, rows), result) in calls.hosts.into_iter().zip(calls.rows).zip(&results) {
+            host.inspect(|&host| self.client.count_outcome(host, rows, matches!(result, Some(Ok(_)))));
         }
         results.into_iter().map(|result| result?.ok()).collect()
     }
@@ -373,7 +348,7 @@ impl<'a> Step<'a> {
             *rows.entry(ticket.host).or_default() += ticket.len / width;
         }
         // With one round, the sample costs more than the shorter step gains.
-        let is_sampled = client.spec().rounds > 1 && self.trainer.planner.lock().is_model_young();
+        let is_sampled = client.spec().rounds > 1;
         let near = match is_sampled {
             true => near_hosts::choose(&rows, |host| client.net().round_trip(host)),
             false => rows.keys().copied().collect(),
@@ -406,10 +381,6 @@ impl<'a> Step<'a> {
     async fn take_input_gradients(&mut self, mut pass: Pass, backward: BackwardCalls) -> Pass {
         let BackwardCalls { mut calls, awaited } = backward;
         let (acks, client) = (self.gather(&mut calls, Op::Backward).await, self.trainer.client.clone());
-        let surplus = acks.iter().zip(&calls.rows).zip(&calls.hosts).filter_map(|((ack, &rows), &host)| {
-            Some((host?, rows, ack.as_ref()?.as_ref().ok()?.surplus_share))
-        });
-        self.trainer.planner.lock().note_surplus(surplus);
         calls.count_gradients(client.world(), &acks);
 
         let fault_hook = self.trainer.fault_hook.clone();
@@ -428,7 +399,8 @@ impl<'a> Step<'a> {
 
     /// Waits for a round. A call that is still on its way then has no result.
     async fn gather<T>(&mut self, calls: &mut Calls<T>, op: Op) -> Vec<Option<Result<T, CallError>>> {
-        let (world, usual) = (self.trainer.client.world(), self.trainer.planner.lock().usual_round(op));
+        let (world, usual) =
+            (self.trainer.client.world(), self.trainer.rate.lock().usual_round(op == Op::Forward));
         let round = round::gather(
             world,
             &mut calls.replies,
@@ -440,7 +412,7 @@ impl<'a> Step<'a> {
         )
         .await;
         self.end_phase(if op == Op::Forward { "forward_rounds" } else { "backward_rounds" });
-        self.trainer.planner.lock().note_round(op, round.took);
+        self.trainer.rate.lock().note_round(op == Op::Forward, round.most_took);
         world.meter().observe("round_s", round.took.as_secs_f64());
         if op == Op::Forward {
             world.meter().observe("round_missed_share", round.missed_share.into());
@@ -451,11 +423,9 @@ impl<'a> Step<'a> {
     /// For the little arithmetic between a stage and a round, which shouldn't wait for another step's stage.
     async fn compute_briefly<T: Send + 'static>(&mut self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let (world, flops) = (self.trainer.client.world(), self.job_flops);
-        let (timer, began) = (world.clone(), world.now());
-        let ((result, cpu_time), ended) =
-            self.hardware.compute(world, move || (timer.timed(flops, job), timer.now())).await;
+        let timer = world.clone();
+        let (result, cpu_time) = self.hardware.compute(world, move || timer.timed(flops, job)).await;
         self.cpu_time += cpu_time;
-        self.elapsed += ended - began;
         self.clock_time += world.since(self.phase_began);
         self.end_phase("arithmetic");
         result
@@ -463,9 +433,8 @@ impl<'a> Step<'a> {
 
     async fn compute<T: Send + 'static>(&mut self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let world = self.trainer.client.world();
-        let (result, time) = self.hardware.stage(world, self.began, self.job_flops, job).await;
-        self.cpu_time += time.cpu;
-        self.elapsed += time.elapsed;
+        let (result, cpu_time) = self.hardware.stage(world, self.began, self.job_flops, job).await;
+        self.cpu_time += cpu_time;
         self.clock_time += world.since(self.phase_began);
         self.end_phase("arithmetic");
         result

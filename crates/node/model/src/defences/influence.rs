@@ -34,6 +34,8 @@ const ACTIVE_PERIODS: u32 = 4;
 const REMEMBERED_PERIODS: u32 = 64;
 /// A period ends after this many of the part's steps, even if most members have left.
 const PERIOD_STEPS_MAX: u32 = 32;
+/// A period is overdue once it has lasted this many usual ones.
+const OVERDUE_PERIODS: f32 = 2.0;
 /// The share of the reference that is left after a period. Gradients turn quickly, so only recent ones agree.
 const REFERENCE_DECAY: f32 = 0.3;
 /// The reference is dropped once nobody has added to it for this many steps, as happens when most members vanish. The
@@ -58,7 +60,13 @@ const JUDGED_SHARE_MIN: f32 = 0.3;
 /// A member is reported once its agreement and the median's are each this far from zero, on opposite sides.
 const Z_SCORE_MIN: f32 = 3.0;
 
-/// Time is counted in periods. One ends when half of the active members have been heard from.
+impl ModelSpec {
+    /// No member's gradients count for more than so many median members'.
+    pub const INFLUENCE_MEDIANS_MAX: f32 = MEDIANS_MAX;
+}
+
+/// Time is counted in periods. One ends when half of the active members have been heard from. If most have vanished,
+/// allowances go on being renewed at their usual pace, by the part's steps, which follow its owner's clock.
 #[derive(Default)]
 pub(crate) struct Influence {
     ignores_directions: bool,
@@ -70,6 +78,8 @@ pub(crate) struct Influence {
     last_member: Option<PeerId>,
     period: u32,
     period_steps: u32,
+    /// A moving average, over the periods that ended because enough members were heard from.
+    usual_period_steps: f32,
     heard: usize,
     active: usize,
     /// `None` while there are too few members.
@@ -182,6 +192,8 @@ impl Influence {
         member.norm.counted += share.weight * contribution.norm;
         member.tokens.counted += share.tokens;
         if 2 * self.heard > self.active {
+            self.usual_period_steps +=
+                (1.0 - TOTALS_DECAY) * (self.period_steps as f32 - self.usual_period_steps);
             self.end_period();
         }
         share
@@ -203,6 +215,13 @@ impl Influence {
         self.period_steps += 1;
         if self.period_steps >= PERIOD_STEPS_MAX {
             self.end_period();
+        } else if self.period_steps as f32 > OVERDUE_PERIODS * self.usual_period_steps.max(1.0) {
+            // The medians stay as they were, so nobody gains by the others' silence.
+            let kept = TOTALS_DECAY.powf(self.usual_period_steps.recip());
+            for member in self.members.values_mut() {
+                member.norm.counted *= kept;
+                member.tokens.counted *= kept;
+            }
         }
     }
 
@@ -360,6 +379,25 @@ mod tests {
                 influence.note_step();
             }
         }
+    }
+
+    /// Each member sends a gradient in each of the part's steps, and a flooder sends fifty.
+    #[test]
+    fn those_who_outlast_most_others_go_on_counting_in_full_and_a_flood_still_does_not() {
+        let mut influence = Influence::default();
+        let mut step = |members: u8, floods: usize| {
+            let mut counted = [0.0; 2];
+            for id in (0..members).chain(vec![u8::MAX; floods]) {
+                let contribution = Contribution { norm: 1.0, tokens: 1.0, direction: &[] };
+                counted[usize::from(id == u8::MAX)] += influence.weigh(PeerId([id; 32]), contribution).tokens;
+            }
+            influence.note_step();
+            counted
+        };
+        (0..50).for_each(|_| _ = step(14, 0));
+        let steps = Vec::from_iter((0..100).map(|_| step(4, 50)));
+        let [honest, flood] = [0, 1].map(|who| steps.iter().map(|counted| counted[who]).sum::<f32>() / 100.0);
+        assert!(honest > 0.95 * 4.0 && flood < 1.1 * MEDIANS_MAX, "{honest}, and {flood} of the flood");
     }
 
     #[test]

@@ -29,6 +29,7 @@ fn bias_after_a_claim_of(fair_rows: f32) -> f32 {
                     first_number,
                     fair_rows: vec![(0, fair_rows)],
                     outcomes: None,
+                    pace: None,
                     swarm_tokens: None,
                     reply_bits: Bits::Four,
                     items: vec![ForwardItem { part: EXPERT, input: ForwardInput::Rows(input) }],

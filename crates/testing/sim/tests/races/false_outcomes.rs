@@ -30,6 +30,7 @@ impl Harness {
             first_number: 0,
             fair_rows: Vec::new(),
             outcomes: Some(OutcomeTotals { series: u64::MAX, used: 0, dropped: 0 }),
+            pace: None,
             swarm_tokens: None,
             reply_bits: Bits::Four,
             items: Vec::new(),

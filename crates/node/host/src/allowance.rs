@@ -1,0 +1,34 @@
+//! Measures how full this host is, for the rate that it allows trainers.
+
+use std::time::Duration;
+
+use hivemesh_ids::PeerId;
+use hivemesh_protocol::calls::Forward;
+use hivemesh_rate::HostUse;
+
+use crate::{Host, UPKEEP_INTERVAL};
+
+/// What messages have asked for, whether they were admitted or refused.
+#[derive(Default)]
+pub struct WorkAsked {
+    pub sending: Duration,
+    /// Of all the cores that hosting may use.
+    pub computing: Duration,
+}
+
+impl Host {
+    pub(crate) fn note_pace(&self, caller: PeerId, message: &Forward) {
+        if let Some(pace) = message.pace {
+            self.rate.lock().note_pace(self.net.member_behind(caller), pace, self.world.now());
+        }
+    }
+
+    pub(crate) fn review_rate(&self) {
+        let WorkAsked { sending, computing } = std::mem::take(&mut *self.asked.lock());
+        let used = HostUse {
+            link: self.net.link_used().max(sending.div_duration_f64(UPKEEP_INTERVAL)),
+            processor: computing.div_duration_f64(UPKEEP_INTERVAL),
+        };
+        self.rate.lock().review(used, UPKEEP_INTERVAL, self.world.now());
+    }
+}

@@ -1,0 +1,106 @@
+//! What a host allows each trainer: a max-min fair share of the swarm's rate that the host could carry.
+//!
+//! Trainers state their rates in the calls that load the host. So the host sees what rate made what load, and works out
+//! the rate that would fill it. It keeps no memory of its past answers, which therefore can't wind up or down.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use hivemesh_ids::PeerId;
+use hivemesh_model::ModelSpec;
+use hivemesh_protocol::calls::{Allowance, HostLimit, TrainerPace};
+
+use crate::{LOAD_TIME, USE_AIM, average_in};
+
+/// A trainer calls or greets each host at least every 20 s, so one that is silent for this long has stopped.
+const SILENCE_MAX: Duration = Duration::from_secs(45);
+/// Twice Open Loom's volunteers.
+const TRAINERS_MAX: usize = 8192;
+/// With fewer there is no majority, and experts bound nobody's influence.
+const TRAINERS_FOR_MEDIAN_MIN: usize = 3;
+
+/// The shares that hosting asks for, without the node's own training. They are above 1 where it has to refuse work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostUse {
+    /// Of its fuller direction.
+    pub link: f64,
+    pub processor: f64,
+}
+
+#[derive(Default)]
+pub struct HostRate {
+    trainers: BTreeMap<PeerId, (TrainerPace, Instant)>,
+    /// Moving averages over the same time: the trainers' rates in all, and the use that came of them.
+    swarm_tokens_per_s: f64,
+    used: HostUse,
+    allowance: Option<Allowance>,
+}
+
+impl HostRate {
+    pub fn note_pace(&mut self, member: PeerId, pace: TrainerPace, now: Instant) {
+        let has_room = self.trainers.len() < TRAINERS_MAX || self.trainers.contains_key(&member);
+        if has_room && [pace.made, pace.wanted].iter().all(|&rate| rate.is_normal() && rate > 0.0) {
+            self.trainers.insert(member, (pace, now));
+        }
+    }
+
+    /// Call it about once a second, with the use over the `elapsed` time.
+    pub fn review(&mut self, used: HostUse, elapsed: Duration, now: Instant) {
+        self.trainers.retain(|_, (_, heard)| now < *heard + SILENCE_MAX);
+        let sorted = |rate: fn(&TrainerPace) -> f32| {
+            let mut rates = Vec::from_iter(self.trainers.values().map(|(pace, _)| f64::from(rate(pace))));
+            rates.sort_by(f64::total_cmp);
+            rates
+        };
+        let (made, wanted) = (sorted(|pace| pace.made), sorted(|pace| pace.wanted));
+        if made.is_empty() {
+            *self = Self::default();
+            return;
+        }
+        let believed = influence_bound(&made);
+        let in_all = made.iter().map(|rate| rate.min(believed)).sum();
+        average_in(&mut self.swarm_tokens_per_s, in_all, elapsed, LOAD_TIME);
+        average_in(&mut self.used.link, used.link, elapsed, LOAD_TIME);
+        average_in(&mut self.used.processor, used.processor, elapsed, LOAD_TIME);
+
+        let (fullest, limit) = match self.used.link >= self.used.processor {
+            true => (self.used.link, HostLimit::Link),
+            false => (self.used.processor, HostLimit::Processor),
+        };
+        let share = fair_share(&wanted, self.swarm_tokens_per_s * USE_AIM / fullest);
+        let bound = influence_bound(&wanted);
+        let (rate, limit) = if share < bound { (share, limit) } else { (bound, HostLimit::Influence) };
+        let usual = wanted.iter().rev().nth(((wanted.len() - 1) / 2).max(TRAINERS_FOR_MEDIAN_MIN));
+        let usual_tokens_per_s = usual.copied().unwrap_or(0.0) as f32;
+        self.allowance = Some(Allowance { tokens_per_s: rate as f32, limit, usual_tokens_per_s });
+    }
+
+    /// `None` while nobody trains.
+    pub fn allowance(&self) -> Option<Allowance> {
+        self.allowance
+    }
+}
+
+/// Experts learn no more from a member than from a few median ones, so a faster trainer's rows would be discarded.
+fn influence_bound(sorted: &[f64]) -> f64 {
+    match sorted.len() >= TRAINERS_FOR_MEDIAN_MIN {
+        true => f64::from(ModelSpec::INFLUENCE_MEDIANS_MAX) * sorted[sorted.len() / 2],
+        false => f64::INFINITY,
+    }
+}
+
+/// The level at which the wants, each cut off there, add up to `room`. If all fit, the largest may have what the rest leave.
+fn fair_share(sorted_wants: &[f64], mut room: f64) -> f64 {
+    for (left, want) in (2..=sorted_wants.len()).rev().zip(sorted_wants) {
+        if want * left as f64 >= room {
+            return room / left as f64;
+        }
+        room -= want;
+    }
+    room
+}
+
+#[test]
+fn those_who_want_less_than_the_level_leave_the_rest_to_the_others() {
+    assert_eq!([24.0, 90.0, 500.0].map(|room| fair_share(&[10.0, 50.0, 90.0], room)), [8.0, 40.0, 440.0]);
+}

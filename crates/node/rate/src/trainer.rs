@@ -1,0 +1,336 @@
+//! A trainer's rate: the least of what its link and its processor have spare, and of what hosts allow.
+//!
+//! Hosting, the trunk, saves and upkeep come first, since others depend on them. Training takes what they leave.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use hivemesh_ids::PeerId;
+use hivemesh_model::ModelSpec;
+use hivemesh_protocol::calls::{Allowance, HostLimit, TrainerPace};
+use hivemesh_protocol::trunk::delta_bytes_per_s;
+
+use crate::Worth;
+use crate::size::StepSizes;
+use crate::{LOAD_TIME, SPACING_MAX, USE_AIM, average_in};
+
+/// One host in this many is passed over: those that allow least. It is more than the fifth that may be hostile. They shed
+/// their rows by their experts' biases, or lose their experts.
+const PASSED_OVER_ONE_IN: usize = 4;
+/// A host's word counts until it has had no rows in so many steps.
+const HOST_REMEMBERED_STEPS: u64 = 8;
+/// On a link so narrow that even the rarest steps would take more than this share, they are rarer still.
+const LINK_SHARE_ASSURED: f64 = 0.1;
+/// Headers, parity and acknowledgements multiply a row's bytes by this.
+const WIRE_OVERHEAD: f64 = 1.13;
+/// On average this many steps for each core are computing, or waiting to (Little's law). More would only queue for the
+/// processor (journal/a-shorter-step.md).
+const STEPS_COMPUTING_PER_CORE: f64 = 0.3;
+/// One larger step is cheaper than many small ones in flight, so this many small ones overlap.
+const SMALL_STEPS_IN_FLIGHT: f64 = 2.0;
+/// The guess at a round's time until one has been measured: a little over the worst planned round trip.
+const ROUND_AT_FIRST: Duration = Duration::from_millis(1100);
+
+/// One direction of the node's link, as it has lately been used.
+#[derive(Clone, Copy, Debug)]
+pub struct Direction {
+    pub bytes_per_s: f64,
+    /// The share that all but this node's own training takes.
+    pub others: f64,
+    pub own_bytes_per_s: f64,
+}
+
+/// What a trainer has to work with.
+#[derive(Clone, Copy, Debug)]
+pub struct Resources {
+    /// Up, and down.
+    pub link: [Direction; 2],
+    /// How much of a processor the node may use.
+    pub cores: f32,
+    pub hosts: usize,
+}
+
+/// What a finished step's arithmetic took.
+pub struct StepCost {
+    pub tokens: usize,
+    /// Processor time, which leaves out any wait for a processor.
+    pub cpu_time: Duration,
+    /// The same by the clock, with all waits.
+    pub clock_time: Duration,
+}
+
+/// What keeps a trainer from going faster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Limit {
+    OwnLink,
+    OwnProcessor,
+    /// As many steps are in flight as it has room for.
+    Memory,
+    /// Its steps are small, and each waits for round trips.
+    Overlap,
+    Hosts(HostLimit),
+}
+
+impl Limit {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::OwnLink => "own_link",
+            Self::OwnProcessor => "own_processor",
+            Self::Memory => "memory",
+            Self::Overlap => "overlap",
+            Self::Hosts(HostLimit::Link) => "host_links",
+            Self::Hosts(HostLimit::Processor) => "host_processors",
+            Self::Hosts(HostLimit::Influence) => "influence",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    pub sequences: usize,
+    /// The time from one step's start to the next.
+    pub spacing: Duration,
+    pub limit: Limit,
+    /// The same time, if hosts set no limit.
+    own_spacing: Duration,
+    /// The processor time that a step's own arithmetic will take.
+    pub cpu_time: Duration,
+    /// Of the direction that training fills most.
+    pub link_share: f64,
+}
+
+pub struct TrainerRate {
+    sizes: StepSizes,
+    /// Up, and down.
+    link: [LinkAccount; 2],
+    /// The tokens that [`LinkAccount::own_bytes`] were for.
+    tokens_begun: f64,
+    steps_begun: u64,
+    /// Those that rows have lately gone to, with the number of steps begun by then.
+    hosts: BTreeMap<PeerId, u64>,
+    allowance: Option<Allowance>,
+    /// The median of what hosts say of the other trainers.
+    usual_tokens_per_s: f32,
+    /// What following the trunk takes, however rare the steps are.
+    delta_bytes_per_s: f64,
+    cpu_time_per_token: Duration,
+    clock_time_per_token: Duration,
+    /// Forward, and backward.
+    usual_rounds: [Option<Duration>; 2],
+    /// How much of the time to the next step has passed, as of `counted_at`. At 1 the step is due.
+    progress: f64,
+    counted_at: Instant,
+    last_step: Option<LastStep>,
+    /// How long steps have lately had to wait after they were due, for memory or the processor.
+    usual_delay: Duration,
+}
+
+struct LinkAccount {
+    /// What a token's rows take. Pushes come on top, and are measured.
+    row_bytes_per_token: f64,
+    /// A sum that fades with each step.
+    own_bytes: f64,
+    others: f64,
+}
+
+struct LastStep {
+    began: Instant,
+    /// Since the one before.
+    spacing: Option<Duration>,
+}
+
+/// What it is told.
+impl TrainerRate {
+    /// `step_tokens_max` replaces the usual ceiling on a step's tokens.
+    pub fn new(spec: &ModelSpec, step_tokens_max: Option<usize>, now: Instant) -> Self {
+        let bits = spec.precision();
+        let account = |forward, backward| LinkAccount {
+            row_bytes_per_token: WIRE_OVERHEAD
+                * (spec.row_bytes_per_token(forward) + spec.row_bytes_per_token(backward)) as f64,
+            own_bytes: 0.0,
+            others: USE_AIM / 2.0,
+        };
+        Self {
+            sizes: StepSizes::new(spec, step_tokens_max),
+            link: [account(bits.input, bits.output_gradient), account(bits.output, bits.input_gradient)],
+            tokens_begun: 0.0,
+            steps_begun: 0,
+            hosts: BTreeMap::new(),
+            allowance: None,
+            usual_tokens_per_s: 0.0,
+            // A small trunk costs less, since it can be fetched whole for each step.
+            delta_bytes_per_s: delta_bytes_per_s()
+                .min(spec.trunk_params() as f64 / SPACING_MAX.as_secs_f64()),
+            cpu_time_per_token: Duration::ZERO,
+            clock_time_per_token: Duration::ZERO,
+            usual_rounds: [None; 2],
+            progress: 1.0,
+            counted_at: now,
+            last_step: None,
+            usual_delay: Duration::ZERO,
+        }
+    }
+
+    /// Training is to begin, or to go on after a pause. So may all others', and then hosting takes half of the link. The
+    /// first step is due after this `share` of the spacing, so that they don't all come at once.
+    pub fn resume(&mut self, share: f64, now: Instant) {
+        self.link.iter_mut().for_each(|account| account.others = account.others.max(USE_AIM / 2.0));
+        (self.progress, self.counted_at, self.last_step) = (1.0 - share, now, None);
+    }
+
+    /// Call it about once a second while training. `allowed_by` gives what a host last said.
+    pub fn review(
+        &mut self,
+        resources: Resources,
+        elapsed: Duration,
+        allowed_by: impl Fn(PeerId) -> Option<Allowance>,
+    ) {
+        for (account, direction) in self.link.iter_mut().zip(resources.link) {
+            average_in(&mut account.others, direction.others, elapsed, LOAD_TIME);
+            if self.last_step.is_some() {
+                account.own_bytes += direction.own_bytes_per_s * elapsed.as_secs_f64();
+            }
+        }
+        let mut allowances = Vec::from_iter(self.hosts.keys().filter_map(|&host| allowed_by(host)));
+        allowances.retain(|it| {
+            [it.tokens_per_s, it.usual_tokens_per_s]
+                .iter()
+                .all(|rate| rate.is_sign_positive() && !rate.is_nan())
+        });
+        allowances.sort_by(|one, other| one.usual_tokens_per_s.total_cmp(&other.usual_tokens_per_s));
+        let middle = allowances.get(allowances.len().saturating_sub(1) / 2);
+        self.usual_tokens_per_s = middle.map_or(0.0, |it| it.usual_tokens_per_s);
+        allowances.sort_by(|one, other| one.tokens_per_s.total_cmp(&other.tokens_per_s));
+        // Rounded so that among three, no one host sets the rate.
+        self.allowance = allowances.get((self.hosts.len() + 1) / PASSED_OVER_ONE_IN).copied();
+    }
+
+    /// A step has begun, this long after it was due.
+    pub fn note_begun(&mut self, tokens: usize, delay: Duration, now: Instant) {
+        let spacing = self.last_step.as_ref().map(|last| now - last.began);
+        (self.progress, self.counted_at) = (0.0, now);
+        self.last_step = Some(LastStep { began: now, spacing });
+        self.usual_delay = self.usual_delay.mul_f32(0.75) + delay.min(SPACING_MAX) / 4;
+        self.link.iter_mut().for_each(|account| account.own_bytes *= 0.9);
+        self.tokens_begun = 0.9 * self.tokens_begun + tokens as f64;
+        self.steps_begun += 1;
+        self.hosts.retain(|_, called| self.steps_begun - *called <= HOST_REMEMBERED_STEPS);
+    }
+
+    /// Its steps no longer wait for anything, and what the node now sends is not theirs.
+    pub fn note_only_hosting(&mut self) {
+        (self.last_step, self.usual_delay) = (None, Duration::ZERO);
+    }
+
+    /// A round has rows for these.
+    pub fn note_hosts(&mut self, hosts: impl Iterator<Item = PeerId>) {
+        self.hosts.extend(hosts.map(|host| (host, self.steps_begun)));
+    }
+
+    /// Most of a round's rows were back after this long.
+    pub fn note_round(&mut self, is_forward: bool, took: Duration) {
+        let usual = &mut self.usual_rounds[usize::from(!is_forward)];
+        *usual = Some(usual.map_or(took, |usual| update_ema(usual, took)));
+    }
+
+    pub fn note_finished(&mut self, cost: &StepCost) {
+        for (mean, time) in
+            [(&mut self.cpu_time_per_token, cost.cpu_time), (&mut self.clock_time_per_token, cost.clock_time)]
+        {
+            let each = time / cost.tokens as u32;
+            *mean = if mean.is_zero() { each } else { update_ema(*mean, each) };
+        }
+        self.sizes.last_tokens = cost.tokens;
+    }
+}
+
+/// What it decides.
+impl TrainerRate {
+    pub fn plan(&self, resources: Resources) -> Plan {
+        let size = self.sizes.next(resources, self.cpu_time_per_token);
+        let (tokens, cores) = (size.tokens as f64, f64::from(resources.cores));
+        let rarest = SPACING_MAX.as_secs_f64();
+
+        // For each direction, the seconds that a step takes of it.
+        let sending = [0, 1].map(|way| tokens * self.bytes_per_token(way) / resources.link[way].bytes_per_s);
+        let [up, down] = [0, 1].map(|way| {
+            let assured = LINK_SHARE_ASSURED.min(sending[way] / rarest);
+            sending[way] / (USE_AIM - self.link[way].others).max(assured)
+        });
+
+        let cpu_time = self.cpu_time_per_token * size.tokens as u32;
+        // Under a cap, stages also wait for the cap, which the token bucket allows for.
+        let computing = if cores < 1.0 { 0.0 } else { self.clock_time_per_token.as_secs_f64() * tokens };
+        let processor =
+            (cpu_time.as_secs_f64() / cores).max(computing / (STEPS_COMPUTING_PER_CORE * cores.max(2.0)));
+
+        let rounds: Duration = self.usual_rounds.iter().map(|usual| usual.unwrap_or(ROUND_AT_FIRST)).sum();
+        let in_flight = if size.is_growing { 1.0 } else { SMALL_STEPS_IN_FLIGHT };
+        let overlap =
+            if size.is_small { rounds.as_secs_f64() * self.sizes.rounds as f64 / in_flight } else { 0.0 };
+
+        let longer = |one: (f64, Limit), other: (f64, Limit)| if other.0 > one.0 { other } else { one };
+        let own = [(processor, Limit::OwnProcessor), (overlap, Limit::Overlap)]
+            .into_iter()
+            .fold((up.max(down), Limit::OwnLink), longer);
+        let for_hosts =
+            |it: Allowance| ((tokens / f64::from(it.tokens_per_s)).min(rarest), Limit::Hosts(it.limit));
+        let (spacing, limit) = self.allowance.map(for_hosts).into_iter().fold(own, longer);
+        Plan {
+            sequences: size.sequences,
+            spacing: Duration::from_secs_f64(spacing),
+            limit,
+            own_spacing: Duration::from_secs_f64(own.0),
+            cpu_time,
+            link_share: sending[0].max(sending[1]) / spacing,
+        }
+    }
+
+    /// How long it is until the next step, if the plan stays as it is. Ask again whenever that may have changed.
+    pub fn time_to_step(&mut self, plan: &Plan, now: Instant) -> Duration {
+        let elapsed = now - std::mem::replace(&mut self.counted_at, now);
+        self.progress += elapsed.div_duration_f64(plan.spacing);
+        plan.spacing.mul_f64((1.0 - self.progress).max(0.0))
+    }
+
+    /// What hosts are told.
+    pub fn pace(&self, plan: &Plan, now: Instant) -> TrainerPace {
+        let tokens = (plan.sequences * self.sizes.context) as f32;
+        let spacing = |last: &LastStep| last.spacing.unwrap_or(plan.spacing).max(now - last.began);
+        TrainerPace {
+            made: tokens / self.last_step.as_ref().map_or(plan.spacing, spacing).as_secs_f32(),
+            wanted: self.wanted(plan) as f32,
+        }
+    }
+
+    pub fn worth(&self, plan: &Plan) -> Worth {
+        let wanted = self.wanted(plan);
+        Worth {
+            of_deltas: wanted * self.bytes_per_token(0) / self.delta_bytes_per_s,
+            of_usual: wanted / f64::from(self.usual_tokens_per_s),
+        }
+    }
+
+    fn wanted(&self, plan: &Plan) -> f64 {
+        (plan.sequences * self.sizes.context) as f64 / (plan.own_spacing + self.usual_delay).as_secs_f64()
+    }
+
+    fn bytes_per_token(&self, way: usize) -> f64 {
+        let LinkAccount { row_bytes_per_token, own_bytes, .. } = self.link[way];
+        row_bytes_per_token.max(if self.tokens_begun > 0.0 { own_bytes / self.tokens_begun } else { 0.0 })
+    }
+
+    pub fn allowance(&self) -> Option<Allowance> {
+        self.allowance
+    }
+
+    /// How long most of a round's rows usually take, once there has been a round.
+    pub fn usual_round(&self, is_forward: bool) -> Option<Duration> {
+        self.usual_rounds[usize::from(!is_forward)]
+    }
+}
+
+/// An EMA whose samples are clipped, so that one stall can't dominate it.
+fn update_ema(mean: Duration, sample: Duration) -> Duration {
+    mean.mul_f32(0.75) + sample.min(mean * 4 + Duration::from_micros(1)).mul_f32(0.25)
+}
