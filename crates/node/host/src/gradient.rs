@@ -6,7 +6,8 @@
 //! 3. **Accumulation.** Its ticket is spent, which can happen only once (`tickets.rs`), and it is added to the part's
 //!    gradient ([`TrainingState::accumulate`]). The caller is answered now, and doesn't wait for the step.
 //! 4. **Optimizer step.** [`Host::keep_stepping`] applies all that has accumulated, a few times in each turnaround
-//!    ([`Part::step`]). That makes a new version, which forward calls are served from.
+//!    ([`Part::step`]). That makes a new version, which forward calls are served from. A large shard makes one of
+//!    several steps (`part/cadence.rs`).
 //! 5. **Checkpoint.** Custody polls each part's version, and takes [`Host::take_checkpoint`] when a save is due. The
 //!    gradient is safe from a crash once that save is committed, which `docs/internals/custody.md` follows from here.
 //!
@@ -210,7 +211,7 @@ impl Host {
                 if !wanted && !state.has_pending() {
                     break;
                 }
-                let (due, idle) = (state.step_due(), !state.has_pending());
+                let (due, idle) = (state.step_due(), !state.has_unapplied());
                 if self.world.now() >= due {
                     drop(state);
                     self.step_and_rest(&part).await;

@@ -1,5 +1,7 @@
 //! One part, for one epoch.
 
+mod cadence;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,6 +19,7 @@ use hivemesh_world::{Reservation, World};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
 
+use self::cadence::Cadence;
 use crate::admission::USAGE_HALF_LIFE;
 use crate::batcher::Batcher;
 use crate::delta_log::DeltaLog;
@@ -125,11 +128,14 @@ pub struct TrainingState {
     pub version: Version,
     pub weights: Fingerprint,
     log: Option<Arc<Mutex<DeltaLog>>>,
+    /// The gradients that the next version will list.
     pending: Vec<(CallId, Version)>,
+    /// For each of those that the optimizer has yet to apply, how many of its steps late it came.
+    unapplied: Vec<f32>,
     pending_visits: u64,
     turnaround: Turnaround,
     recent_staleness: RecentStaleness,
-    stepped_at: Instant,
+    cadence: Cadence,
     size_mark: Option<SizeMark>,
     earlier_weights: EarlierWeights,
     pub proposed_start: Option<ProposedStart>,
@@ -173,15 +179,16 @@ impl Part {
         let log = log.map(|log| Arc::new(Mutex::new(log)));
         let state = TrainingState {
             size_mark: SizeMark::of(&trainable),
+            cadence: Cadence::new(!trainable.is_low_rank(), now),
             trainable,
             version,
             weights,
             log: log.clone(),
             pending: Vec::new(),
+            unapplied: Vec::new(),
             pending_visits: 0,
             turnaround: Turnaround::default(),
             recent_staleness: RecentStaleness::default(),
-            stepped_at: now,
             earlier_weights: EarlierWeights::default(),
             proposed_start: None,
         };
@@ -225,9 +232,10 @@ impl Part {
         self.summary.lock().recent_bytes * std::f64::consts::LN_2 / USAGE_HALF_LIFE.as_secs_f64()
     }
 
-    /// The optimizer step: updates the routing bias, applies the accumulated gradients and makes the next version.
+    /// The optimizer step: updates the routing bias, applies the accumulated gradients, and makes the next version if
+    /// one is due. One always is if the part has been closed.
     pub fn step(&self, state: &mut TrainingState, world: &World, rates: RateSettings) {
-        let elapsed = world.since(state.stepped_at);
+        let elapsed = world.since(state.cadence.stepped_at);
         let (rows, fair_rows, counting_since) = {
             let mut summary = self.summary.lock();
             // Steps overlap, so one message may bring the fair rows for the next one's rows too. Those then wait.
@@ -242,24 +250,40 @@ impl Part {
         }
 
         let parent = state.version;
-        let gradients = std::mem::take(&mut state.pending);
-        let behind: u64 = gradients.iter().map(|(_, forward)| parent.step - forward.step).sum();
-        let staleness = behind as f32 / gradients.len().max(1) as f32;
+        let behind = std::mem::take(&mut state.unapplied);
+        let staleness = behind.iter().sum::<f32>() / behind.len().max(1) as f32;
         if state.trainable.is_expert() {
             state.earlier_weights.leave(parent, state.trainable.quantized(), world.memory());
-        } else if let Some(start) = state.proposed_start.take() {
-            state.trainable.set_start_mark(start.mark.0);
         }
-        state.trainable.step(StepTiming {
+        state.trainable.step_master(StepTiming {
             elapsed,
             planned: rates.planned,
             rate_scale: rates.rate_scale,
             staleness,
         });
+        let is_due = state.cadence.is_version_due(state.step_interval(), &state.turnaround, world.now());
+        if is_due || self.summary.lock().closed {
+            self.publish(state, world);
+        }
+        if !behind.is_empty() || state.trainable.is_expert() {
+            state.cadence.note_step(world.now(), parent.step);
+        }
+        state.turnaround.note_step(world.now());
+    }
+
+    /// Makes the next version, of all the steps since the last.
+    fn publish(&self, state: &mut TrainingState, world: &World) {
+        let (parent, gradients) = (state.version, std::mem::take(&mut state.pending));
+        if !state.trainable.is_expert()
+            && let Some(start) = state.proposed_start.take()
+        {
+            state.trainable.set_start_mark(start.mark.0);
+        }
+        state.trainable.publish();
         state.version = parent.next();
         state.weights = state.trainable.fingerprint();
-        state.stepped_at = world.now();
-        state.turnaround.note_step(state.stepped_at);
+        world.meter().observe("x_version_s", if self.log.is_some() { world.since(state.cadence.published_at).as_secs_f64() } else { 0.0 });
+        state.cadence.published_at = world.now();
         if let Some(log) = &self.log {
             let delta = state.trainable.take_delta();
             world.meter().count("delta_bytes", "steps_of_shards", delta.wire_bytes() as u64);
@@ -400,12 +424,14 @@ impl TrainingState {
                 }
                 _ => return Err(Refusal::Invalid),
             };
+            let steps_late = self.cadence.steps_since(gradient.ticket.issued, gradient.staleness, gradient.ticket.version.step);
             if is_nonzero {
                 let took = now.saturating_duration_since(gradient.ticket.issued);
                 self.turnaround.note_gradient(gradient.member, took, now);
-                self.recent_staleness.note(gradient.member, gradient.staleness);
+                self.recent_staleness.note(gradient.member, steps_late as u64);
             }
             self.pending.push((gradient.ticket.call, gradient.ticket.version));
+            self.unapplied.push(steps_late);
             self.pending_visits += accumulated.visits;
             Ok(accumulated)
         };
@@ -430,17 +456,23 @@ impl TrainingState {
         self.trainable.is_reversing(member) && !self.recent_staleness.is_far_behind(member)
     }
 
+    /// Whether it has taken gradients that no version has yet.
     pub fn has_pending(&self) -> bool {
         !self.pending.is_empty()
     }
 
+    /// Whether the optimizer has yet to apply some of those.
+    pub fn has_unapplied(&self) -> bool {
+        !self.unapplied.is_empty()
+    }
+
     pub fn is_full(&self) -> bool {
-        self.pending.len() >= PENDING_GRADIENTS_MAX
+        self.unapplied.len() >= PENDING_GRADIENTS_MAX
     }
 
     /// A push that is stale took at least this long. If most members' are, the part must step more slowly.
     pub fn note_stale_push(&mut self, member: PeerId, now: Instant) {
-        self.turnaround.note_delay(member, self.step_interval() * STALENESS_MAX as u32, now);
+        self.turnaround.note_delay(member, self.version_interval() * STALENESS_MAX as u32, now);
     }
 
     /// Steps are paced by the turnaround, since stepping faster would only make everyone's gradients staler.
@@ -448,9 +480,17 @@ impl TrainingState {
         self.trainable.step_interval(self.turnaround.get()).max(STEP_INTERVAL_MIN)
     }
 
+    fn version_interval(&self) -> Duration {
+        self.cadence.version_interval(self.step_interval(), &self.turnaround)
+    }
+
     pub fn step_due(&self) -> Instant {
-        let interval = self.step_interval();
-        self.stepped_at + if self.has_pending() { interval } else { interval.max(IDLE_STEP_INTERVAL) }
+        let Cadence { stepped_at, published_at, .. } = self.cadence;
+        match (self.has_unapplied(), self.has_pending()) {
+            (true, _) => stepped_at + self.step_interval(),
+            (false, true) => published_at + self.version_interval(),
+            (false, false) => stepped_at + self.step_interval().max(IDLE_STEP_INTERVAL),
+        }
     }
 
     pub fn checkpoint(&self) -> PartState {

@@ -20,7 +20,8 @@ pub struct Turnaround {
     /// An EMA over gradients, whoever sent them.
     mean: Duration,
     /// Each member's last delay, and when it ended.
-    members: BTreeMap<PeerId, (Duration, Instant)>,
+    members: BTreeMap<PeerId, (Duration, Instant, Duration)>,
+    gap: Duration,
     /// Half of the median member's. Otherwise one member's flood of quick gradients could make the part step so
     /// often that everybody else's were stale.
     least: Duration,
@@ -28,13 +29,17 @@ pub struct Turnaround {
 
 impl Default for Turnaround {
     fn default() -> Self {
-        Self { mean: GUESS, members: BTreeMap::new(), least: Duration::ZERO }
+        Self { mean: GUESS, members: BTreeMap::new(), least: Duration::ZERO, gap: Duration::ZERO }
     }
 }
 
 impl Turnaround {
     pub fn get(&self) -> Duration {
         self.mean.max(self.least)
+    }
+
+    pub fn gap(&self) -> Duration {
+        self.gap
     }
 
     pub fn members(&self) -> usize {
@@ -51,13 +56,17 @@ impl Turnaround {
     /// Counts toward the median member's delay alone.
     pub fn note_delay(&mut self, member: PeerId, took: Duration, now: Instant) {
         if self.members.len() < MEMBERS_MAX || self.members.contains_key(&member) {
-            self.members.insert(member, (took, now));
+            let gap = self.members.get(&member).map_or(took, |&(_, at, gap)| gap / 2 + (now - at) / 2);
+ self.members.insert(member, (took, now, gap));
         }
     }
 
     pub fn note_step(&mut self, now: Instant) {
-        self.members.retain(|_, &mut (took, at)| now < at + REMEMBERED_FOR + 2 * took);
-        let mut delays = Vec::from_iter(self.members.values().map(|&(took, _)| took));
+        self.members.retain(|_, &mut (took, at, _)| now < at + REMEMBERED_FOR + 2 * took);
+        let mut delays = Vec::from_iter(self.members.values().map(|&(took, ..)| took));
+        let mut gaps = Vec::from_iter(self.members.values().map(|&(.., gap)| gap));
+        gaps.sort();
+        self.gap = gaps.get(gaps.len() / 2).copied().unwrap_or_default();
         self.least = match delays.len() {
             ..MEMBERS_MIN => Duration::ZERO,
             count => *delays.select_nth_unstable((count - 1) / 2).1 / 2,

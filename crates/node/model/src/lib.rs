@@ -50,7 +50,7 @@ pub use codecs::delta::Delta;
 pub use codecs::power_sgd::{ErrorFeedback, ShardGradient};
 pub use codecs::precision::RowPrecision;
 pub use codecs::quantized::{Bits, DequantizeError, MAGNITUDE_MAX, Quantized};
-pub use codecs::shard_delta::{BYTES_PER_MOVE, ShardDelta};
+pub use codecs::shard_delta::{BYTES_PER_MOVE, ShardDelta, is_sent_whole};
 pub use costs::bench::Bench;
 pub use costs::footprint::Footprint;
 pub use costs::kernel::{Costs, Kernel};
@@ -63,6 +63,15 @@ pub use kernels::{device, offload};
 pub use model::Model;
 pub use optimizer::StepTiming;
 pub use optimizer::trainable::{RowGradients, TrainablePart};
+
+/// An experiment's setting, from the environment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
+        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()))
+    }};
+}
 
 /// Written into exported folders. Raise it whenever the same weights come to mean another model.
 pub const FORMAT: u8 = 1;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::Quantized;
+pub use hivemesh_model::is_sent_whole;
 use hivemesh_net::{Class, Purpose, Rpc};
 use serde::{Deserialize, Serialize};
 
@@ -14,15 +15,7 @@ use crate::provenance::ShardProof;
 /// The deltas of all shards together. Every trainer takes in all of them and the average owner sends as
 /// much, so this must suit the slowest link: it is a quarter of 10 Mbps.
 pub fn delta_bytes_per_s() -> f64 {
-    scaled(300_000.0)
-}
-
-/// The deltas of a shard this small would save a few packets at most.
-const SENT_WHOLE_PARAMS_MAX: usize = 8 << 10;
-
-/// Whether a shard of `len` weights always travels whole.
-pub fn is_sent_whole(len: usize) -> bool {
-    len <= scaled(SENT_WHOLE_PARAMS_MAX)
+    scaled(300_000.0) * f64::from(hivemesh_model::knob!("X_DELTA", 1.0))
 }
 
 /// Asks another trainer for its copy of a shard, when the owner is away or has too many to serve.

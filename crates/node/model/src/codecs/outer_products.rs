@@ -12,7 +12,7 @@ use crate::kernels::simd::with_simd;
 use crate::optimizer::sensitivity::Sensitivity;
 
 /// Bounds the work that one delta can ask of a trainer.
-pub(crate) const RANK_MAX: usize = 64;
+pub(crate) const RANK_MAX: usize = 256;
 /// Rounds of power iteration for each product.
 const ITERATIONS: usize = 3;
 /// Rows' levels have four bits, with a zero, since a few tokens' rows may hold nearly all of a change.

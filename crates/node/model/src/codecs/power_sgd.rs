@@ -12,13 +12,13 @@ use crate::{Bits, DequantizeError, Kernel, Quantized};
 
 /// The share of the residual that is added to the next gradient. It is under 1, since old gradients mislead.
 const RESIDUAL_DECAY: f32 = 0.97;
-/// A residual is cleared once any of it is this many versions older than the next gradient. That is half of the
-/// staleness that an owner allows, and the rest is for the push's own delay.
+/// Until a trainer says otherwise, a residual is cleared once any of it is this many versions older than the next
+/// gradient. That is half of the staleness that an owner allows, and the rest is for the push's own delay.
 const RESIDUAL_AGE_MAX: u8 = 16;
 
 /// Exact enough that a row with no gradient, such as an unused token's embedding, gets none.
 const LEFT_BITS: Bits = Bits::Eight;
-const RIGHT_BITS: Bits = Bits::Three;
+fn right_bits() -> Bits { [Bits::One, Bits::Two, Bits::Three][crate::knob!("X_RIGHT", 3.0) as usize - 1] }
 
 /// Bounds the work that one push can ask of an owner.
 const RANK_MAX: usize = 64;
@@ -51,7 +51,7 @@ impl ShardGradient {
     /// From `[rank, rows]` and `[rank, columns]`.
     pub fn low_rank([left, right]: [&[f32]; 2], rank: usize, tokens: u32) -> Self {
         let left = Quantized::new(left, left.len() / rank, LEFT_BITS);
-        let right = Quantized::new(right, right.len() / rank, RIGHT_BITS);
+        let right = Quantized::new(right, right.len() / rank, right_bits());
         Self { tokens, residual_age: 0, numbers: Encoding::LowRank { left, right } }
     }
 
@@ -71,7 +71,7 @@ impl ShardGradient {
     /// since a low rank would save little.
     pub fn rank_for(bytes: usize, rows: usize, columns: usize) -> Option<usize> {
         let each_rank =
-            Quantized::bytes_for(1, rows, LEFT_BITS) + Quantized::bytes_for(1, columns, RIGHT_BITS);
+            Quantized::bytes_for(1, rows, LEFT_BITS) + Quantized::bytes_for(1, columns, right_bits());
         let (rank, (width, bits)) =
             ((bytes / each_rank).clamp(1, RANK_MAX), Self::whole_format(bytes, rows, columns));
         (Quantized::bytes_for(rows * columns / width, width, bits) > bytes && 2 * rank <= rows.min(columns))
@@ -188,7 +188,7 @@ impl ResidualAge {
         };
         // Steps overlap, so this gradient may be the older.
         let (decay, oldest) =
-            self.0.filter(is_recent).map_or((0.0, version), |oldest| (RESIDUAL_DECAY, oldest.min(version)));
+            self.0.filter(is_recent).map_or((0.0, version), |oldest| (crate::knob!("X_DECAY", RESIDUAL_DECAY), oldest.min(version)));
         self.0 = Some(oldest);
         (decay, (version.step - oldest.step) as u8)
     }
@@ -210,14 +210,9 @@ impl ErrorFeedback {
         Self { columns, residual: Vec::new(), age: ResidualAge::default(), age_max: RESIDUAL_AGE_MAX }
     }
 
-    /// Says how many more versions late the last push could have been. A slow trainer then keeps its residual for
-    /// less long, so that its pushes aren't refused for it.
-    pub fn note_versions_to_spare(&mut self, versions: u8) {
-        self.age_max = (versions - versions / 4).min(RESIDUAL_AGE_MAX);
-    }
-
-    pub fn age_max(&self) -> u8 {
-        self.age_max
+    /// From now on, the residual is cleared if any of it is more than so many `versions` older than a gradient.
+    pub fn keep_for(&mut self, versions: u8) {
+        self.age_max = versions;
     }
 
     /// Compresses the sum of the residual and a gradient over `tokens` to about `bytes`. A sum that no owner would

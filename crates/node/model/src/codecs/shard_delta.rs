@@ -6,16 +6,34 @@
 
 use std::time::Duration;
 
+use hivemesh_ids::PartId;
+use hivemesh_ids::stand_in::scaled;
 use serde::{Deserialize, Serialize};
 
 use crate::codecs::delta::{Delta, apply_top_k};
 use crate::codecs::outer_products::{OuterProducts, RANK_MAX};
 use crate::optimizer::sensitivity::Sensitivity;
 use crate::stand_in::Ballast;
-use crate::{DequantizeError, Quantized};
+use crate::{DequantizeError, ModelSpec, Quantized};
 
 /// What it takes to move one weight, measured with 0.4% of them moving.
 pub const BYTES_PER_MOVE: f64 = 2.0;
+
+/// The deltas of a shard this small would save a few packets at most.
+const SENT_WHOLE_PARAMS_MAX: usize = 8 << 10;
+
+/// Whether a shard of `len` weights always travels whole.
+pub fn is_sent_whole(len: usize) -> bool {
+    len <= scaled(SENT_WHOLE_PARAMS_MAX)
+}
+
+impl ModelSpec {
+    /// Whether a part is one of the trunk's large matrices, whose pushes and deltas are of a low rank. Such a shard
+    /// publishes a version only after several of its optimizer's steps.
+    pub fn is_low_rank(&self, part: PartId) -> bool {
+        !self.is_expert(part) && matches!(&self.blocks(part)[..], [block] if block.columns > 1 && !is_sent_whole(block.len()))
+    }
+}
 
 /// What turns one version of a shard's weights into the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

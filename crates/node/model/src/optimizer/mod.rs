@@ -9,6 +9,7 @@ pub mod preconditioner;
 pub mod sensitivity;
 pub mod trainable;
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::architecture::layout::{Block, Weight};
 use crate::kernels::matrix::{add_scaled, dot, root_mean_square, scale, update_ema};
 use crate::optimizer::hyperparameters::{
-    Hyperparameters, NESTEROV_WEIGHT, SECOND_MOMENT_HORIZON, WEIGHT_DECAY,
+    Hyperparameters, LEAD_TURNAROUNDS, NESTEROV_WEIGHT, SECOND_MOMENT_HORIZON, WEIGHT_DECAY,
 };
 use crate::optimizer::muon::orthogonalize;
 use crate::optimizer::preconditioner::Preconditioner;
@@ -75,6 +76,8 @@ pub(crate) struct Optimizer {
     hyper: Hyperparameters,
     /// The weights at full precision, so that small steps add up.
     master: Vec<f32>,
+    /// An EMA of how far they move in a turnaround. Only a part that leads has one.
+    velocity: Option<Vec<f32>>,
     matrices: Vec<MatrixState>,
     /// An EMA of the gradients' staleness, which is the number of steps in a turnaround.
     staleness: f32,
@@ -89,6 +92,7 @@ impl Optimizer {
         Self {
             hyper,
             master: weights.to_vec(),
+            velocity: None,
             matrices: blocks.into_iter().map(MatrixState::new).collect(),
             staleness: hyper.steps_per_turnaround,
             own_turnarounds: 0.0,
@@ -99,6 +103,20 @@ impl Optimizer {
     /// The newest weights.
     pub fn master(&self) -> &[f32] {
         &self.master
+    }
+
+    /// From now on, [`Self::aim`] is ahead of the master weights.
+    pub fn lead(&mut self) {
+        self.velocity.get_or_insert_with(|| vec![0.0; self.master.len()]);
+    }
+
+    /// The weights to serve.
+    pub fn aim(&self) -> Cow<'_, [f32]> {
+        let mut aim = Cow::Borrowed(self.master());
+        if let Some(velocity) = &self.velocity {
+            add_scaled(aim.to_mut(), crate::knob!("X_LEAD", LEAD_TURNAROUNDS), velocity);
+        }
+        aim
     }
 
     /// That of a shard, which is one matrix.
@@ -147,7 +165,13 @@ impl Optimizer {
             if matrix.block.columns > 1 || matches!(matrix.block.weight, Weight::HeadBias) {
                 scale(&mut self.master[range.clone()], 1.0 - lr_factor * WEIGHT_DECAY);
             }
-            matrix.step(&mut self.master[range.clone()], &gradient[range.clone()], ema_rates, learning_rate);
+            let direction = matrix.direction(&gradient[range.clone()], ema_rates);
+            add_scaled(&mut self.master[range.clone()], -learning_rate, &direction);
+            if let Some(velocity) = &mut self.velocity {
+                let (velocity, rate) = (&mut velocity[range.clone()], -(-step_share).exp_m1());
+                scale(velocity, 1.0 - rate);
+                add_scaled(velocity, -rate * learning_rate / step_share, &direction);
+            }
             start = range.end;
         }
     }
@@ -180,7 +204,7 @@ impl MatrixState {
 
     /// Preconditions the momentum, normalizes it by Muon or Adam, and preconditions it again. That is steepest
     /// descent in the whitened inputs, so the learning rate bounds the change in the matrix's output.
-    fn step(&mut self, weights: &mut [f32], gradient: &[f32], ema_rates: EmaRates, learning_rate: f32) {
+    fn direction(&mut self, gradient: &[f32], ema_rates: EmaRates) -> Vec<f32> {
         // A few thousand numbers at a time stay in the cache between these passes.
         let mut update = Vec::with_capacity(gradient.len());
         for (momentum, gradient) in self.momentum.chunks_mut(2048).zip(gradient.chunks(2048)) {
@@ -200,7 +224,7 @@ impl MatrixState {
             }
         }
         self.preconditioner.apply(&mut update);
-        add_scaled(weights, -learning_rate, &update);
+        update
     }
 }
 

@@ -17,7 +17,7 @@ use crate::defences::influence::{Contribution, Influence};
 use crate::defences::outliers::OutlierWeights;
 use crate::kernels::matrix::{add_scaled, root_mean_square, scale};
 use crate::optimizer::hyperparameters::Hyperparameters;
-use crate::optimizer::{Optimizer, StepTiming};
+use crate::optimizer::{Age, Optimizer, StepTiming};
 use crate::stand_in::{charge, charge_shard};
 use crate::{Bits, Kernel, ModelSpec, Quantized, ShardDelta};
 
@@ -47,10 +47,15 @@ pub struct RowGradients {
 pub struct TrainablePart {
     spec: Arc<ModelSpec>,
     hyper: Hyperparameters,
+    is_low_rank: bool,
     served: Checkpoint,
     /// The hash of `served.weights`.
     fingerprint: Fingerprint,
     optimizer: Optimizer,
+    /// That of the master weights. The served ones catch up with it when they are published.
+    age: Age,
+    /// The time that the steps since then have covered, if there were any.
+    unpublished: Option<Duration>,
     /// A sum over the rows or tokens since the last step.
     gradient: Vec<f32>,
     /// An expert's latest rows, which that sum still lacks.
@@ -81,8 +86,11 @@ impl TrainablePart {
         Self {
             spec: spec.clone(),
             hyper,
+            is_low_rank: spec.is_low_rank(served.part),
             fingerprint: served.weights.fingerprint(),
             optimizer: Optimizer::new(hyper, spec.blocks(served.part), &weights),
+            age: served.age,
+            unpublished: None,
             gradient: vec![0.0; weights.len()],
             factors: GradientFactors::default(),
             gradient_rows: 0.0,
@@ -106,6 +114,11 @@ impl TrainablePart {
 
     pub fn is_expert(&self) -> bool {
         self.spec.is_expert(self.served.part)
+    }
+
+    /// As [`ModelSpec::is_low_rank`] says.
+    pub fn is_low_rank(&self) -> bool {
+        self.is_low_rank
     }
 
     pub(crate) fn is_head_bias(&self) -> bool {
@@ -267,6 +280,9 @@ impl TrainablePart {
     pub fn limit_deltas(&mut self, bytes_per_s: f64) {
         let new = || Follower::new(self.spec.blocks(self.served.part)[0].columns);
         self.follower.get_or_insert_with(new).bytes_per_s = bytes_per_s;
+        if self.is_low_rank {
+            self.optimizer.lead();
+        }
     }
 
     /// How far the served weights are from the master weights, as a share of their size.
@@ -277,9 +293,18 @@ impl TrainablePart {
         root_mean_square(&residual) / root_mean_square(&weights).max(f32::MIN_POSITIVE)
     }
 
-    /// Applies the gradients kept since the last step. If all were zero, nothing changes. Nor does it if
-    /// the result could not be loaded again, as after a fault of memory: the optimizer then starts afresh.
+    /// [`Self::step_master`], and then [`Self::publish`].
     pub fn step(&mut self, timing: StepTiming) {
+        self.step_master(timing);
+        self.publish();
+    }
+
+    /// Applies the gradients kept since the last step to the master weights, unless all were zero. What is served and
+    /// saved doesn't change.
+    pub fn step_master(&mut self, timing: StepTiming) {
+        if crate::knob!("X_LEAD_ALL", 0.0) > 0.0 && !self.is_expert() && self.spec.blocks(self.served.part)[0].columns > 1 {
+            self.optimizer.lead();
+        }
         self.factors.add_to(&mut self.gradient, &self.spec);
         self.influence.note_step();
         self.outliers.note_step();
@@ -294,14 +319,22 @@ impl TrainablePart {
         }
         self.time_per_row = timing.elapsed / (rows as u32).max(1);
         scale(&mut self.gradient, rows.recip());
-        self.optimizer.step(&self.gradient, rows, timing, &mut self.served.age);
+        self.optimizer.step(&self.gradient, rows, timing, &mut self.age);
         self.gradient.fill(0.0);
+        *self.unpublished.get_or_insert_default() += timing.elapsed;
+    }
+
+    /// Moves the served weights toward the master weights, if those have moved. Nothing changes if the result could not
+    /// be loaded again, as after a fault of memory: the optimizer then starts afresh.
+    pub fn publish(&mut self) {
+        let Some(elapsed) = self.unpublished.take() else { return };
+        self.served.age = self.age;
         let mut stepped = self.served.weights.clone();
-        let (served, master) = (&self.served.weights, self.optimizer.master());
+        let (served, master) = (&self.served.weights, &*self.optimizer.aim());
         match (&mut self.resolution, &mut self.follower) {
-            (Some(resolution), _) => resolution.follow(&mut stepped, master, timing.elapsed),
+            (Some(resolution), _) => resolution.follow(&mut stepped, master, elapsed),
             (_, Some(follower)) => {
-                follower.follow(&mut stepped, master, &self.optimizer.sensitivity(), timing.elapsed)
+                follower.follow(&mut stepped, master, &self.optimizer.sensitivity(), elapsed)
             }
             _ => delta::apply_top_k(&mut stepped, &served.values(), master, usize::MAX),
         }

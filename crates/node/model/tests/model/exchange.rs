@@ -140,9 +140,9 @@ fn error_feedback_delivers_what_one_push_cannot_and_drops_a_bad_gradient() {
 fn a_push_carries_nothing_of_another_epoch_and_says_how_old_the_rest_is() {
     let (len, version) = (32 * 256, |generation, epoch, step| Version { generation, epoch, step });
     // After one real gradient there are only zeros, so whatever is sent is of that one.
-    let later_pushes = |to_spare: u8, versions: &[Version]| {
+    let later_pushes = |age_max: u8, versions: &[Version]| {
         let mut feedback = ErrorFeedback::new(256);
-        feedback.note_versions_to_spare(to_spare);
+        feedback.keep_for(age_max);
         feedback.compress(noise(&mut rng(5), len), version(0, 1, 100), 1, 600).unwrap();
         let age = |&version| {
             let push = feedback.compress(vec![0.0; len], version, 1, 600).unwrap();
@@ -151,8 +151,8 @@ fn a_push_carries_nothing_of_another_epoch_and_says_how_old_the_rest_is() {
         Vec::from_iter(versions.iter().map(age))
     };
     let steps = [104, 102, 116, 117, 118, 140].map(|step| version(0, 1, step));
-    assert_eq!(later_pushes(32, &steps), [Some(4), Some(2), Some(16), None, None, None]);
-    assert_eq!(later_pushes(8, &steps[..3]), [Some(4), Some(2), None]);
+    assert_eq!(later_pushes(16, &steps), [Some(4), Some(2), Some(16), None, None, None]);
+    assert_eq!(later_pushes(6, &steps[..3]), [Some(4), Some(2), None]);
     for other_epoch in [version(0, 2, 101), version(1, 1, 101)] {
         assert_eq!(later_pushes(32, &[other_epoch, version(0, 1, 102)]), [None, None]);
     }

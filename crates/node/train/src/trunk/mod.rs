@@ -10,6 +10,7 @@ mod copies;
 mod on_device;
 mod push_size;
 mod reference;
+mod residual;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,13 +19,13 @@ use std::time::{Duration, Instant};
 use hivemesh_client::{Answer, CallError, Client, Gradient, Payload, Replies, ShardPull, Ticket};
 use hivemesh_ids::PartId;
 use hivemesh_model::{Batch, Bits, ErrorFeedback, LazyGradient, Pass, Quantized, Trunk};
-use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::trunk::{delta_bytes_per_s, is_sent_whole};
 use parking_lot::Mutex;
 use rand::Rng as _;
 
 use self::congestion::Congestion;
 use self::copies::ShardCopy;
+use self::residual::ResidualLife;
 use crate::accelerator::Hardware;
 use crate::fault_hook::FaultHook;
 use crate::memory::TrainerMemory;
@@ -64,6 +65,7 @@ struct ShardState {
     share: f64,
     pub copy: Mutex<ShardCopy>,
     feedback: Mutex<ErrorFeedback>,
+    residual_life: Mutex<ResidualLife>,
 }
 
 /// One stage's pulls, on their way.
@@ -95,7 +97,7 @@ impl TrunkExchange {
         let draw = client.world().rng().random::<u32>() as usize;
         let build = move || {
             let trunk = Trunk::initial(&spec);
-            let shard = |(part, (share, columns))| {
+            let shard = |(part, (share, columns)): (PartId, _)| {
                 let copy = Mutex::new(ShardCopy::initial(trunk.shard(part).clone(), now, draw));
                 (
                     part,
@@ -104,6 +106,7 @@ impl TrunkExchange {
                         share,
                         copy,
                         feedback: ErrorFeedback::new(columns).into(),
+                        residual_life: ResidualLife::new(draw + part.0 as usize).into(),
                     },
                 )
             };
@@ -376,7 +379,9 @@ impl TrunkExchange {
             let on_processor = || {
                 let (gradient, bytes) = (gradient.values(), self.push_bytes(part, tokens));
                 let (gradient, tokens) = self.fault_hook.shard_gradient(gradient, tokens);
-                shard.feedback.lock().compress(gradient, ticket.version, tokens as u32, bytes)
+                let mut feedback = shard.feedback.lock();
+                feedback.keep_for(shard.residual_life.lock().age_max(ticket.version));
+                feedback.compress(gradient, ticket.version, tokens as u32, bytes)
             };
             let payload = Payload::Shard(compressed.remove(&part).unwrap_or_else(on_processor)?);
             Some(Gradient { ticket, payload: self.fault_hook.payload(payload, shard.len, shard.len) })
@@ -400,8 +405,7 @@ impl TrunkExchange {
                     _ => None,
                 };
                 if let Some(staleness) = staleness {
-                    let to_spare = (STALENESS_MAX as u8).saturating_sub(staleness);
-                    self.shards[&push.ticket.part].feedback.lock().note_versions_to_spare(to_spare);
+                    self.shards[&push.ticket.part].residual_life.lock().note_push(staleness);
                 }
                 matches!(
                     result,

@@ -21,7 +21,8 @@ impl TrunkExchange {
         for equal in EqualShards::runs(gradients).flat_map(|run| run.chunk_by(|a, b| share(a) == share(b))) {
             let (first, LazyGradient { of_matrix, rows }) = &equal[0];
             let wanted = |(part, _): &(PartId, _)| {
-                Some((tickets.get(part)?.version, self.shards[part].feedback.lock().age_max()))
+                let version = tickets.get(part)?.version;
+                Some((version, self.shards[part].residual_life.lock().age_max(version)))
             };
             let compressed = of_matrix.compress(&EqualShards {
                 first: *first,
