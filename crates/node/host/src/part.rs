@@ -131,7 +131,7 @@ pub struct TrainingState {
     /// The gradients that the next version will list.
     pending: Vec<(CallId, Version)>,
     /// For each of those that the optimizer has yet to apply, how many of its steps late it came.
-    unapplied: Vec<f32>,
+    unapplied: Vec<u64>,
     pending_visits: u64,
     turnaround: Turnaround,
     recent_staleness: RecentStaleness,
@@ -249,11 +249,10 @@ impl Part {
             state.trainable.balance((rows + padding) / (fair_rows + padding), covered);
         }
 
-        let parent = state.version;
         let behind = std::mem::take(&mut state.unapplied);
-        let staleness = behind.iter().sum::<f32>() / behind.len().max(1) as f32;
+        let staleness = behind.iter().sum::<u64>() as f32 / behind.len().max(1) as f32;
         if state.trainable.is_expert() {
-            state.earlier_weights.leave(parent, state.trainable.quantized(), world.memory());
+            state.earlier_weights.leave(state.version, state.trainable.quantized(), world.memory());
         }
         state.trainable.step_master(StepTiming {
             elapsed,
@@ -264,9 +263,13 @@ impl Part {
         let is_due = state.cadence.is_version_due(state.step_interval(), &state.turnaround, world.now());
         if is_due || self.summary.lock().closed {
             self.publish(state, world);
+        } else {
+            // It is published in time even if no more gradients come.
+            self.work.notify_one();
         }
+        // A shard without new gradients has only published.
         if !behind.is_empty() || state.trainable.is_expert() {
-            state.cadence.note_step(world.now(), parent.step);
+            state.cadence.note_step(world.now());
         }
         state.turnaround.note_step(world.now());
     }
@@ -282,9 +285,9 @@ impl Part {
         state.trainable.publish();
         state.version = parent.next();
         state.weights = state.trainable.fingerprint();
-        world.meter().observe("x_version_s", if self.log.is_some() { world.since(state.cadence.published_at).as_secs_f64() } else { 0.0 });
-        state.cadence.published_at = world.now();
+        let interval = world.since(std::mem::replace(&mut state.cadence.published_at, world.now()));
         if let Some(log) = &self.log {
+            world.meter().observe("shard_version_s", interval.as_secs_f64());
             let delta = state.trainable.take_delta();
             world.meter().count("delta_bytes", "steps_of_shards", delta.wire_bytes() as u64);
             log.lock().push(delta, state.weights);
@@ -319,9 +322,10 @@ impl CheckedGradient {
 }
 
 impl TrainingState {
-    /// Sets the rate of a shard's deltas, from the number of members who train on it.
+    /// Sets the rate of a shard's deltas, from the number of members who train on it, and has them lead.
     pub fn limit_deltas(&mut self, rate_for: impl FnOnce(usize) -> Option<f64>) {
         rate_for(self.turnaround.members()).into_iter().for_each(|rate| self.trainable.limit_deltas(rate));
+        self.trainable.aim_ahead();
     }
 
     /// For each call, an expert's output, or what its caller lacks of a shard's weights.
@@ -424,11 +428,11 @@ impl TrainingState {
                 }
                 _ => return Err(Refusal::Invalid),
             };
-            let steps_late = self.cadence.steps_since(gradient.ticket.issued, gradient.staleness, gradient.ticket.version.step);
+            let steps_late = self.cadence.steps_since(gradient.ticket.issued, gradient.staleness);
             if is_nonzero {
                 let took = now.saturating_duration_since(gradient.ticket.issued);
                 self.turnaround.note_gradient(gradient.member, took, now);
-                self.recent_staleness.note(gradient.member, steps_late as u64);
+                self.recent_staleness.note(gradient.member, steps_late);
             }
             self.pending.push((gradient.ticket.call, gradient.ticket.version));
             self.unapplied.push(steps_late);

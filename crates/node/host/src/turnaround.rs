@@ -19,12 +19,20 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(30);
 pub struct Turnaround {
     /// An EMA over gradients, whoever sent them.
     mean: Duration,
-    /// Each member's last delay, and when it ended.
-    members: BTreeMap<PeerId, (Duration, Instant, Duration)>,
-    gap: Duration,
+    members: BTreeMap<PeerId, Member>,
     /// Half of the median member's. Otherwise one member's flood of quick gradients could make the part step so
     /// often that everybody else's were stale.
     least: Duration,
+    /// The median member's.
+    gap: Duration,
+}
+
+struct Member {
+    /// Its last delay, and when that ended.
+    took: Duration,
+    at: Instant,
+    /// An EMA of the time between its gradients.
+    gap: Duration,
 }
 
 impl Default for Turnaround {
@@ -38,6 +46,7 @@ impl Turnaround {
         self.mean.max(self.least)
     }
 
+    /// The usual time between one member's gradients.
     pub fn gap(&self) -> Duration {
         self.gap
     }
@@ -56,20 +65,23 @@ impl Turnaround {
     /// Counts toward the median member's delay alone.
     pub fn note_delay(&mut self, member: PeerId, took: Duration, now: Instant) {
         if self.members.len() < MEMBERS_MAX || self.members.contains_key(&member) {
-            let gap = self.members.get(&member).map_or(took, |&(_, at, gap)| gap / 2 + (now - at) / 2);
- self.members.insert(member, (took, now, gap));
+            let averaged = |last: &Member| (last.gap + now.saturating_duration_since(last.at)) / 2;
+            let gap = self.members.get(&member).map_or(took, averaged);
+            self.members.insert(member, Member { took, at: now, gap });
         }
     }
 
     pub fn note_step(&mut self, now: Instant) {
-        self.members.retain(|_, &mut (took, at, _)| now < at + REMEMBERED_FOR + 2 * took);
-        let mut delays = Vec::from_iter(self.members.values().map(|&(took, ..)| took));
-        let mut gaps = Vec::from_iter(self.members.values().map(|&(.., gap)| gap));
-        gaps.sort();
-        self.gap = gaps.get(gaps.len() / 2).copied().unwrap_or_default();
-        self.least = match delays.len() {
+        self.members.retain(|_, member| now < member.at + REMEMBERED_FOR + 2 * member.took);
+        (self.least, self.gap) = (self.median(|member| member.took) / 2, self.median(|member| member.gap));
+    }
+
+    /// Zero while there are too few members.
+    fn median(&self, of: impl Fn(&Member) -> Duration) -> Duration {
+        let mut values = Vec::from_iter(self.members.values().map(of));
+        match values.len() {
             ..MEMBERS_MIN => Duration::ZERO,
-            count => *delays.select_nth_unstable((count - 1) / 2).1 / 2,
-        };
+            count => *values.select_nth_unstable((count - 1) / 2).1,
+        }
     }
 }

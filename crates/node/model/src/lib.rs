@@ -64,14 +64,5 @@ pub use model::Model;
 pub use optimizer::StepTiming;
 pub use optimizer::trainable::{RowGradients, TrainablePart};
 
-/// An experiment's setting, from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()))
-    }};
-}
-
 /// Written into exported folders. Raise it whenever the same weights come to mean another model.
 pub const FORMAT: u8 = 1;

@@ -15,7 +15,7 @@ use crate::provenance::ShardProof;
 /// The deltas of all shards together. Every trainer takes in all of them and the average owner sends as
 /// much, so this must suit the slowest link: it is a quarter of 10 Mbps.
 pub fn delta_bytes_per_s() -> f64 {
-    scaled(300_000.0) * f64::from(hivemesh_model::knob!("X_DELTA", 1.0))
+    scaled(300_000.0)
 }
 
 /// Asks another trainer for its copy of a shard, when the owner is away or has too many to serve.

@@ -27,6 +27,8 @@ pub enum Event<'a> {
         gradients: &'a [(CallId, Version)],
         visits: u64,
     },
+    /// The push that spends the ticket of pull `id` carries a residual of gradients from as far back as `oldest`.
+    Residual { part: PartId, id: CallId, oldest: Version },
     /// An heir has loaded its weights, and is about to ask its council whether the part is still its own.
     Loaded { part: PartId },
     /// A new owner starts from `parent`, or from the initial weights. It is dated from the part's last `Loaded`,

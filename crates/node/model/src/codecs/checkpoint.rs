@@ -182,7 +182,7 @@ fn a_shard_that_moved_by_products_is_saved_as_those() {
     let steps = Vec::from_iter((0..4).map(|_| {
         let unused = crate::optimizer::preconditioner::Preconditioner::new(spec.width);
         let even = crate::optimizer::sensitivity::Sensitivity::new(&unused, master.len() / spec.width, None);
-        follower.follow(&mut saved.weights, &master, &even, std::time::Duration::from_secs(1));
+        follower.follow(&mut saved.weights, &master, &even, (std::time::Duration::from_secs(1), 1.0));
         follower.last.clone()
     }));
     let saved = saved.encode();

@@ -18,7 +18,7 @@ const RESIDUAL_AGE_MAX: u8 = 16;
 
 /// Exact enough that a row with no gradient, such as an unused token's embedding, gets none.
 const LEFT_BITS: Bits = Bits::Eight;
-fn right_bits() -> Bits { [Bits::One, Bits::Two, Bits::Three][crate::knob!("X_RIGHT", 3.0) as usize - 1] }
+const RIGHT_BITS: Bits = Bits::Three;
 
 /// Bounds the work that one push can ask of an owner.
 const RANK_MAX: usize = 64;
@@ -51,7 +51,7 @@ impl ShardGradient {
     /// From `[rank, rows]` and `[rank, columns]`.
     pub fn low_rank([left, right]: [&[f32]; 2], rank: usize, tokens: u32) -> Self {
         let left = Quantized::new(left, left.len() / rank, LEFT_BITS);
-        let right = Quantized::new(right, right.len() / rank, right_bits());
+        let right = Quantized::new(right, right.len() / rank, RIGHT_BITS);
         Self { tokens, residual_age: 0, numbers: Encoding::LowRank { left, right } }
     }
 
@@ -71,7 +71,7 @@ impl ShardGradient {
     /// since a low rank would save little.
     pub fn rank_for(bytes: usize, rows: usize, columns: usize) -> Option<usize> {
         let each_rank =
-            Quantized::bytes_for(1, rows, LEFT_BITS) + Quantized::bytes_for(1, columns, right_bits());
+            Quantized::bytes_for(1, rows, LEFT_BITS) + Quantized::bytes_for(1, columns, RIGHT_BITS);
         let (rank, (width, bits)) =
             ((bytes / each_rank).clamp(1, RANK_MAX), Self::whole_format(bytes, rows, columns));
         (Quantized::bytes_for(rows * columns / width, width, bits) > bytes && 2 * rank <= rows.min(columns))
@@ -188,7 +188,7 @@ impl ResidualAge {
         };
         // Steps overlap, so this gradient may be the older.
         let (decay, oldest) =
-            self.0.filter(is_recent).map_or((0.0, version), |oldest| (crate::knob!("X_DECAY", RESIDUAL_DECAY), oldest.min(version)));
+            self.0.filter(is_recent).map_or((0.0, version), |oldest| (RESIDUAL_DECAY, oldest.min(version)));
         self.0 = Some(oldest);
         (decay, (version.step - oldest.step) as u8)
     }

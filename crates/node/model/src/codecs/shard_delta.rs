@@ -1,7 +1,7 @@
 //! How a large shard's served weights follow its master weights, within the bytes that trainers can pull.
 //!
-//! The optimizer changes every master weight at every step, which no home link could pass on. So each step changes the
-//! served weights by the best [`ShardDelta`] that its bytes allow, and what remains counts toward a later step.
+//! The optimizer changes every master weight at every step, which no home link could pass on. So each version changes the
+//! served weights by the best [`ShardDelta`] that its bytes allow, and what remains counts toward a later one.
 //! Whoever applies the delta has the owner's weights bit for bit. `journal/low-rank-deltas.md` has the comparisons.
 
 use std::time::Duration;
@@ -12,12 +12,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::codecs::delta::{Delta, apply_top_k};
 use crate::codecs::outer_products::{OuterProducts, RANK_MAX};
+use crate::optimizer::hyperparameters::Hyperparameters;
 use crate::optimizer::sensitivity::Sensitivity;
 use crate::stand_in::Ballast;
 use crate::{DequantizeError, ModelSpec, Quantized};
 
 /// What it takes to move one weight, measured with 0.4% of them moving.
 pub const BYTES_PER_MOVE: f64 = 2.0;
+
+/// Deltas that lag aim ahead of the master weights, by at most this many turnarounds. Twice this gained no more
+/// (`journal/keeping-the-residual.md`).
+const LEAD_MAX: f32 = 4.0;
+/// For each version.
+const LEAD_EMA_RATE: f32 = 0.25;
 
 /// The deltas of a shard this small would save a few packets at most.
 const SENT_WHOLE_PARAMS_MAX: usize = 8 << 10;
@@ -31,7 +38,12 @@ impl ModelSpec {
     /// Whether a part is one of the trunk's large matrices, whose pushes and deltas are of a low rank. Such a shard
     /// publishes a version only after several of its optimizer's steps.
     pub fn is_low_rank(&self, part: PartId) -> bool {
-        !self.is_expert(part) && matches!(&self.blocks(part)[..], [block] if block.columns > 1 && !is_sent_whole(block.len()))
+        !self.is_expert(part) && !is_sent_whole(self.shard_len(part)) && self.blocks(part)[0].columns > 1
+    }
+
+    /// About how many those are, for any part.
+    pub fn steps_per_version(&self, part: PartId) -> u64 {
+        if self.is_low_rank(part) { Hyperparameters::of(self, part).steps_per_turnaround as u64 } else { 1 }
     }
 }
 
@@ -89,23 +101,26 @@ fn add(products: &OuterProducts, weights: &mut Quantized, values: &[f32]) -> Opt
 pub(crate) struct Follower {
     columns: usize,
     pub bytes_per_s: f64,
-    /// A step that can't afford one product leaves its bytes to the next.
+    /// A version that can't afford one product leaves its bytes to the next.
     unspent_bytes: f64,
+    /// How many turnarounds behind their aim the deltas leave the weights, and so how far ahead to aim.
+    pub lead: f32,
     pub last: ShardDelta,
 }
 
 impl Follower {
     pub fn new(columns: usize) -> Self {
-        Self { columns, bytes_per_s: 0.0, unspent_bytes: 0.0, last: ShardDelta::default() }
+        Self { columns, bytes_per_s: 0.0, unspent_bytes: 0.0, lead: 0.0, last: ShardDelta::default() }
     }
 
-    /// Brings `weights` nearer to `master`, where that matters most.
+    /// Brings `weights` nearer to `master`, where that matters most. The last delta was `elapsed` ago, which is so many
+    /// `turnarounds`.
     pub fn follow(
         &mut self,
         weights: &mut Quantized,
         master: &[f32],
         sensitivity: &Sensitivity,
-        elapsed: Duration,
+        (elapsed, turnarounds): (Duration, f32),
     ) {
         let values = &weights.values();
         self.unspent_bytes += self.bytes_per_s * elapsed.as_secs_f64().max(1e-3);
@@ -130,11 +145,16 @@ impl Follower {
                 OuterProducts::fit(gap(values), self.columns, RANK_MAX.min(units as usize), sensitivity);
             let mut result = weights.clone();
             add(&products, &mut result, values);
-            (Change::Products(products), result)
+            (error(&result), Change::Products(products), result)
         });
-        let (change, result) = low_rank
-            .filter(|(_, result)| error(result) < error(&moved))
-            .unwrap_or_else(|| (Change::Moves(Delta::between(weights, &moved)), moved));
+        let moved_error = error(&moved);
+        let (left, change, result) = low_rank
+            .filter(|(left, ..)| *left < moved_error)
+            .unwrap_or_else(|| (moved_error, Change::Moves(Delta::between(weights, &moved)), moved));
+        // Deltas that each close a share `s` of the gap follow a steady drift `(1 - s) / s` deltas behind.
+        let (left, before) = (left.max(0.0).sqrt(), error(weights).max(0.0).sqrt());
+        let behind = turnarounds * left / (before - left).max(f32::MIN_POSITIVE);
+        self.lead += LEAD_EMA_RATE * (behind.min(LEAD_MAX) - self.lead);
         *weights = result;
         // A full-size shard always has more to send than it may, and a stand-in's doesn't.
         let ballast = Ballast::up_to((units * unit) as usize, change.wire_bytes());

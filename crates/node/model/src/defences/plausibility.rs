@@ -256,8 +256,7 @@ impl ModelSpec {
             Served::Shard { weights: served } => {
                 let served = served.dequantize_row(weights.len()).ok()?;
                 let per_turnaround = Hyperparameters::of(self, part).steps_per_turnaround;
-                let steps_each = if self.is_low_rank(part) { per_turnaround as u64 } else { 1 };
-                let steps = steps.saturating_mul(steps_each).min(DRIFT_STEPS_MAX);
+                let steps = steps.saturating_mul(self.steps_per_version(part)).min(DRIFT_STEPS_MAX);
                 let turnarounds = steps as f64 / f64::from(per_turnaround);
                 let bounds = self.movement_bounds(part, &weights, saved.age, turnarounds, 1.0);
                 let reach: f32 = bounds.map(|(own, bound)| own.len() as f32 * bound * bound).sum();

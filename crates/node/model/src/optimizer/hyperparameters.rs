@@ -21,10 +21,6 @@ pub const WEIGHT_DECAY: f32 = 0.003;
 /// The weight of the newest gradient in an update, beside the momentum (Nesterov momentum).
 pub const NESTEROV_WEIGHT: f32 = 0.35;
 
-/// A large shard serves the weights that it expects to have this many turnarounds later, since its deltas lag and the
-/// gradients come late (`journal/keeping-the-residual.md`).
-pub const LEAD_TURNAROUNDS: f32 = 4.0;
-
 /// For experts, one step in a turnaround learned more slowly. Twice these values were no faster.
 const EXPERT_STEPS_PER_TURNAROUND: f32 = 2.0;
 const SHARD_STEPS_PER_TURNAROUND: f32 = 4.0;

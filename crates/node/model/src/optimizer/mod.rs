@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::architecture::layout::{Block, Weight};
 use crate::kernels::matrix::{add_scaled, dot, root_mean_square, scale, update_ema};
 use crate::optimizer::hyperparameters::{
-    Hyperparameters, LEAD_TURNAROUNDS, NESTEROV_WEIGHT, SECOND_MOMENT_HORIZON, WEIGHT_DECAY,
+    Hyperparameters, NESTEROV_WEIGHT, SECOND_MOMENT_HORIZON, WEIGHT_DECAY,
 };
 use crate::optimizer::muon::orthogonalize;
 use crate::optimizer::preconditioner::Preconditioner;
@@ -76,7 +76,7 @@ pub(crate) struct Optimizer {
     hyper: Hyperparameters,
     /// The weights at full precision, so that small steps add up.
     master: Vec<f32>,
-    /// An EMA of how far they move in a turnaround. Only a part that leads has one.
+    /// An EMA of how far they move in a turnaround. Only a large shard has one.
     velocity: Option<Vec<f32>>,
     matrices: Vec<MatrixState>,
     /// An EMA of the gradients' staleness, which is the number of steps in a turnaround.
@@ -105,18 +105,18 @@ impl Optimizer {
         &self.master
     }
 
-    /// From now on, [`Self::aim`] is ahead of the master weights.
-    pub fn lead(&mut self) {
+    /// From now on, [`Self::ahead`] can tell where the master weights are going.
+    pub fn track_velocity(&mut self) {
         self.velocity.get_or_insert_with(|| vec![0.0; self.master.len()]);
     }
 
-    /// The weights to serve.
-    pub fn aim(&self) -> Cow<'_, [f32]> {
-        let mut aim = Cow::Borrowed(self.master());
+    /// The master weights as they will be after so many more `turnarounds` at their present velocity.
+    pub fn ahead(&self, turnarounds: f32) -> Cow<'_, [f32]> {
+        let mut ahead = Cow::Borrowed(self.master());
         if let Some(velocity) = &self.velocity {
-            add_scaled(aim.to_mut(), crate::knob!("X_LEAD", LEAD_TURNAROUNDS), velocity);
+            add_scaled(ahead.to_mut(), turnarounds, velocity);
         }
-        aim
+        ahead
     }
 
     /// That of a shard, which is one matrix.
@@ -247,4 +247,22 @@ fn row_wise_adam(update: &mut [f32], second_moments: &mut [f32], gradient: &[f32
 
 fn clamp_or_zero(value: f32, most: f32) -> f32 {
     if value.is_nan() { 0.0 } else { value.clamp(0.0, most) }
+}
+
+#[test]
+fn weights_that_move_steadily_arrive_where_they_were_expected() {
+    let spec = crate::ModelSpec::tiny();
+    let part = spec.shard_parts().next().unwrap();
+    let gradient = Vec::from_iter((0..spec.shard_len(part)).map(|at| (at as f32).powi(2).sin()));
+    let mut optimizer = Optimizer::new(Hyperparameters::of(&spec, part), spec.blocks(part), &gradient);
+    optimizer.track_velocity();
+    let timing = StepTiming { elapsed: Duration::ZERO, planned: None, rate_scale: 0.1, staleness: 4.0 };
+    let mut age = Age::default();
+    let mut after = |turnarounds: usize| {
+        (0..4 * turnarounds).for_each(|_| optimizer.step(&gradient, 1e6, timing, &mut age));
+        [0.0, 4.0].map(|lead| optimizer.ahead(lead).into_owned())
+    };
+    let ([mut then, mut expected], [now, _]) = (after(30), after(4));
+    [&mut then, &mut expected].into_iter().for_each(|weights| add_scaled(weights, -1.0, &now));
+    assert!(root_mean_square(&expected) < 0.1 * root_mean_square(&then));
 }

@@ -280,8 +280,12 @@ impl TrainablePart {
     pub fn limit_deltas(&mut self, bytes_per_s: f64) {
         let new = || Follower::new(self.spec.blocks(self.served.part)[0].columns);
         self.follower.get_or_insert_with(new).bytes_per_s = bytes_per_s;
+    }
+
+    /// From now on, the deltas of a large matrix aim ahead of its master weights, by as much as they lag.
+    pub fn aim_ahead(&mut self) {
         if self.is_low_rank {
-            self.optimizer.lead();
+            self.optimizer.track_velocity();
         }
     }
 
@@ -302,9 +306,6 @@ impl TrainablePart {
     /// Applies the gradients kept since the last step to the master weights, unless all were zero. What is served and
     /// saved doesn't change.
     pub fn step_master(&mut self, timing: StepTiming) {
-        if crate::knob!("X_LEAD_ALL", 0.0) > 0.0 && !self.is_expert() && self.spec.blocks(self.served.part)[0].columns > 1 {
-            self.optimizer.lead();
-        }
         self.factors.add_to(&mut self.gradient, &self.spec);
         self.influence.note_step();
         self.outliers.note_step();
@@ -328,15 +329,17 @@ impl TrainablePart {
     /// be loaded again, as after a fault of memory: the optimizer then starts afresh.
     pub fn publish(&mut self) {
         let Some(elapsed) = self.unpublished.take() else { return };
+        let turnarounds = (self.age.turnarounds - self.served.age.turnarounds) as f32;
         self.served.age = self.age;
         let mut stepped = self.served.weights.clone();
-        let (served, master) = (&self.served.weights, &*self.optimizer.aim());
+        let lead = self.follower.as_ref().map_or(0.0, |follower| follower.lead);
+        let (served, aim) = (&self.served.weights, &*self.optimizer.ahead(lead));
         match (&mut self.resolution, &mut self.follower) {
-            (Some(resolution), _) => resolution.follow(&mut stepped, master, elapsed),
+            (Some(resolution), _) => resolution.follow(&mut stepped, aim, elapsed),
             (_, Some(follower)) => {
-                follower.follow(&mut stepped, master, &self.optimizer.sensitivity(), elapsed)
+                follower.follow(&mut stepped, aim, &self.optimizer.sensitivity(), (elapsed, turnarounds))
             }
-            _ => delta::apply_top_k(&mut stepped, &served.values(), master, usize::MAX),
+            _ => delta::apply_top_k(&mut stepped, &served.values(), aim, usize::MAX),
         }
         match stepped.check_row(self.served.weights.width()) {
             Ok(()) => (self.fingerprint, self.served.weights) = (stepped.fingerprint(), stepped),
@@ -348,7 +351,7 @@ impl TrainablePart {
         }
     }
 
-    /// The last step's delta, under [`TrainablePart::limit_deltas`].
+    /// The last version's delta, under [`TrainablePart::limit_deltas`].
     pub fn take_delta(&mut self) -> ShardDelta {
         self.follower.as_mut().map(|follower| std::mem::take(&mut follower.last)).unwrap_or_default()
     }

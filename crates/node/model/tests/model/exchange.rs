@@ -48,6 +48,36 @@ fn deltas_keep_to_their_bytes_and_the_weights_catch_up_in_the_end() {
     assert!(owner.lag() < 0.01 && worst_lag > 0.02, "{} at the end, and {worst_lag} at worst", owner.lag());
 }
 
+/// How many turnarounds of a steady drift the served weights are ahead of the master weights, after twenty.
+fn turnarounds_ahead(bytes_per_turnaround: f64) -> f32 {
+    let (spec, mut rng) = (Arc::new(ModelSpec { vocab: 256, ..ModelSpec::loom().with_layers(1) }), rng(7));
+    let part = spec.shard_parts().max_by_key(|&part| spec.shard_len(part)).unwrap();
+    let [mut limited, mut plain] = [(); 2].map(|()| TrainablePart::initial(&spec, part));
+    limited.limit_deltas(bytes_per_turnaround / 4.0);
+    limited.aim_ahead();
+    let (drift, mut before) = (noise(&mut rng, spec.shard_len(part)), Vec::new());
+    for _ in 0..20 {
+        before = plain.weights();
+        for owner in [&mut limited, &mut plain] {
+            for _ in 0..4 {
+                owner.add_gradient(&drift, 10_000);
+                owner.step_master(StepTiming { staleness: 4.0, ..TIMING });
+            }
+            owner.publish();
+        }
+    }
+    let (ahead, last_move) =
+        (moved(&limited.weights(), -1.0, &plain.weights()), moved(&plain.weights(), -1.0, &before));
+    dot(&ahead, &last_move) / dot(&last_move, &last_move)
+}
+
+/// Without a lead, the scarce ones are 3.6 turnarounds behind.
+#[test]
+fn deltas_make_up_for_their_lag_and_do_not_overshoot() {
+    let [scarce, ample] = [1000.0, 1e6].map(turnarounds_ahead);
+    assert!(scarce.abs() < 0.5 && ample.abs() < 0.5, "{scarce} and {ample}");
+}
+
 /// With only the furthest weights moving, on the same allowance, the lag is 3.1%.
 #[test]
 fn a_shard_that_drifts_steadily_is_followed_closely_on_a_kilobyte_a_step() {

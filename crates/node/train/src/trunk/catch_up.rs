@@ -251,7 +251,7 @@ impl CatchUp {
         let (client, draw) = (&self.exchange.client, self.exchange.draw());
         if let Some((lender, lent)) = lent
             && client.net().member_behind(lender) != client.net().member_behind(answer.ticket.host)
-            && Reference::new(&lent, answer.version, draw).distance(&answer.output, 0.0) <= DISTANCE_MOVED
+            && Reference::new(&lent, 0, draw).distance(&answer.output, 0.0) <= DISTANCE_MOVED
         {
             return shard.copy.lock().set_reference(&lent, answer.version, draw);
         }

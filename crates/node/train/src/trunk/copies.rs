@@ -45,11 +45,12 @@ pub struct ShardCopy {
     is_doubt_given_up: bool,
     /// When the copy itself last became the reference.
     followed_at: Option<Instant>,
+    steps_per_version: u64,
 }
 
 /// An answer has jumped if it differs from the copy by this many times the copy's size. Unrelated weights give 1.4.
 const JUMP_MIN: f32 = 1.2;
-/// Honest weights can change so between versions that are further apart.
+/// Honest weights can change so between versions that are more of the optimizer's steps apart.
 const JUMP_WITHIN_STEPS: u64 = 128;
 /// While there are no saves to go by, the reference follows the copy no more often than this.
 const FOLLOWED_EVERY: Duration = Duration::from_secs(30);
@@ -71,7 +72,7 @@ impl ShardCopy {
         Self {
             is_in_doubt: false,
             initial_size: weights.sample_beside(&weights.sample(0), 0).0,
-            reference: Reference::new(&weights, Version::default(), draw),
+            reference: Reference::new(&weights, 0, draw),
             saved: None,
             is_unknown: true,
             moved_since: None,
@@ -79,6 +80,7 @@ impl ShardCopy {
             has_save_left: false,
             is_doubt_given_up: false,
             followed_at: None,
+            steps_per_version: 1,
             held: CachedShard::new(weights),
             provenance: Provenance::Seed,
             served: None,
@@ -88,6 +90,15 @@ impl ShardCopy {
             asked: now,
             missed: None,
         }
+    }
+
+    pub fn with_steps_per_version(self, steps_per_version: u64) -> Self {
+        Self { steps_per_version, ..self }
+    }
+
+    /// About how many steps the optimizer had taken by `version`.
+    fn steps(&self, version: Version) -> u64 {
+        version.step.saturating_mul(self.steps_per_version)
     }
 
     /// `None` until there are weights to train on.
@@ -121,7 +132,7 @@ impl ShardCopy {
 
     pub fn set_reference(&mut self, weights: &Quantized, version: Version, draw: usize) {
         (self.reference, self.is_unknown, self.moved_since) =
-            (Reference::new(weights, version, draw), false, None);
+            (Reference::new(weights, self.steps(version), draw), false, None);
         self.is_doubt_given_up = false;
         self.has_save_left = !std::mem::take(&mut self.rests_on_owner)
             && self.version().is_some()
@@ -143,8 +154,7 @@ impl ShardCopy {
     /// a young shard's leeway, since no save will come to end a doubt.
     pub fn follow_own_copy(&mut self, draw: usize, now: Instant) {
         if self.version().is_some() && self.followed_at.is_none_or(|then| now >= then + FOLLOWED_EVERY) {
-            (self.reference, self.followed_at) =
-                (Reference::new(&self.held.weights, Version::default(), draw), Some(now));
+            (self.reference, self.followed_at) = (Reference::new(&self.held.weights, 0, draw), Some(now));
             self.is_doubt_given_up = self.is_in_doubt && self.rests_on_owner;
             (self.rests_on_owner, self.has_save_left) = (true, false);
         }
@@ -170,8 +180,8 @@ impl ShardCopy {
             return false;
         }
         let is_comparable = |ours: Version| {
-            let is_near =
-                ours.step >= YOUNG_STEPS && ours.step.abs_diff(answer.version.step) <= JUMP_WITHIN_STEPS;
+            let (steps, answered) = (self.steps(ours), self.steps(answer.version));
+            let is_near = steps >= YOUNG_STEPS && steps.abs_diff(answered) <= JUMP_WITHIN_STEPS;
             ours.same_epoch(answer.version) && (is_near || self.is_in_doubt)
         };
         let has_jumped = !self.has_save_left && self.version().is_some_and(is_comparable) && {

@@ -98,7 +98,8 @@ impl TrunkExchange {
         let build = move || {
             let trunk = Trunk::initial(&spec);
             let shard = |(part, (share, columns)): (PartId, _)| {
-                let copy = Mutex::new(ShardCopy::initial(trunk.shard(part).clone(), now, draw));
+                let copy = ShardCopy::initial(trunk.shard(part).clone(), now, draw);
+                let copy = Mutex::new(copy.with_steps_per_version(spec.steps_per_version(part)));
                 (
                     part,
                     ShardState {
@@ -142,7 +143,8 @@ impl TrunkExchange {
         self.shards.values().filter(|shard| shard.copy.lock().version().is_some()).count()
     }
 
-    /// How many optimizer steps the median shard has taken.
+    /// How many versions the median shard has had.
+    #[allow(dead_code)]
     pub fn steps(&self) -> u64 {
         let step = |shard: &ShardState| shard.copy.lock().version().unwrap_or_default().step;
         let mut steps = Vec::from_iter(self.shards.values().map(step));
@@ -390,6 +392,7 @@ impl TrunkExchange {
     }
 
     async fn deliver(&self, mut pushes: Vec<Gradient>) {
+        pushes.iter().filter_map(residual::event).for_each(|event| self.client.world().record(event));
         for _ in 0..PUSH_ATTEMPTS {
             let mut results = self
                 .instalments

@@ -21,9 +21,6 @@ impl TrunkExchange {
 }
 
 fn push_bytes(spec: &ModelSpec, share: f64, tokens: usize, hosts: usize) -> usize {
-    if hivemesh_model::knob!("X_PUSH", 0.0) > 0.0 {
-        return (f64::from(hivemesh_model::knob!("X_PUSH", 0.0)) * share) as usize;
-    }
     let share_of = |bytes: usize| (bytes as f64 * share) as usize;
     share_of(tokens * spec.visits_per_token() * spec.width / NUMBERS_PER_PUSHED_BYTE)
         .min(scaled(SWARMS_BYTES_MAX) / hosts.max(1))

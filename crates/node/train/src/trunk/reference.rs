@@ -1,6 +1,5 @@
 //! What a shard's answers are compared with. Its owner can tell each trainer something else, but not change what is saved.
 
-use hivemesh_ids::Version;
 use hivemesh_model::Quantized;
 
 /// Distances are shares of the weights' size: zeros give 1, unrelated weights 1.4 and negated ones 2. Beyond this one
@@ -21,9 +20,10 @@ pub struct Reference {
 }
 
 impl Reference {
-    pub fn new(weights: &Quantized, version: Version, draw: usize) -> Self {
+    /// For weights that the optimizer has stepped so many times.
+    pub fn new(weights: &Quantized, steps: u64, draw: usize) -> Self {
         let sample = weights.sample(draw);
-        let distance_max = if version.step < YOUNG_STEPS { YOUNG_DISTANCE_MAX } else { DISTANCE_MAX };
+        let distance_max = if steps < YOUNG_STEPS { YOUNG_DISTANCE_MAX } else { DISTANCE_MAX };
         Self { size: weights.sample_beside(&sample, draw).0, sample, draw, distance_max }
     }
 

@@ -3,8 +3,10 @@
 //! Whatever is cleared is never learned, so it is kept for as long as the bound on staleness allows, with room for
 //! the push's own delay (`journal/keeping-the-residual.md`).
 
+use hivemesh_client::{Gradient, Payload};
 use hivemesh_ids::Version;
 use hivemesh_protocol::STALENESS_MAX;
+use hivemesh_world::history::Event;
 
 /// A residual is cleared once in this many versions. The other six are for a push that is later than those before it.
 const CYCLE_VERSIONS: u64 = 27;
@@ -29,11 +31,50 @@ impl ResidualLife {
     /// How many versions before `version` the oldest gradient in a push may have been computed. A slow trainer leaves
     /// more room, so that its pushes aren't refused for their residuals.
     pub fn age_max(&self, version: Version) -> u8 {
-        if hivemesh_model::knob!("X_AGE", 1.0) == 0.0 {
-            let spare = 32u8.saturating_sub(self.staleness);
-            return (spare - spare / 4).min(16);
-        }
         let into_cycle = (version.step % CYCLE_VERSIONS + self.phase) % CYCLE_VERSIONS;
         into_cycle.min(STALENESS_MAX.saturating_sub(2 * u64::from(self.staleness) + 2)) as u8
+    }
+}
+
+/// What a history needs to judge a push's residual, if it has one.
+pub fn event(Gradient { ticket, payload }: &Gradient) -> Option<Event<'static>> {
+    let Payload::Shard(push) = payload else { return None };
+    let oldest =
+        Version { step: ticket.version.step.saturating_sub(push.residual_age.into()), ..ticket.version };
+    (push.residual_age > 0).then_some(Event::Residual { part: ticket.part, id: ticket.id, oldest })
+}
+
+#[cfg(test)]
+mod tests {
+    use hivemesh_model::device::ResidualAge;
+
+    use super::*;
+
+    /// The age of the residual in each push, of one push a version.
+    fn ages(life: &ResidualLife) -> Vec<u8> {
+        let mut age = ResidualAge::default();
+        let versions = (0..270).map(|step| Version { step, ..Version::default() });
+        Vec::from_iter(versions.map(|version| age.admit(version, life.age_max(version)).1))
+    }
+
+    #[test]
+    fn a_residual_lasts_27_versions_and_trainers_clear_theirs_in_turn() {
+        let mut clearing = [0; 270];
+        for draw in 0..27 {
+            let ages = ages(&ResidualLife::new(draw));
+            assert_eq!(ages.iter().max(), Some(&26));
+            clearing.iter_mut().zip(ages).for_each(|(count, age)| *count += usize::from(age == 0));
+        }
+        assert_eq!(clearing[1..], [1; 269]);
+    }
+
+    #[test]
+    fn a_push_that_is_twice_as_late_as_the_last_is_not_refused_for_its_residual() {
+        for staleness in (0..=16).chain([u8::MAX]) {
+            let mut life = ResidualLife::new(5);
+            life.note_push(staleness);
+            let oldest = u64::from(ages(&life).into_iter().max().unwrap());
+            assert!(oldest == 0 || oldest + 2 * u64::from(staleness) < STALENESS_MAX, "{staleness}");
+        }
     }
 }

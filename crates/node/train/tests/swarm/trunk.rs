@@ -1,17 +1,18 @@
 //! Keeping trainers' copies of a large trunk: deltas, failovers, newcomers and absent owners.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hivemesh_custody::PartHost;
+use hivemesh_client::{CachedShard, Gradient, Payload, ShardPull, Ticket};
+use hivemesh_custody::{PartHost, PartState};
 use hivemesh_ids::{PartId, Version};
-use hivemesh_model::{ModelSpec, Quantized};
+use hivemesh_model::{ModelSpec, Quantized, ShardGradient};
 use hivemesh_protocol::calls::{ForwardOutput, ForwardReply, OutputBody};
 use hivemesh_protocol::provenance::{Served, ShardProof};
 use hivemesh_protocol::trunk::{AskProof, Borrow};
-use hivemesh_testbed::Testbed;
+use hivemesh_testbed::{Links, Testbed};
 use hivemesh_train::{Activity, SavedParts, TrainConfig, Trainer};
 use hivemesh_trust::FoundingKey;
 
@@ -452,4 +453,86 @@ fn a_newcomer_doubts_a_shard_whose_save_has_negated(is_negated: fn(PartId, usize
 #[test]
 fn a_loan_whose_weights_are_all_a_third_too_large_does_not_pass_for_the_true_one() {
     assert!(trains_on_loans(&[1.0, 1.33]) && !trains_on_loans(&[1.33, 1.33]), "it trains on false weights");
+}
+
+/// The versions that a shard publishes in 20 turnarounds of 4 s, with a push every quarter of a second.
+fn versions_in_twenty_turnarounds(part: PartId) -> u64 {
+    hivemesh_testbed::run(9, |bed| async move {
+        bed.set_links(Links::steady(20.0));
+        let swarm = Swarm::start(&bed, wide_spec(), HOSTS, 1).await;
+        let (owner, caller) = (&swarm.members[part.0 as usize % HOSTS], &swarm.members[HOSTS]);
+        let (client, mut held) = (&caller.client, None);
+        let (mut tickets, mut pushed, mut states) = (VecDeque::new(), Vec::new(), Vec::new());
+        let began = bed.now();
+        for tick in 0..480 {
+            bed.sleep((began + seconds(tick) / 4).saturating_sub(bed.now())).await;
+            let pull = vec![ShardPull { part, held: held.take(), expected_bytes: 0 }];
+            let answer =
+                caller.run(async { client.pull_streamed(pull).all().await }).await.remove(0).unwrap();
+            held = Some(CachedShard::new(answer.output.into()));
+            tickets.push_back(answer.ticket);
+            if tickets.len() > 16 {
+                let ticket = tickets.pop_front().unwrap();
+                let columns = wide_spec().shard_columns()[(part.0 - wide_spec().experts()) as usize];
+                let factors = [ticket.len / columns, columns].map(|len| vec![0.1; len]);
+                let payload = Payload::Shard(ShardGradient::low_rank([&factors[0], &factors[1]], 1, 1000));
+                pushed.push(ticket.id);
+                let push = vec![Gradient { ticket, payload }];
+                caller.run(async { client.backward_quantized(push).all().await }).await.remove(0).unwrap();
+            }
+            states.push(owner.state(part).await);
+        }
+
+        let is_one_state =
+            |pair: &[PartState]| pair[0].version != pair[1].version || pair[0].bytes == pair[1].bytes;
+        assert!(states.windows(2).all(is_one_state), "a version had two checkpoints");
+        bed.sleep(seconds(10)).await;
+        assert!(pushed.iter().all(|&id| swarm.times_applied(id) == 1), "the last pushes are in no version");
+        states[479].version.step - states[159].version.step
+    })
+}
+
+#[test]
+fn a_large_shard_publishes_once_in_a_turnaround_and_a_small_one_at_every_step() {
+    let spec = wide_spec();
+    let smallest = spec.shard_parts().min_by_key(|&part| spec.shard_len(part)).unwrap();
+    let [large, small] = [largest_shard(&spec), smallest].map(versions_in_twenty_turnarounds);
+    assert!((17..=23).contains(&large) && small >= 60, "{large} and {small} versions");
+}
+
+#[test]
+fn a_handover_publishes_the_steps_that_no_version_has_yet() {
+    hivemesh_testbed::run(10, |bed| async move {
+        let (swarm, part) = (Swarm::start(&bed, wide_spec(), HOSTS, 1).await, largest_shard(&wide_spec()));
+        let (owner, caller) = (&swarm.members[part.0 as usize % HOSTS], &swarm.members[HOSTS]);
+        let client = &caller.client;
+        let mut tickets = Vec::new();
+        for _ in 0..12 {
+            tickets
+                .push(caller.run(async { client.pull([part]).all().await }).await.remove(0).unwrap().ticket);
+        }
+        bed.sleep(seconds(60)).await;
+        let push = async |ticket: Ticket| {
+            let factors = [vec![0.1; ticket.len / 512], vec![0.1; 512]];
+            let payload = Payload::Shard(ShardGradient::low_rank([&factors[0], &factors[1]], 1, 1000));
+            let push = vec![Gradient { ticket, payload }];
+            caller.run(async { client.backward_quantized(push).all().await }).await.remove(0).unwrap();
+        };
+        // These show a long turnaround, and the last comes just after a version.
+        let last = tickets.pop().unwrap();
+        for ticket in tickets {
+            push(ticket).await;
+        }
+        bed.sleep(seconds(60)).await;
+        let first = caller.run(async { client.pull([part]).all().await }).await.remove(0).unwrap().ticket;
+        push(first).await;
+        push(last.clone()).await;
+        bed.sleep(seconds(10)).await;
+
+        let before = owner.state(part).await;
+        assert_eq!(swarm.times_applied(last.id), 0, "it has been published already");
+        let frozen = owner.run(owner.host.freeze(part)).await.unwrap();
+        assert_eq!((frozen.version, swarm.times_applied(last.id)), (before.version.next(), 1));
+        assert_ne!(frozen.weights, before.weights);
+    });
 }

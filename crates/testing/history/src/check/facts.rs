@@ -64,6 +64,8 @@ pub struct PartFacts {
     pub calls: Vec<CallLine>,
     pub reads: Vec<ReadLine>,
     pub steps: Vec<NewVersion>,
+    /// By the id of a push, the oldest version that its sender says any of it was computed from.
+    pub residuals: BTreeMap<Name, Version>,
     pub owns: Vec<NewVersion>,
     /// When each of those began to serve, where the record says.
     pub confirmed: BTreeMap<Version, f64>,
@@ -168,6 +170,7 @@ impl Facts {
         match line {
             Line::Ask { t, .. }
             | Line::Call { t0: t, .. }
+            | Line::Residual { t, .. }
             | Line::Stored { t, .. }
             | Line::Lost { t, .. }
                 if t >= lies_from => {}
@@ -211,6 +214,9 @@ impl Facts {
                     weights,
                     gradients,
                 });
+            }
+            Line::Residual { part, id, oldest, .. } => {
+                group.part(parts, part)?.residuals.insert(name(id), version(oldest));
             }
             Line::Own { node, part, t, confirmed, parent, version: made, weights } => {
                 let (part, parent, version) = (group.part(parts, part)?, parent.map(version), version(made));

@@ -1,4 +1,5 @@
-//! Promise 4: each gradient is applied at most once, and never more than 32 steps after its forward call.
+//! Promise 4: each gradient is applied at most once, and never more than 32 steps after its forward call. That goes for
+//! the residual in a push too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,8 +18,9 @@ pub fn check_freshness(facts: &Facts, name: &str, part: &PartFacts, ancestry: &A
         let fresh: Vec<_> =
             ancestors.take_while(|&(_, back)| back <= STALENESS_MAX).map(|(at, _)| at).collect();
         for &(id, claimed) in &step.gradients {
-            // If the caller recorded a stale version, that overrides the version that the owner claims.
-            let forward = shown.get(&id).copied().filter(|shown| !fresh.contains(shown)).unwrap_or(claimed);
+            // If the caller recorded a stale version, of its call or its residual, that overrides the owner's claim.
+            let mut recorded = shown.get(&id).into_iter().chain(part.residuals.get(&id)).copied();
+            let forward = recorded.find(|version| !fresh.contains(version)).unwrap_or(claimed);
             let stale = || {
                 let (id, version) = (facts.text(id), step.version);
                 format!(

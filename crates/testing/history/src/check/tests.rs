@@ -363,6 +363,14 @@ fn a_gradient_may_be_32_steps_behind_the_steps_parent_but_not_33() {
 }
 
 #[test]
+fn a_push_is_as_stale_as_its_residual() {
+    let residual = |at| json!({"ev": "residual", "t": 40, "id": "x", "oldest": version(at)});
+    History::trained().with(residual((1, 8))).step((1, 41), &[("x", (1, 40))]).holds();
+    History::trained().with(residual((1, 7))).step((1, 41), &[("x", (1, 40))]).breaks("gradients");
+    History::trained().with(residual((1, 7))).step((1, 41), &[("y", (1, 40))]).holds();
+}
+
+#[test]
 fn a_gradient_from_a_version_that_was_rolled_back_has_no_ancestor() {
     let failover = History::saved_once().own(50.0, "b", Some((1, 10)), (2, 10));
     failover.clone().step((2, 11), &[("x", (1, 10))]).holds();

@@ -78,6 +78,13 @@ pub enum Line {
         #[serde(default)]
         visits: u64,
     },
+    /// The push that belongs to the pull `id` carries a residual of gradients from as far back as `oldest`.
+    Residual {
+        part: String,
+        t: f64,
+        id: String,
+        oldest: VersionTuple,
+    },
     Own {
         node: String,
         part: String,
@@ -191,6 +198,7 @@ impl Line {
             Self::Ask { t, .. }
             | Self::Read { t, .. }
             | Self::Step { t, .. }
+            | Self::Residual { t, .. }
             | Self::Deposed { t, .. }
             | Self::Vacated { t, .. }
             | Self::Stored { t, .. }

@@ -195,6 +195,9 @@ impl NodeRecorder {
                 let (parent, version, weights) = (stamp(parent), stamp(version), weights.to_string());
                 Line::Step { node, part: name(part), t, parent, version, weights, gradients, visits }
             }
+            Event::Residual { part, id, oldest } => {
+                Line::Residual { part: name(part), t, id: id.to_string(), oldest: stamp(oldest) }
+            }
             Event::Own { part, parent, version, weights } => {
                 let (parent, version, weights) = (parent.map(stamp), stamp(version), weights.to_string());
                 let (t, confirmed) = (self.state.lock().loaded.remove(&part).unwrap_or(t), Some(t));
@@ -286,7 +289,8 @@ impl Recorder for NodeRecorder {
     fn record(&self, event: Event<'_>) {
         match event {
             Event::Ask { .. } | Event::Call { .. } => self.record_all(&[event]),
-            Event::Lookup { .. } => {
+            Event::Residual { part, .. } if !self.record.is_recorded(part) => {}
+            Event::Residual { .. } | Event::Lookup { .. } => {
                 let line = self.line(event, self.record.clock());
                 self.writer.lock().history(line);
             }
