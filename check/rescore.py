@@ -143,7 +143,10 @@ class NemotronH(Model):
 
     def mixture(self, w, x):
         shares, narrow = sigmoid(x @ w("gate.weight").T), self.config["moe_latent_size"]
-        chosen = np.argsort(-(shares + w("gate.e_score_correction_bias")))[..., : self.config["num_experts_per_tok"]]
+        groups = (shares + w("gate.e_score_correction_bias")).reshape(*x.shape[:2], self.config["n_group"], -1)
+        places = np.argsort(np.argsort(-np.sort(groups)[..., -2:].sum(3)))
+        allowed = np.where(places[..., None] < self.config["topk_group"], groups, -np.inf).reshape(shares.shape)
+        chosen = np.argsort(-allowed)[..., : self.config["num_experts_per_tok"]]
         shares = np.take_along_axis(shares, chosen, 2)
         shares *= self.config["routed_scaling_factor"] / shares.sum(2, keepdims=True)
         x = x @ w("fc1_latent_proj.weight").T if narrow else x

@@ -18,6 +18,9 @@ DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 torch.set_num_threads(1)
 # The Hub's client overflows on a timeout of years, which some machines set.
 os.environ["HF_HUB_ETAG_TIMEOUT"] = "300"
+# The study's kernels need this before `transformers` imports Triton.
+if DEVICE == "cpu":
+    os.environ["TRITON_INTERPRET"] = "1"
 
 
 @pytest.fixture(scope="session")
@@ -77,11 +80,18 @@ def train_and_save(swarm, experts):
 @pytest.fixture(scope="session", params=[(0, 64), (8, 32)], ids=["convolution", "state and latent"])
 def stock(request, binary, tmp_path_factory):
     """A workspace with one trained `nemotron_h`, exported in each format."""
-    from commands import CORPUS, Workspace, nemotron_h
+    from commands import nemotron_h
 
-    space, (state, expert_width) = Workspace(binary, tmp_path_factory.mktemp("stock")), request.param
+    state, expert_width = request.param
     sizes = ["layers=3", "rounds=2", "grid=[4,5,2]", "top_k=3", "context=32", f"expert_width={expert_width}"]
-    space.init("--data", CORPUS, settings=[nemotron_h(state), *sizes])
+    return trained_and_exported(binary, tmp_path_factory.mktemp("stock"), [nemotron_h(state), *sizes])
+
+
+def trained_and_exported(binary, folder, settings):
+    from commands import CORPUS, Workspace
+
+    space = Workspace(binary, folder)
+    space.init("--data", CORPUS, settings=settings)
     with space.swarm(hosts=2):
         eventually(lambda: (space.export() or {}).get("trunk.0", [0])[-1] >= 40, timeout_s=300, pause_s=2)
     for name, flags in dict(

@@ -52,6 +52,11 @@ def llama(model, *flags):
 @pytest.mark.parametrize("name, quantile, tolerance", [("wide_gguf", 1.0, 1e-4), ("gguf", 0.5, 0.05)])
 def test_llama_cpp_gives_our_probabilities(stock, name, quantile, tolerance):
     """Beside 8-bit weights llama.cpp rounds activations too, which sends a few tokens to other experts."""
+    assert errors_of_llama_cpp(stock, name).quantile(quantile) < tolerance
+
+
+def errors_of_llama_cpp(stock, name):
+    """The root mean square error of its log probabilities, after each prefix of a text."""
     text, errors = "pub fn load(dir: &Path) -> Res", []
     with llama(stock.folder / name / "model.gguf", "-ctk", "f32", "-ctv", "f32", "-fa", "off") as ask:
         for length in range(1, len(text)):
@@ -60,7 +65,7 @@ def test_llama_cpp_gives_our_probabilities(stock, name, quantile, tolerance):
             ours = stock.logits("model", text[:length]).log_softmax(0)
             assert ours.std() > 0.5
             errors.append(torch.tensor([one["logprob"] for one in listed]) - ours)
-    assert torch.stack(errors).square().mean(1).sqrt().quantile(quantile) < tolerance
+    return torch.stack(errors).square().mean(1).sqrt()
 
 
 def test_eight_bits_hold_the_saves_exactly(stock):

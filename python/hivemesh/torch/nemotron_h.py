@@ -33,12 +33,10 @@ def check_settings(config: Any) -> None:
         layer_norm_epsilon=NORM_EPSILON,
         mamba_hidden_act="silu",
         mlp_hidden_act="relu2",
-        n_group=1,
         n_groups=1,
         norm_topk_prob=True,
         sliding_window=None,
         tie_word_embeddings=False,
-        topk_group=1,
     )
     for key, ours in fixed.items():
         theirs = getattr(config, key, ours)
@@ -162,6 +160,7 @@ class Mixture(nn.Module):
     def __init__(self, config: Any) -> None:
         super().__init__()
         self.top_k, self.scale = config.num_experts_per_tok, config.routed_scaling_factor
+        self.groups, self.groups_per_token = getattr(config, "n_group", 1), getattr(config, "topk_group", 1)
         width, latent, count = config.hidden_size, config.moe_latent_size, config.n_routed_experts
         self.gate = BiasedGate(count, width)
         self.experts = nn.ModuleList(
@@ -171,11 +170,20 @@ class Mixture(nn.Module):
         self.fc1_latent_proj = matrix(latent, width) if latent else None
         self.fc2_latent_proj = matrix(width, latent) if latent else None
 
+    def choose(self, biased: Tensor) -> Tensor:
+        """`[N, K]` experts, within the groups whose two best scores have the highest sums."""
+        if self.groups > 1:
+            grouped = biased.unflatten(1, (self.groups, -1))
+            best = grouped.topk(2).values.sum(2).topk(self.groups_per_token).indices
+            closed = torch.ones_like(grouped[..., 0], dtype=torch.bool).scatter(1, best, False)
+            biased = grouped.masked_fill(closed[..., None], -torch.inf).flatten(1)
+        return biased.topk(self.top_k).indices
+
     def forward(self, x: Tensor) -> Tensor:
         shared: Tensor = self.shared_experts(x)
         x = x.flatten(0, 1)
         scores = self.gate(x).sigmoid()
-        chosen = (scores + self.gate.e_score_correction_bias).topk(self.top_k).indices  # [N, K]
+        chosen = self.choose(scores + self.gate.e_score_correction_bias)
         weights = scores.gather(1, chosen)
         weights = (self.scale * weights / weights.sum(1, keepdim=True)).to(x.dtype)
         x = project(x, self.fc1_latent_proj)

@@ -36,7 +36,7 @@ pub mod stand_in;
 pub use architecture::balance::bounded_bias;
 pub use architecture::batch::Batch;
 pub use architecture::description::{
-    Architecture, CONVOLUTION_TAPS, FOLDED_BIAS_GAIN, Mamba, NemotronH, Sublayer,
+    Architecture, CONVOLUTION_TAPS, FOLDED_BIAS_GAIN, Groups, Mamba, NemotronH, Sublayer,
 };
 pub use architecture::layout::{SHARD_PARAMS_MAX, SHARD_PARAMS_MIN};
 pub use architecture::moe::ExpertRows;

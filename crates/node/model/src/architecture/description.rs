@@ -31,6 +31,20 @@ pub struct NemotronH {
     pub mamba: Mamba,
     /// What the weights of a token's experts add up to.
     pub routed_scale: f32,
+    /// Without it, a token may use any of a block's experts. The presets have none: it saves bytes only once a group lives
+    /// on one host and is called as one, and until then it only narrows the choice (journal/groups-of-experts.md).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub groups: Option<Groups>,
+}
+
+/// Group-limited routing, as in DeepSeek-V3: all of a token's experts in a block are within a few groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Groups {
+    /// A group is so many neighbours on the grid's last axis.
+    pub size: usize,
+    /// The groups that a token may use.
+    pub per_token: usize,
 }
 
 /// The sizes of a Mamba-2 block (Dao and Gu, 2024), whose heads all share one `B` and one `C`.
@@ -107,6 +121,10 @@ impl ModelSpec {
             Architecture::Hivemesh => None,
             Architecture::NemotronH(description) => Some(description),
         }
+    }
+
+    pub fn groups(&self) -> Option<Groups> {
+        self.nemotron_h()?.groups
     }
 
     /// The sizes of its Mamba blocks, which are zero if it can have none.

@@ -87,5 +87,5 @@ impl ModelSpec {
 
 fn nemotron_h(mixers: &[&str], mamba: Mamba, routed_scale: f32) -> Architecture {
     let mixers = mixers.iter().map(|&layer| layer.into()).collect();
-    Architecture::NemotronH(NemotronH { mixers, mamba, routed_scale })
+    Architecture::NemotronH(NemotronH { mixers, mamba, routed_scale, groups: None })
 }

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use hivemesh_ids::PartId;
 
-use crate::ModelSpec;
-use crate::architecture::balance::bounded_bias;
+use crate::architecture::balance::{BIAS_MAX, bounded_bias};
 use crate::kernels::simd::sigmoid;
+use crate::{Groups, ModelSpec};
 
 /// Prefixes that the gate's search keeps at each axis, for each expert that it is to choose.
 const BEAM_PER_CHOICE: usize = 4;
@@ -20,6 +20,9 @@ pub const SIGMOID_BIAS_SCALE: f32 = 0.125;
 
 const ABSENT: f32 = f32::NEG_INFINITY;
 
+/// Stands for the second best expert of a group in which only one is present. No biased sigmoid is lower.
+const MISSING_SECOND: f32 = -BIAS_MAX * SIGMOID_BIAS_SCALE;
+
 /// The experts that can be called, as a tree of their prefixes. Making one calibrates the skew, so
 /// keep it and `set` what changes; a clone is cheap.
 #[derive(Clone, Debug)]
@@ -28,6 +31,7 @@ pub struct Routes {
     skew: Arc<[f32]>,
     top_k: usize,
     ranks_by_sigmoid: bool,
+    groups: Option<Groups>,
 }
 
 #[derive(Clone, Debug)]
@@ -72,6 +76,7 @@ impl Routes {
             skew: spec.skew_biases().into(),
             top_k: spec.top_k,
             ranks_by_sigmoid: spec.nemotron_h().is_some(),
+            groups: spec.groups(),
         }
     }
 
@@ -107,11 +112,11 @@ impl Routes {
         bias.is_some_and(|&bias| bias != ABSENT)
     }
 
-    /// One token's `top_k` experts, best first, or all that are present if there are fewer.
+    /// One token's `top_k` experts, best first, or all that are present in its groups if there are fewer.
     /// `scores` has the layer's [`gate_width`](ModelSpec::gate_width).
     pub fn top_k(&self, layer: usize, scores: &[f32]) -> Vec<PartId> {
         match self.ranks_by_sigmoid {
-            true => self.layers[layer].exact_search(scores, self.top_k),
+            true => self.layers[layer].exact_search(scores, self.top_k, self.groups),
             false => self.beam_search(layer, scores, self.top_k, BEAM_PER_CHOICE * self.top_k),
         }
     }
@@ -152,8 +157,9 @@ impl Level {
 }
 
 impl LayerTree {
-    /// The `count` experts with the highest `sigmoid(score) + bias · SIGMOID_BIAS_SCALE`, best first.
-    fn exact_search(&self, scores: &[f32], count: usize) -> Vec<PartId> {
+    /// The `count` experts with the highest `sigmoid(score) + bias · SIGMOID_BIAS_SCALE`, best first. With `groups`, the search
+    /// is for the best of those, and the experts are chosen among theirs.
+    fn exact_search(&self, scores: &[f32], count: usize, groups: Option<Groups>) -> Vec<PartId> {
         let mut ranked = Vec::with_capacity(scores.len());
         for level in &self.levels {
             let start = ranked.len();
@@ -161,15 +167,32 @@ impl LayerTree {
             ranked[start..].sort_unstable_by(|one: &(f32, usize), other| other.0.total_cmp(&one.0));
         }
         let mut best = Best::new(count);
-        descend(&self.levels, &ranked, (0, 0.0), &mut best);
+        if let (Some(Groups { size, per_token }), Some(level)) = (groups, self.levels.last()) {
+            let axis = GroupedAxis { level, scores: &scores[ranked.len() - level.side..], size };
+            let mut best_groups = Best::new(per_token);
+            descend(&self.levels, &ranked, (0, 0.0), Some(&axis), &mut best_groups);
+            let experts = best_groups.kept.iter().flat_map(|group| axis.experts(group.prefix, group.score));
+            experts.for_each(|expert| best.offer(expert));
+        } else {
+            descend(&self.levels, &ranked, (0, 0.0), None, &mut best);
+        }
         best.kept.iter().map(|found| PartId(self.first_expert + found.prefix as u32)).collect()
     }
 }
 
 /// Searches under a prefix that has this score so far. `ranked` has the scores and indices of each axis that is left,
 /// from the highest down. A child is passed over if it falls short even with the best scores and the best bias under it.
-fn descend(levels: &[Level], ranked: &[(f32, usize)], (prefix, score): (usize, f32), best: &mut Best) {
+fn descend(
+    levels: &[Level],
+    ranked: &[(f32, usize)],
+    (prefix, score): (usize, f32),
+    grouped: Option<&GroupedAxis>,
+    best: &mut Best,
+) {
     let Some((level, below)) = levels.split_first() else { return };
+    if let (Some(axis), []) = (grouped, below) {
+        return axis.groups(prefix, score).for_each(|group| best.offer(group));
+    }
     let (children, later) = ranked.split_at(level.side);
     let (most_to_come, _) =
         below.iter().fold((0.0, 0), |(sum, start), level| (sum + later[start].0, start + level.side));
@@ -183,9 +206,40 @@ fn descend(levels: &[Level], ranked: &[(f32, usize)], (prefix, score): (usize, f
             if below.is_empty() {
                 best.offer(Candidate { prefix, score, biased_score: share + bias });
             } else if share + bias > best.threshold {
-                descend(below, later, (prefix, score), best);
+                descend(below, later, (prefix, score), grouped, best);
             }
         }
+    }
+}
+
+/// The grid's last axis, with one token's scores for it, where it is cut into groups of `size`.
+struct GroupedAxis<'a> {
+    level: &'a Level,
+    scores: &'a [f32],
+    size: usize,
+}
+
+impl GroupedAxis<'_> {
+    /// Those under a prefix that has this score. Stock programs rank a group by the sum of its two best experts. Their mean
+    /// ranks alike, and keeps within the search's bound for one expert.
+    fn groups(&self, prefix: usize, score: f32) -> impl Iterator<Item = Candidate> {
+        let count = self.level.side / self.size;
+        (prefix * count..(prefix + 1) * count).map(move |group| {
+            let (mut first, mut second) = (ABSENT, ABSENT);
+            for Candidate { biased_score, .. } in self.experts(group, score) {
+                (first, second) = (first.max(biased_score), second.max(first.min(biased_score)));
+            }
+            let second = if second == ABSENT { MISSING_SECOND } else { second };
+            Candidate { prefix: group, score, biased_score: (first + second) / 2.0 }
+        })
+    }
+
+    fn experts(&self, group: usize, prefix_score: f32) -> impl Iterator<Item = Candidate> {
+        let first = group * self.size;
+        (first..first + self.size).zip(&self.scores[first % self.level.side..]).map(move |(prefix, own)| {
+            let (score, bias) = (prefix_score + own, SIGMOID_BIAS_SCALE * self.level.best_bias[prefix]);
+            Candidate { prefix, score, biased_score: sigmoid(score) + bias }
+        })
     }
 }
 

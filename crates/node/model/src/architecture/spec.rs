@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::architecture::induction::Wiring;
 use crate::architecture::layout::SHARD_PARAMS_MIN;
 use crate::architecture::skew::Skew;
-use crate::{Architecture, NemotronH};
+use crate::{Architecture, Groups, NemotronH};
 
 /// Sixteen times the largest planned grid.
 const EXPERTS_MAX: usize = 1 << 16;
@@ -101,6 +101,14 @@ pub enum SpecError {
         "nemotron_h has equally many experts in each round; make the grid's first axis, {axis}, a multiple of {rounds}"
     )]
     UnevenRounds { axis: u16, rounds: usize },
+    #[error(
+        "a group is neighbours on the grid's last axis; make groups.size a divisor of {side}, and at least 2"
+    )]
+    GroupSize { side: usize },
+    #[error(
+        "groups.per_token must be enough groups to hold top_k experts, which is {least}, and fewer than a round's {count}"
+    )]
+    GroupsPerToken { least: usize, count: usize },
 }
 
 impl ModelSpec {
@@ -170,7 +178,7 @@ impl ModelSpec {
 
     fn validate_nemotron_h(
         &self,
-        NemotronH { mixers, mamba, routed_scale }: &NemotronH,
+        NemotronH { mixers, mamba, routed_scale, groups }: &NemotronH,
     ) -> Result<(), SpecError> {
         within("number of mixers", mixers.len(), 1, LAYERS_MAX)?;
         if let Some(letter) =
@@ -189,9 +197,22 @@ impl ModelSpec {
         if self.has_lagged_embedding() {
             return Err(SpecError::LaggedEmbedding);
         }
-        match usize::from(self.grid[0]).is_multiple_of(self.rounds) {
+        if !usize::from(self.grid[0]).is_multiple_of(self.rounds) {
+            return Err(SpecError::UnevenRounds { axis: self.grid[0], rounds: self.rounds });
+        }
+        groups.map_or(Ok(()), |groups| self.validate_groups(groups))
+    }
+
+    /// Stock programs rank a group by its two best experts, and llama.cpp refuses a model that may use every group.
+    fn validate_groups(&self, Groups { size, per_token }: Groups) -> Result<(), SpecError> {
+        let side = self.sides(0).last().unwrap_or(1);
+        if size < 2 || !side.is_multiple_of(size) {
+            return Err(SpecError::GroupSize { side });
+        }
+        let (least, count) = (self.top_k.div_ceil(size), self.experts_in(0).len() / size);
+        match (least..count).contains(&per_token) {
             true => Ok(()),
-            false => Err(SpecError::UnevenRounds { axis: self.grid[0], rounds: self.rounds }),
+            false => Err(SpecError::GroupsPerToken { least, count }),
         }
     }
 

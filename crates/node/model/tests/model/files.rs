@@ -26,8 +26,12 @@ fn an_exported_model_comes_back_the_same() {
 fn a_nemotron_h_comes_back_the_same_from_the_tensors_of_transformers() {
     for (state, expert_width) in [(0, 16), (3, 6)] {
         let mamba = Mamba { heads: 2, head_width: 3, state };
-        let architecture =
-            Architecture::NemotronH(NemotronH { mixers: vec!["M*".into()], mamba, routed_scale: 2.3 });
+        let architecture = Architecture::NemotronH(NemotronH {
+            mixers: vec!["M*".into()],
+            mamba,
+            routed_scale: 2.3,
+            groups: None,
+        });
         comes_back_the_same(ModelSpec {
             architecture,
             expert_width,

@@ -1,5 +1,7 @@
+use std::collections::BTreeMap;
+
 use hivemesh_ids::PartId;
-use hivemesh_model::{ModelSpec, Routes, Skew, SkewLayout};
+use hivemesh_model::{Architecture, Groups, ModelSpec, Routes, Skew, SkewLayout, SpecError};
 use rand::Rng;
 use rand_distr::StandardNormal;
 
@@ -44,6 +46,17 @@ fn exhaustive(
     };
     let mut ranked: Vec<(f32, PartId)> = spec.experts_in(layer).map(PartId).filter_map(score).collect();
     ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
+    if let Some(Groups { size, per_token }) = spec.groups() {
+        let group_of = |expert: PartId| expert.0 as usize / size;
+        let mut groups = BTreeMap::<usize, Vec<f32>>::new();
+        ranked.iter().for_each(|&(score, expert)| groups.entry(group_of(expert)).or_default().push(score));
+        let mut sums = Vec::from_iter(
+            groups.iter().map(|(&group, scores)| (scores[0] + scores.get(1).unwrap_or(&-1.0), group)),
+        );
+        sums.sort_by(|a, b| b.0.total_cmp(&a.0));
+        ranked
+            .retain(|&(_, expert)| sums.iter().take(per_token).any(|&(_, group)| group == group_of(expert)));
+    }
     ranked.into_iter().take(count).map(|(_, expert)| expert).collect()
 }
 
@@ -118,21 +131,58 @@ fn favoured_experts_draw_the_share_that_the_skew_asks_for() {
 #[test]
 fn nemotron_h_chooses_exactly_the_best_of_all_experts() {
     for (seed, grid) in (0..).zip([vec![16, 16, 16], vec![4, 5, 6], vec![12], vec![8, 1, 2, 3]]) {
-        let (spec, mut rng) = (ModelSpec { grid, ..ModelSpec::loom_nemotron_h() }, rng(seed));
-        for (present_share, spread) in [(1.0, 1.0), (0.7, 0.1), (0.5, 3.0), (0.02, 1.0)] {
-            let (routes, biases) = ragged(&spec, seed, present_share);
-            for layer in (0..spec.expert_layers()).cycle().take(40) {
-                let scores =
-                    Vec::from_iter(noise(&mut rng, spec.gate_width(layer)).iter().map(|x| spread * x));
-                assert_eq!(
-                    routes.top_k(layer, &scores),
-                    exhaustive(&spec, &biases, layer, &scores, spec.top_k)
-                );
-            }
-            for wild in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY] {
-                let chosen = routes.top_k(0, &vec![wild; spec.gate_width(0)]);
-                assert!(chosen.iter().all(|part| biases[part.0 as usize].is_some()));
-            }
+        chooses_as_an_exhaustive_search(ModelSpec { grid, ..ModelSpec::loom_nemotron_h() }, seed);
+    }
+}
+
+fn with_groups(grid: &[u16], size: usize, per_token: usize) -> ModelSpec {
+    let mut spec = ModelSpec { grid: grid.into(), ..ModelSpec::loom_nemotron_h() };
+    let Architecture::NemotronH(description) = &mut spec.architecture else { unreachable!() };
+    description.groups = Some(Groups { size, per_token });
+    spec
+}
+
+#[test]
+fn with_groups_it_chooses_exactly_the_best_experts_of_the_best_groups() {
+    let on_loom =
+        [(16, 2), (8, 2), (4, 2), (2, 4), (16, 1)].map(|(size, count)| with_groups(&[16; 3], size, count));
+    let others = [with_groups(&[4, 5, 6], 3, 3), with_groups(&[96], 6, 2), with_groups(&[8, 1, 2, 10], 5, 7)];
+    for (seed, spec) in (0..).zip(on_loom.into_iter().chain(others)) {
+        spec.validate().unwrap();
+        chooses_as_an_exhaustive_search(spec, seed);
+    }
+}
+
+#[test]
+fn groups_that_stock_programs_cannot_route_are_refused() {
+    for size in [0, 1, 3, 32] {
+        assert_eq!(with_groups(&[16; 3], size, 8).validate(), Err(SpecError::GroupSize { side: 16 }));
+    }
+    assert_eq!(with_groups(&[96], 16, 1).validate(), Err(SpecError::GroupSize { side: 24 }));
+    for per_token in [0, 1, 256, usize::MAX] {
+        let refusal = SpecError::GroupsPerToken { least: 2, count: 256 };
+        assert_eq!(with_groups(&[16; 3], 4, per_token).validate(), Err(refusal));
+    }
+}
+
+#[test]
+fn a_spec_without_groups_is_stored_as_it_was_before_there_were_any() {
+    let stored = serde_json::to_value(ModelSpec::loom_nemotron_h()).unwrap();
+    assert!(stored["architecture"].get("groups").is_none());
+    assert_eq!(serde_json::from_value::<ModelSpec>(stored).unwrap().groups(), None);
+}
+
+fn chooses_as_an_exhaustive_search(spec: ModelSpec, seed: u64) {
+    let mut rng = rng(seed);
+    for (present_share, spread) in [(1.0, 1.0), (0.7, 0.1), (0.5, 3.0), (0.02, 1.0)] {
+        let (routes, biases) = ragged(&spec, seed, present_share);
+        for layer in (0..spec.expert_layers()).cycle().take(40) {
+            let scores = Vec::from_iter(noise(&mut rng, spec.gate_width(layer)).iter().map(|x| spread * x));
+            assert_eq!(routes.top_k(layer, &scores), exhaustive(&spec, &biases, layer, &scores, spec.top_k));
+        }
+        for wild in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY] {
+            let chosen = routes.top_k(0, &vec![wild; spec.gate_width(0)]);
+            assert!(chosen.iter().all(|part| biases[part.0 as usize].is_some()));
         }
     }
 }

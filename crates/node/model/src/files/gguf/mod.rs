@@ -127,7 +127,7 @@ fn hyperparameters(spec: &ModelSpec) -> Result<Metadata, String> {
     if !mamba.inner_width().is_multiple_of(mamba.state) {
         return Err("it needs a Mamba block's state to divide the width of all its heads".into());
     }
-    Ok(vec![
+    let mut metadata = vec![
         ("block_count", pattern.len().into()),
         ("context_length", spec.context.into()),
         ("vocab_size", spec.vocab.into()),
@@ -152,5 +152,10 @@ fn hyperparameters(spec: &ModelSpec) -> Result<Metadata, String> {
         ("expert_weights_norm", true.into()),
         ("expert_weights_scale", description.routed_scale.into()),
         ("moe_latent_size", if spec.has_latent_projections() { spec.expert_width } else { 0 }.into()),
-    ])
+    ];
+    if let Some(groups) = description.groups {
+        metadata.push(("expert_group_count", (experts / groups.size).into()));
+        metadata.push(("expert_group_used_count", groups.per_token.into()));
+    }
+    Ok(metadata)
 }

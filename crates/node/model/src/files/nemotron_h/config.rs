@@ -90,7 +90,7 @@ pub(super) fn computation(spec: &ModelSpec) -> Value {
         "mlp_hidden_act": "relu2",
         "routed_scaling_factor": spec.nemotron_h().map(|description| description.routed_scale),
         "norm_topk_prob": true,
-        "n_group": 1,
-        "topk_group": 1,
+        "n_group": spec.groups().map_or(1, |groups| experts / groups.size),
+        "topk_group": spec.groups().map_or(1, |groups| groups.per_token),
     })
 }
