@@ -8,6 +8,9 @@ no graphics card could be had, so its CUDA path has never run, and every figure 
 weights. The swarm's delays and compressions together need 2.2 to 2.8 times the tokens. The form that stock programs
 load needs about 1.7 times, and 1.1 to 1.25 times with four short convolutions.
 
+This study was later replaced by [a quicker one](the-quick-study.md), which did run on a card. The code, plans and results that this
+entry names are in `scripts/study` at commit `6b772678`.
+
 ## The problem
 
 `loom` had never been compared with a dense model, and no stock program loads it. There were two studies. The Rust one
@@ -28,7 +31,7 @@ The tests failed when we changed ALiBi's slopes, cut the gate's gradient, ranked
 
 ## The runs
 
-[`plan-small.toml`](../scripts/study/plan-small.toml): width 128, 8 layers in 4 rounds, 128 experts of 64 × 352 × 64,
+`plan-small.toml`: width 128, 8 layers in 4 rounds, 128 experts of 64 × 352 × 64,
 a context of 128, a BPE vocabulary of 4,096, and 160 turnarounds of 8,192 tokens. Every run has 2.3M active weights,
 and none fewer than `loom`. A run took about 15 to 30 minutes on a share of one core of a crowded machine.
 
@@ -104,7 +107,7 @@ The toy suggests these, and the rest is argument.
 
 ## Not run
 
-All of [`plan.toml`](../scripts/study/plan.toml): width 384 with 512 experts and 26M tokens a run, and a pair at width
+All of `plan.toml`: width 384 with 512 experts and 26M tokens a run, and a pair at width
 1,024. We estimate half a minute a run on an H200. Its compiled functions were only traced, in bfloat16 on a processor.
 On a card, first run `quarter` alone, and check that `_grouped_mm` gives zeros as the gradient of an expert with no rows.
 Of the small plan, the runs that the table lacks were not run: each cost by itself, richer deltas and narrower inputs.

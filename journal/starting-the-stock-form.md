@@ -6,7 +6,7 @@ convolutions that start as copies of earlier positions. None of these changes wh
 [The first study](one-study.md) had the stock form needing 1.1 to 1.25 times the tokens on words. On bytes, which the lab uses, it needed
 over twice as many. We took its differences from our own architecture one at a time.
 
-All figures are held-out nats a token from [the study](../docs/internals/study.md)'s toy of width 128, with one seed; `scripts/study/results/early.jsonl` has the curves.
+All figures are held-out nats a token from [the study](../docs/internals/study.md)'s toy of width 128, with one seed; `scripts/study/results/early.jsonl` at commit `6b772678` has the curves.
 On bytes, halving the tokens costs 0.12. No graphics card could be had, so nothing here is of a real width.
 
 ## What was missing
