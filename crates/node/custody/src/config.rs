@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_trust::{FoundingKey, Scope};
 
-use crate::limits::{COPIES, COPIES_OF_SHARD};
+use crate::limits::{BUNDLE_BYTES_MAX, COPIES, COPIES_OF_SHARD};
 use crate::{Import, Retention};
 
 /// If a tenth of a swarm crashes at once, a council of 9 loses its majority once in 1,100 times.
@@ -98,6 +99,11 @@ impl Layout {
 
     pub fn is_shard(self, part: PartId) -> bool {
         part.0 >= self.shards_from
+    }
+
+    /// Whether an expert takes seconds of a home link to send. Smaller ones move for the price of a few round trips.
+    pub fn has_large_experts(self) -> bool {
+        self.expert_bytes > scaled(BUNDLE_BYTES_MAX)
     }
 
     pub fn memory_bytes_of(self, part: PartId) -> u64 {

@@ -499,7 +499,7 @@ impl Scheduler {
     /// Brings each member's assignment up to date. One that has changed goes with the next poll, which is sent at
     /// once if its tasks or its replica have changed, or if a leader that may not last has news for its successor.
     pub fn update_assignments(&mut self, configuration: &Configuration, council_state: &CouncilState) {
-        let ring = Ring::of(&self.members);
+        let ring = Ring::of(&self.members, self.layout, self.council);
         let mut tasks = BTreeMap::<Owner, Vec<PartTask>>::new();
         let mut relied_on = BTreeSet::<PeerId>::new();
         // A new leader has yet to learn which holders are dead, and how many members have room.

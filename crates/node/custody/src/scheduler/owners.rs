@@ -189,13 +189,13 @@ impl OwnerPlanner {
         let mut unplaced = 0;
         for (&part, record) in records {
             let is_shard = self.layout.is_shard(part);
-            let holders = record.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
+            let holders = record.holders();
             // A shard may displace an expert, since training needs it. So may a part that is short of copies, since
             // only an owner can repair it.
             let mut place = || {
                 let is_urgent =
                     is_shard || (needs_repair(part, record, members) && hosts.all.len() >= COPIES_MIN);
-                let host = hosts.choose(part, holders, |_| true);
+                let host = hosts.choose_heir(part, holders, |_| true);
                 let host = host.or_else(|| is_urgent.then(|| hosts.displace(is_shard))?);
                 unplaced += u32::from(host.is_none());
                 host
@@ -218,13 +218,13 @@ impl OwnerPlanner {
                     self.heir(part).filter(|&heir| hosts.has_room(heir, is_shard)).or_else(place)
                 }
                 Some(owner) if members.withholds(owner.peer, part, record.epoch) => {
-                    hosts.choose(part, holders, |peer| !members.is_shunned(peer))
+                    hosts.choose_heir(part, holders, |peer| !members.is_shunned(peer))
                 }
                 Some(owner) if self.stagnation.has(part) && !is_out_of_reach(part, record, members) => {
-                    hosts.choose(part, holders, |peer| peer != owner.peer)
+                    hosts.choose_heir(part, holders, |peer| peer != owner.peer)
                 }
                 Some(owner) if self.is_held_up(part, record, owner.peer, members) => {
-                    hosts.choose(part, holders, |peer| peer != owner.peer)
+                    hosts.choose_heir(part, holders, |peer| peer != owner.peer)
                 }
                 Some(owner) if self.is_stuck(part, record, members) => {
                     let other = |peer| peer != owner.peer;
@@ -281,7 +281,8 @@ impl OwnerPlanner {
                 hosts.count(from.peer, part, -i32::from(may_stay));
                 // An owner that gives a part back unasked may be unable to save it.
                 let is_fit = |peer| !may_stay || peer != from.peer;
-                let peer = hosts.choose(part, &[], is_fit).or(may_stay.then_some(from.peer))?;
+                let peer =
+                    hosts.choose_heir(part, record.holders(), is_fit).or(may_stay.then_some(from.peer))?;
                 hosts.count(peer, part, 1);
                 Some(peer)
             });
@@ -376,8 +377,13 @@ impl OwnerPlanner {
                 parts.iter().rposition(|&(part, _)| !is_limited || self.past.has_owned(peer, part))
             };
             let next = parts.last().and_then(|&(part, record)| {
-                let holders = record.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
-                let heir = hosts.choose(part, holders, |peer| peer != from && next_for(peer).is_some());
+                let has_learned =
+                    record.saved.is_some() || members.live(from).is_some_and(|report| report.has_unsaved);
+                if self.layout.has_large_experts() && has_learned && !hosts.is_overloaded(from, part) {
+                    return None;
+                }
+                let is_allowed = |peer| peer != from && next_for(peer).is_some();
+                let heir = hosts.choose_successor((part, from), record.holders(), is_allowed);
                 Some((heir.map_or(Some(parts.len() - 1), next_for)?, heir))
             });
             let planned = next.and_then(|(place, heir)| {
@@ -399,7 +405,8 @@ impl OwnerPlanner {
             even &= planned.is_none();
             let must_go = !members.stays(from) || hosts.is_overfull(from, is_shard);
             let may_begin = |&(part, record, heir, _): &(_, &PartRecord, Option<PeerId>, _)| {
-                let can_fetch = heir.is_none_or(|heir| hosts.can_fetch(heir, part));
+                let can_fetch =
+                    heir.is_none_or(|heir| record.holders().contains(&heir) || hosts.can_fetch(heir, part));
                 must_go || (can_fetch && (record.saved.is_none() || out < out_max))
             };
             match planned.filter(may_begin) {
@@ -415,7 +422,8 @@ impl OwnerPlanner {
                     out += usize::from(record.saved.is_some());
                     hosts.count(from, part, -1);
                     heir.into_iter().for_each(|heir| hosts.count(heir, part, 1));
-                    heir.inspect(|&heir| hosts.count_fetch(heir, part));
+                    heir.filter(|&heir| !record.holders().contains(&heir))
+                        .inspect(|&heir| hosts.count_fetch(heir, part));
                     self.handovers.insert(part, Wait { epoch: record.epoch, since: members.now, on: heir });
                 }
                 None => drop(movable.remove(&(from, is_shard))),
@@ -477,7 +485,8 @@ impl OwnerPlanner {
                 owner.and_then(|owner| self.handovers.get(&part).map_or(Some(owner.peer), |wait| wait.on));
             let Some(host) = host else { continue };
             hosts.count(host, part, 1);
-            if (self.is_moving(part) || !self.is_running(part)) && copies(record, members) != Some(0) {
+            let is_on_its_way = self.is_moving(part) || !self.is_running(part);
+            if is_on_its_way && !record.holders().contains(&host) && copies(record, members) != Some(0) {
                 hosts.count_fetch(host, part);
             }
         }

@@ -9,6 +9,8 @@ use hivemesh_ids::stand_in::scaled;
 
 use super::directness::Directness;
 use super::members::MemberTable;
+use super::placement::lottery_number;
+use crate::config::Layout;
 use crate::limits::{COPIES, PARTNERS};
 use crate::wire::MemberReport;
 
@@ -26,10 +28,12 @@ const SOUGHT_SHARE_MIN: f32 = 0.1;
 /// more than its share.
 const OUTSIDERS_SHARE_MIN: f32 = 0.25;
 
-/// The members that can hold copies, in order of id, as in consistent hashing. An owner's copies go to those that
+/// The members that can hold copies, in a fixed order, as in consistent hashing. An owner's copies go to those that
 /// follow it, so an arrival or a death mostly changes only its neighbours' partners.
 pub struct Ring {
     ring: Vec<RingMember>,
+    /// Where holders are the heirs, each council has an order of its own, so that a dead host's parts have many.
+    salt: Option<u32>,
     /// When each member's process began, sorted.
     beginnings_ms: Vec<i64>,
     /// How many are of each kind.
@@ -61,7 +65,7 @@ struct RingMember {
 }
 
 impl Ring {
-    pub fn of(members: &MemberTable) -> Self {
+    pub fn of(members: &MemberTable, layout: Layout, council: u16) -> Self {
         let live = members.all.keys().filter_map(|&peer| Some((peer, members.live(peer)?)));
         let able = live.filter(|(_, report)| !report.leaving && report.writable && report.has_room);
         let directness = Directness::of(members);
@@ -73,12 +77,14 @@ impl Ring {
             kinds: Kind::all_of(report),
             is_slow: members.shares(peer).get(true) < SOUGHT_SHARE_MIN,
         };
-        let ring: Vec<RingMember> = able.map(member).collect();
+        let mut ring: Vec<RingMember> = able.map(member).collect();
+        let salt = layout.has_large_experts().then_some(council.into());
+        ring.sort_by_key(|member| position(member.peer, salt));
         let mut beginnings_ms: Vec<i64> = ring.iter().map(|member| member.began_ms).collect();
         beginnings_ms.sort_unstable();
         let mut kinds = BTreeMap::new();
         ring.iter().flat_map(|member| member.kinds).for_each(|kind| *kinds.entry(kind).or_default() += 1);
-        Self { ring, beginnings_ms, kinds }
+        Self { ring, salt, beginnings_ms, kinds }
     }
 
     pub fn len(&self) -> usize {
@@ -88,7 +94,8 @@ impl Ring {
     /// The owner's partners, best first. Those at an IP address of their own are preferred. A link that is twice as
     /// fast counts as half as far along the ring, so each member holds copies about in proportion to its link.
     pub fn partners(&self, owner: PeerId, report: &MemberReport, began_ms: i64) -> Vec<PeerId> {
-        let (before, after) = self.ring.split_at(self.ring.partition_point(|member| member.peer <= owner));
+        let is_before = |member: &RingMember| position(member.peer, self.salt) <= position(owner, self.salt);
+        let (before, after) = self.ring.split_at(self.ring.partition_point(is_before));
         let following = after.iter().chain(before).filter(|member| member.peer != owner);
         let mut following: Vec<(u8, &RingMember)> = (1..).zip(following.take(SITES_SOUGHT_WITHIN)).collect();
         // Positive floats are in the same order as their bits.
@@ -140,4 +147,8 @@ impl Ring {
             partners[place..=best].rotate_right(1);
         }
     }
+}
+
+fn position(peer: PeerId, salt: Option<u32>) -> (Option<u64>, PeerId) {
+    (salt.map(|salt| lottery_number(peer, salt)), peer)
 }

@@ -1,6 +1,7 @@
 //! Which host should run which part: the one with the least load for its share.
 //!
-//! Experts and shards are balanced separately.
+//! Experts and shards are balanced separately. Where experts are large, a part goes to one of its holders instead, so
+//! that no checkpoint has to travel, and loads may be somewhat uneven (`journal/heirs-are-holders.md`).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,8 +15,14 @@ use crate::wire::Room;
 
 /// The share for experts beyond a host's limit. It gets one only if the others have no room.
 const SHARE_BEYOND_LIMIT: f32 = 1e-4;
-/// Under this share of shards, every trainer waits for the host.
-const SHARD_SHARE_SLOW: f32 = 0.005;
+/// A host whose share is under this is meant to have no parts at all.
+const SHARE_LEAST: f32 = 0.005;
+/// A holder inherits a part until it has this many times its fair load. Three holders that share a dead host's parts gain
+/// a third each, and two gain a half.
+const LOAD_INHERITED_MAX: f32 = 1.75;
+/// A part that is dear to move stays unless its host would have this many times its fair load without it. Routing biases
+/// even out the rest.
+const LOAD_TOLERATED: f32 = 1.1;
 
 /// Each shard's traffic, relative to the others'. Any other part weighs 1.
 pub type ShardWeights = Arc<BTreeMap<PartId, u32>>;
@@ -61,14 +68,16 @@ pub struct HostTable {
 impl HostLoad {
     /// Its load for its share, with a further part of weight `more` if that is not 0.
     fn relative_load(&self, is_shard: bool, more: u32) -> f32 {
-        let kind = usize::from(is_shard);
-        let share = match self.shares[kind] {
+        (self.weights[usize::from(is_shard)] + more) as f32 / self.share(is_shard, more)
+    }
+
+    fn share(&self, is_shard: bool, more: u32) -> f32 {
+        match self.shares[usize::from(is_shard)] {
             share if is_shard => share,
             share if self.counts[0] + more > self.experts_max => share * SHARE_BEYOND_LIMIT,
             share if self.keeps_experts && more == 0 => share.max(1.0),
             share => share,
-        };
-        (self.weights[kind] + more) as f32 / share
+        }
     }
 
     fn parts(&self) -> u32 {
@@ -159,6 +168,79 @@ impl HostTable {
         able.max_by_key(|host| (host.excess_bytes(), host.counts[0])).map(|host| host.peer)
     }
 
+    /// The relative load that the hosts which have room would all have, if their parts of this kind were spread evenly.
+    fn fair_load(&self, is_shard: bool) -> f32 {
+        let (kind, able) = (usize::from(is_shard), self.all.iter().filter(|host| host.has_room(is_shard, 0)));
+        let (weight, share) = able
+            .fold((0, 0.0), |(weight, share), host| (weight + host.weights[kind], share + host.shares[kind]));
+        weight as f32 / share
+    }
+
+    /// Whether the host is to have a part of this kind only if nobody else has room for it.
+    fn is_last_resort(&self, peer: PeerId, is_shard: bool, more: u32) -> bool {
+        self.get(peer).is_none_or(|host| host.share(is_shard, more) < SHARE_LEAST)
+    }
+
+    /// Whether the host has enough beyond its fair load to be worth a move that is dear.
+    pub fn is_overloaded(&self, peer: PeerId, part: PartId) -> bool {
+        let is_shard = self.layout.is_shard(part);
+        let Some(host) = self.get(peer).filter(|_| !self.must_give_up(peer, is_shard)) else { return true };
+        let rest = host.weights[usize::from(is_shard)].saturating_sub(self.weight(part));
+        rest as f32 / host.share(is_shard, 0) >= LOAD_TOLERATED * self.fair_load(is_shard)
+    }
+
+    fn must_give_up(&self, peer: PeerId, is_shard: bool) -> bool {
+        self.is_last_resort(peer, is_shard, 0) || self.relative_load(peer, is_shard).is_infinite()
+    }
+
+    /// The next owner of a part that leaves a live host: a holder if possible, unless it would only have to pass one on.
+    pub fn choose_successor(
+        &self,
+        (part, from): (PartId, PeerId),
+        holders: &[PeerId],
+        allowed: impl Fn(PeerId) -> bool,
+    ) -> Option<PeerId> {
+        if self.must_give_up(from, self.layout.is_shard(part)) {
+            return self.choose_heir(part, holders, allowed);
+        }
+        let holder = self.choose_holder(part, holders, LOAD_TOLERATED, &allowed);
+        holder
+            .filter(|&holder| self.is_gain(from, holder, part))
+            .or_else(|| self.choose(part, holders, allowed))
+    }
+
+    /// The next owner of a part that must have one soon: a holder, unless all are unfit or swamped.
+    pub fn choose_heir(
+        &self,
+        part: PartId,
+        holders: &[PeerId],
+        allowed: impl Fn(PeerId) -> bool,
+    ) -> Option<PeerId> {
+        let holder = self.choose_holder(part, holders, LOAD_INHERITED_MAX, &allowed);
+        holder.or_else(|| self.choose(part, holders, allowed))
+    }
+
+    /// The least loaded of the holders that have no more than `most` times their fair load, if experts are large.
+    fn choose_holder(
+        &self,
+        part: PartId,
+        holders: &[PeerId],
+        most: f32,
+        allowed: impl Fn(PeerId) -> bool,
+    ) -> Option<PeerId> {
+        if !self.layout.has_large_experts() || holders.is_empty() {
+            return None;
+        }
+        let is_shard = self.layout.is_shard(part);
+        let load_max = most * self.fair_load(is_shard);
+        self.choose(part, holders, |peer| {
+            holders.contains(&peer)
+                && allowed(peer)
+                && !self.is_last_resort(peer, is_shard, 1)
+                && self.relative_load(peer, is_shard) <= load_max
+        })
+    }
+
     /// The host whose relative load would be least with the part. A tie goes by rank, and then to a holder.
     pub fn choose(
         &self,
@@ -192,7 +274,7 @@ impl HostTable {
     /// Whether a shard would move only because `to` has the faster link, while `from` could well keep it.
     pub fn is_for_speed(&self, from: PeerId, to: PeerId) -> bool {
         let (Some(from), Some(to)) = (self.get(from), self.get(to)) else { return false };
-        (SHARD_SHARE_SLOW..to.shares[1]).contains(&from.shares[1])
+        (SHARE_LEAST..to.shares[1]).contains(&from.shares[1])
             && self.relative_load(from.peer, true).is_finite()
             && to.weights[1] > 0
     }

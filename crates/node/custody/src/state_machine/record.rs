@@ -50,6 +50,10 @@ impl PartRecord {
         Some(self.saved.as_ref()?.label.digest)
     }
 
+    pub fn holders(&self) -> &[PeerId] {
+        self.saved.as_ref().map_or(&[], |saved| &saved.holders)
+    }
+
     /// Whether only a search of the members can say what the part goes on from.
     pub fn needs_search(&self) -> bool {
         let is_lost = self.saved.as_ref().is_some_and(|saved| saved.holders.is_empty());

@@ -9,7 +9,7 @@ const UNLIMITED: f64 = 1e6;
 
 impl Harness {
     /// A swarm that has formed before any link was measured.
-    fn formed(members: u8, experts: u32, shards: u32, expert_bytes: usize) -> Self {
+    pub(super) fn formed(members: u8, experts: u32, shards: u32, expert_bytes: usize) -> Self {
         let mut harness = Self::of(members, experts, shards);
         harness.scheduler =
             Scheduler::new(Layout { expert_bytes, ..harness.scheduler.layout }, 0, peer(1), 0);
@@ -18,7 +18,7 @@ impl Harness {
     }
 
     /// Each member's link and processor, in Mbps. All are busy and in time.
-    fn measure(&mut self, members: impl IntoIterator<Item = (f64, f64)>) {
+    pub(super) fn measure(&mut self, members: impl IntoIterator<Item = (f64, f64)>) {
         for (report, (link, processor)) in self.reports.values_mut().zip(members) {
             let [link_bytes_per_s, processor_bytes_per_s] =
                 [link, processor].map(|mbps| (mbps * 125e3) as u64);
@@ -28,13 +28,13 @@ impl Harness {
         }
     }
 
-    fn drop_percent(&mut self, percents: impl IntoIterator<Item = u32>) {
+    pub(super) fn drop_percent(&mut self, percents: impl IntoIterator<Item = u32>) {
         for (report, percent) in self.reports.values_mut().zip(percents) {
             report.capacity.dropped = Some((percent * 255 / 100) as u8);
         }
     }
 
-    fn moves(&self) -> u32 {
+    pub(super) fn moves(&self) -> u32 {
         self.council_state.records.values().map(|record| record.epoch - 1).sum()
     }
 

@@ -1,4 +1,5 @@
 mod capacity;
+mod heirs;
 
 use hivemesh_net::Identity;
 use hivemesh_trust::FoundingKey;
@@ -85,7 +86,11 @@ impl Harness {
 
     fn partners_of_first(&self) -> Vec<PeerId> {
         let members = &self.scheduler.members;
-        Ring::of(members).partners(peer(1), &self.reports[&peer(1)], members.all[&peer(1)].began_ms)
+        Ring::of(members, self.scheduler.layout, 0).partners(
+            peer(1),
+            &self.reports[&peer(1)],
+            members.all[&peer(1)].began_ms,
+        )
     }
 
     /// Each member's experts, or its shards.
