@@ -17,9 +17,9 @@ use crate::checkpoint_store::CheckpointStore;
 use crate::config::Layout;
 use crate::directory::Directory;
 use crate::limits::{MEMBER_TICK, SLOW_CALL_TIME};
-use crate::link_rating::LinkRating;
 use crate::other_councils::OtherCouncils;
 use crate::retrieve::Retriever;
+use crate::slow_link::SlowLink;
 use crate::state_machine::Command;
 use crate::{CustodyConfig, PartHost, SnapshotOrders};
 
@@ -40,7 +40,7 @@ pub struct Context {
     /// If this node founded the run on an import, and had some of that when it started.
     pub founding_chain: Mutex<Option<Chain>>,
     /// It is updated with each report to a leader.
-    pub link: Mutex<LinkRating>,
+    pub link: Mutex<SlowLink>,
     /// The members that each council's leader last said were silent, for the next report to it.
     pub silent_members: Mutex<BTreeMap<u16, Vec<PeerId>>>,
     /// A random number that is drawn at each start. Parts are given to a life, so no epoch outlasts a restart.
@@ -61,7 +61,7 @@ impl Context {
             life: directory.world().rng().random(),
             started: directory.world().now(),
             retriever: Retriever::new(directory.clone()),
-            link: Mutex::new(LinkRating::new()),
+            link: Mutex::default(),
             orders: Mutex::default(),
             silent_members: Mutex::default(),
             signed_rollback: Mutex::default(),

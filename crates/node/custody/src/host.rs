@@ -133,7 +133,9 @@ pub trait PartHost: Send + Sync + 'static {
 /// How well a host keeps up with its experts' calls.
 #[derive(Clone, Copy, Debug)]
 pub struct Throughput {
-    /// The link whose calls its processor could just keep up with.
+    /// What a trainer needs of each direction of its link, to follow the trunk and keep one step going.
+    pub training_bytes_per_s: u64,
+    /// The calls that its processor could just keep up with, by what they take of each direction.
     pub processor_bytes_per_s: u64,
     /// From 0 (idle) to 1 (refusing work).
     pub pressure: f32,

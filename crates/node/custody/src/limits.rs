@@ -69,9 +69,8 @@ pub const CONFIRMATION_AWAITED: Duration = seconds(45);
 
 // Placement.
 
-/// 74 Mbps for the largest shards, and 7 Mbps for `tiny`'s. A faster link is given no more, so that
-/// no one machine comes to matter much.
-pub const RATING_MAX: u8 = 64;
+/// One message of a link's test. It is long beside the round trip in which a transfer waits for its first grant.
+pub const FILLER_BYTES: usize = 2_000_000;
 /// How often a leader asks its members what they hold, while a part needs that.
 pub const SEARCH_EVERY: Duration = seconds(10);
 

@@ -1,6 +1,7 @@
 //! Custody's calls, with their numbers and limits. The messages depend on nothing that keeps state.
 
 mod assignment;
+mod capacity;
 mod copies;
 mod councils;
 mod members;
@@ -14,6 +15,7 @@ use hivemesh_net::{Class, Contact, Purpose, Rpc, Signature};
 use hivemesh_trust::{Chain, LeaderCertificate};
 
 pub use assignment::*;
+pub use capacity::*;
 pub use copies::*;
 pub use councils::*;
 pub use members::*;
@@ -23,7 +25,7 @@ pub use snapshots::*;
 
 use crate::WaitingPart;
 use crate::checkpoint::Digest;
-use crate::limits::CHECKPOINT_BYTES_MAX;
+use crate::limits::{CHECKPOINT_BYTES_MAX, FILLER_BYTES};
 use crate::receipt::Voucher;
 use crate::witness::{OfferedState, Stance};
 
@@ -98,6 +100,7 @@ calls! {
     215: KeepSpare [8 * SMALL] => bool [SMALL], Call, Custody;
     156: AskVoucher [SMALL] => Option<Voucher> [SMALL], Call, Custody;
     216: Complain [SMALL] => bool [SMALL], Call, Custody;
+    217: Filler [FILLER_BYTES + SMALL] => Bytes [FILLER_BYTES + SMALL], Bulk, Custody;
     224: AskGiven [SMALL] => bool [SMALL], Control, Custody;
     157: AskUnsaved [LIST] => Vec<Unsaved> [LIST], Control, Custody;
     158: ShowReceipts [LIST] => () [SMALL], Control, Custody;

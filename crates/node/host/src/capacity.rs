@@ -4,18 +4,23 @@ use std::time::Duration;
 
 use hivemesh_custody::Throughput;
 use hivemesh_ids::PartId;
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_protocol::trunk::is_sent_whole;
 
 use crate::Host;
 
 /// A row's arithmetic for each of its expert's weights, there and back, with its share of reading them.
 const FLOPS_PER_WEIGHT: f64 = 14.0;
-/// A core is taken to be this fast until calls have measured it, so that a newcomer is given experts.
-const FAST_CORE_FLOPS_PER_S: f64 = 1e11;
-/// What a row and its gradient take of one direction of the link, for each of their numbers, with headers and parity.
-const BYTES_PER_NUMBER: f64 = 1.0;
-/// A member's own training takes as much of its link as its experts' calls do.
-const HOSTING_LINK_SHARE: f64 = 0.5;
+/// A core is taken to be this fast until calls have measured it. It is what servers' cores reached with `loom`'s experts.
+const FAST_CORE_FLOPS_PER_S: f64 = 1.7e11;
+/// The share of a host's cores that is left for calls by its optimizers, its saves and its messages, as among 200.
+const CALLS_PROCESSOR_SHARE: f64 = 0.65;
+/// What a row and its gradient take of the fuller direction of a link, for each of their numbers, with headers and parity.
+const BYTES_PER_NUMBER: f64 = 0.8;
+/// What following the trunk takes of a trainer's link.
+const TRUNK_BYTES_PER_S: f64 = 300_000.0;
+/// A step's rounds over the longest planned round trips, with its arithmetic.
+const STEP_S: f64 = 10.0;
 /// The weight of the average shard.
 const WEIGHT_USUAL: f64 = 16.0;
 
@@ -40,7 +45,7 @@ impl CoreSpeed {
     }
 
     pub fn flops_per_s(&self) -> f64 {
-        (self.flops + Self::GUESS_S * FAST_CORE_FLOPS_PER_S) / (self.seconds + Self::GUESS_S)
+        (self.flops + Self::GUESS_S * scaled(FAST_CORE_FLOPS_PER_S)) / (self.seconds + Self::GUESS_S)
     }
 }
 
@@ -48,12 +53,14 @@ impl Host {
     pub(crate) fn measure_throughput(&self) -> Throughput {
         let owned =
             self.parts.lock().range(..PartId(self.spec.experts())).next().map(|(_, one)| one.part.len);
-        let weights = owned.unwrap_or(self.spec.expert_params()) as f64;
+        let weights = owned.unwrap_or(self.spec.full_len(PartId(0), self.spec.expert_params())) as f64;
         let dropped_share = self.dropped_rows.lock().recent_share(self.world.now());
         let rows_per_s = self.cpu.flops_per_s() / (FLOPS_PER_WEIGHT * weights);
         let row_bytes = BYTES_PER_NUMBER * self.spec.expert_width as f64;
+        let step_bytes = (self.spec.context * self.spec.visits_per_token()) as f64 * row_bytes;
         Throughput {
-            processor_bytes_per_s: (rows_per_s * row_bytes / HOSTING_LINK_SHARE) as u64,
+            training_bytes_per_s: (scaled(TRUNK_BYTES_PER_S) + step_bytes / STEP_S) as u64,
+            processor_bytes_per_s: (rows_per_s * row_bytes * CALLS_PROCESSOR_SHARE) as u64,
             pressure: self.pressure(),
             dropped_share,
         }
@@ -78,5 +85,5 @@ fn a_core_is_taken_for_fast_until_it_is_measured_and_the_measure_outlasts_a_paus
         (speed.flops_per_s() / 1e9).round()
     };
     let story = [(10, 0), (60, 500), (120, 0), (1200, 0)];
-    assert_eq!(story.map(|(seconds, busy_ms)| gflops_after(seconds, busy_ms)), [100.0, 5.0, 5.0, 100.0]);
+    assert_eq!(story.map(|(seconds, busy_ms)| gflops_after(seconds, busy_ms)), [170.0, 5.0, 5.0, 170.0]);
 }

@@ -5,6 +5,7 @@
 //! [`Member::tick`].
 
 mod leave;
+mod link_test;
 mod other_copies;
 mod polls;
 mod report;
@@ -32,6 +33,7 @@ use crate::membership::{CouncilMembership, Memberships};
 use crate::owner::PartOwner;
 use crate::replica::{COPIES_COUNTED_EVERY, LEADER_WATCHED_EVERY, Replica};
 use crate::snapshot_store::SnapshotStore;
+use crate::wire::LinkTest;
 
 /// Half of the shortest time between two saves, so that a snapshot asks for a save before its holders drop it.
 const SNAPSHOTS_PLANNED_EVERY: Duration = Duration::from_secs(1);
@@ -45,6 +47,7 @@ pub struct Member {
     /// The named suspects, surest first. A leader relies on them for nothing.
     pub suspects: Mutex<Vec<PeerId>>,
     starvation: Mutex<Starvation>,
+    link_test: Arc<Mutex<LinkTest>>,
 }
 
 /// What this node is willing to do, as it tells its leaders.
@@ -75,6 +78,7 @@ impl Member {
             }),
             suspects: Mutex::default(),
             starvation: Mutex::default(),
+            link_test: Arc::default(),
             memberships,
             context,
         })

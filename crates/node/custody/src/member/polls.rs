@@ -103,6 +103,7 @@ impl Member {
             .chain(holders)
             .filter(|&&peer| peer != context.id())
             .for_each(|&peer| context.directory.net.warm(peer));
+        self.test_link(&assignment.partners);
         membership.set_assignment(rank, revision, assignment);
     }
 }

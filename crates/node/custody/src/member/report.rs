@@ -36,6 +36,7 @@ impl Member {
         let mut still_heard = context.silent_members.lock().get(&council).cloned().unwrap_or_default();
         still_heard.retain(|&peer| net.heard_within(peer, VOUCHED_WITHIN).is_some());
         still_heard.truncate(STILL_HEARD_MAX);
+        let capacity = self.capacity();
         MemberReport {
             still_heard,
             life: context.life,
@@ -55,26 +56,24 @@ impl Member {
             councils_led: led.count() as u16,
             parts_max: parts_max.map(|most| most.saturating_sub(parts_elsewhere as u32)),
             room: self.room_for(council),
-            uplink_bytes_per_s: net.uplink_bytes_per_s(),
             round_trip_ms: usual_round_trip(net).as_millis().try_into().unwrap_or(u16::MAX),
-            rating: context.link.lock().review(
-                self.world().now(),
-                net.uplink_bytes_per_s().min(net.downlink_bytes_per_s()),
-                context.config.checkpoint_bytes.1,
-            ),
+            is_slow: context.link.lock().review(self.world().now(), capacity.link_bytes_per_s()),
             is_starved: self.starvation.lock().is_starved(self.world().now()),
             is_arithmetic_stopped: self.world().age_of_calls_job() >= super::starvation::JOB_STOPPED,
-            capacity: self.capacity(),
+            capacity,
             shares: membership.shares(),
         }
     }
 
     fn capacity(&self) -> Capacity {
         let (net, host) = (&self.context.directory.net, self.context.host.throughput());
-        let link_bytes_per_s = net.uplink_bytes_per_s().min(net.downlink_bytes_per_s());
+        let up_bytes_per_s = net.uplink_bytes_per_s();
         Capacity {
-            link_bytes_per_s,
-            burst_bytes_per_s: Some(net.uplink_burst_bytes_per_s()).filter(|&rate| rate < link_bytes_per_s),
+            up_bytes_per_s,
+            down_bytes_per_s: net.downlink_bytes_per_s(),
+            burst_bytes_per_s: Some(net.uplink_burst_bytes_per_s()).filter(|&rate| rate < up_bytes_per_s),
+            training_bytes_per_s: host.training_bytes_per_s,
+            link_test: *self.link_test.lock(),
             processor_bytes_per_s: host.processor_bytes_per_s,
             is_busy: host.pressure > BUSY_PRESSURE || net.link_used() > BUSY_LINK_USED,
             is_backing_off: net.is_backing_off(),

@@ -311,6 +311,7 @@ impl Replica {
         let plans = self.may_plan(configuration, leader_state) && leader_state.planned.is_none();
         if plans {
             let commands = leader_state.scheduler.plan_owners(council_state);
+            leader_state.scheduler.count_moves(self.world().meter());
             leader_state.planned = (!commands.is_empty()).then(|| leader_state.submit(commands));
         }
         if leader_state.next_search.is_some_and(|due| due <= leader_state.scheduler.time_as_leader()) {

@@ -321,6 +321,11 @@ impl Scheduler {
         }
     }
 
+    /// Counts the moves that it has decided on since the last call, by their reasons.
+    pub fn count_moves(&self, meter: &hivemesh_world::Meter) {
+        self.owners.count_moves(meter);
+    }
+
     pub fn pass_on(
         &self,
         council_state: &CouncilState,
@@ -486,7 +491,7 @@ impl Scheduler {
     }
 
     pub fn likeliest_first(&self, mut copies: Copies) -> Copies {
-        let is_slow = |holder| self.members.live(holder).is_some_and(|report| report.rating == 0);
+        let is_slow = |holder| self.members.live(holder).is_some_and(|report| report.is_slow);
         copies.holders.sort_by_key(|&holder| (self.members.silence(holder) >= MEMBER_LATE, is_slow(holder)));
         copies
     }

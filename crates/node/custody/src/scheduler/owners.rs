@@ -6,15 +6,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId};
+use hivemesh_world::Meter;
+use parking_lot::Mutex;
 
 use super::directness::Directness;
 use super::members::MemberTable;
 use super::past_owners::PastOwners;
-use super::placement::{HostLoad, HostTable, Rank, ShardWeights, expert_mb, lottery_number};
+use super::placement::{HostLoad, HostTable, Rank, SHARE_LEAST, ShardWeights, expert_mb, lottery_number};
 use super::stagnation::Stagnation;
 use crate::config::Layout;
 use crate::limits::{COPIES_MIN, MEMBER_DOUBTED};
 use crate::state_machine::{Command, CouncilState, Owner, PartRecord};
+use crate::wire::{LinkTest, Role};
 
 /// Parts are rebalanced once no newcomer has arrived for this long...
 const ARRIVALS_QUIET: Duration = Duration::from_secs(2);
@@ -64,6 +67,8 @@ pub struct OwnerPlanner {
     even: bool,
     /// How many parts the last plan found no room for.
     unplaced: u32,
+    /// The moves that the meter has yet to count, with their reasons.
+    moves: Mutex<Vec<(PartId, &'static str)>>,
 }
 
 struct Wait<T> {
@@ -92,6 +97,7 @@ impl OwnerPlanner {
             next_move_for_speed: Duration::ZERO,
             even: false,
             unplaced: 0,
+            moves: Mutex::default(),
         }
     }
 
@@ -113,6 +119,24 @@ impl OwnerPlanner {
 
     pub fn is_settled(&self) -> bool {
         self.even && self.handovers.is_empty() && self.starting.is_empty()
+    }
+
+    fn note_move(
+        &self,
+        hosts: &HostTable,
+        part: PartId,
+        from: Option<PeerId>,
+        to: Option<PeerId>,
+        why: &'static str,
+    ) {
+        tracing::debug!(part = part.0, why, from = ?hosts.describe(from), to = ?hosts.describe(to), "a part moves");
+        self.moves.lock().push((part, why));
+    }
+
+    pub fn count_moves(&self, meter: &Meter) {
+        for (part, why) in self.moves.lock().drain(..) {
+            meter.count(if self.layout.is_shard(part) { "shard_moves" } else { "expert_moves" }, why, 1);
+        }
     }
 
     /// Notes which parts run, and forgets handovers that are over or hopeless.
@@ -170,7 +194,9 @@ impl OwnerPlanner {
         if !have_come {
             self.await_arrivals(members);
         }
-        let calm = have_come && members.now - members.last_arrival >= quiet;
+        let are_measured =
+            members.available().all(|(_, report)| report.capacity.link_test != LinkTest::UnderWay);
+        let calm = have_come && are_measured && members.now - members.last_arrival >= quiet;
         let spreading = calm || members.now - self.last_spread >= quiet * SPREAD_AFTER_QUIETS;
         let mut intake = INTAKE_MAX.div_ceil(self.layout.councils().into()) * hosts.all.len();
         let mut imports = self.room_for_imports(council_state, members);
@@ -241,13 +267,16 @@ impl OwnerPlanner {
             };
             if let Some(peer) = choice {
                 let why = match record.owner {
-                    None => "no owner",
-                    Some(owner) if members.is_dead(owner.peer) => "owner dead",
-                    Some(owner) if members.has_ended(owner) => "owner restarted or distrusted",
-                    Some(_) if self.is_stuck(part, record, members) => "never started",
-                    Some(_) => "withheld, stagnant or held up",
+                    None => "no_owner",
+                    Some(owner) if members.is_dead(owner.peer) => "owner_dead",
+                    Some(owner) if members.distrusted.contains(&owner.peer) => "owner_distrusted",
+                    Some(owner) if members.has_ended(owner) => "owner_restarted",
+                    Some(owner) if members.withholds(owner.peer, part, record.epoch) => "shunned",
+                    Some(_) if self.is_stuck(part, record, members) => "never_started",
+                    Some(_) if self.stagnation.has(part) => "stagnant",
+                    Some(_) => "starved",
                 };
-                hosts.log_move(part, record.owner.map(|owner| owner.peer), Some(peer), why);
+                self.note_move(&hosts, part, record.owner.map(|owner| owner.peer), Some(peer), why);
                 hosts.count(peer, part, 1);
                 grants.add(members, peer, part, record);
             }
@@ -287,7 +316,7 @@ impl OwnerPlanner {
                 Some(peer)
             });
             if !self.is_moving(part) {
-                hosts.log_move(part, Some(from.peer), peer, "given back");
+                self.note_move(&hosts, part, Some(from.peer), peer, "given_back");
             }
             match peer.filter(|&peer| peer != self.me || self.self_grant_quota(council_state) > 0) {
                 Some(peer) => grants.add(members, peer, part, record),
@@ -303,7 +332,7 @@ impl OwnerPlanner {
         let imported = || council_state.records.iter().filter(|(_, record)| record.is_imported());
         let mut holders = imported().flat_map(|(_, record)| &record.saved).flat_map(|saved| &saved.holders);
         let Some(founder) = holders.find_map(|&holder| members.live(holder)) else { return 0 };
-        let bytes = founder.uplink_bytes_per_s.saturating_mul(OWNER_PATIENCE.as_secs() / 4);
+        let bytes = founder.capacity.up_bytes_per_s.saturating_mul(OWNER_PATIENCE.as_secs() / 4);
         let at_once = bytes / u64::from(self.layout.councils()) / self.layout.expert_bytes.max(1) as u64;
         let under_way =
             imported().filter(|&(&part, record)| record.owner.is_some() && !self.is_running(part));
@@ -418,7 +447,7 @@ impl OwnerPlanner {
                         self.next_move_for_speed =
                             members.now + MOVE_FOR_SPEED_EVERY * self.layout.councils().into();
                     }
-                    hosts.log_move(part, Some(from), heir, if must_go { "must go" } else { "rebalanced" });
+                    self.note_move(hosts, part, Some(from), heir, hosts.reason_to_give_up(from, is_shard));
                     out += usize::from(record.saved.is_some());
                     hosts.count(from, part, -1);
                     heir.into_iter().for_each(|heir| hosts.count(heir, part, 1));
@@ -455,23 +484,32 @@ impl OwnerPlanner {
             let for_shards = if report.open { 1.0 } else { SHARD_SHARE_BEHIND_NAT }
                 * if members.is_shunned(peer) { SHARD_SHARE_SHUNNED } else { 1.0 };
             let is_home = self.layout.preference(peer, council) == 0;
-            let rank = Rank { is_home, link_rating: report.link_rating(), ..Rank::default() };
+            let log2 = |bytes_per_s: u64| bytes_per_s.max(1).ilog2() + 1;
+            let rank = Rank { is_home, link_log2: log2(capacity.link_bytes_per_s()), ..Rank::default() };
             // The leader's uplink is busy with polls, so it loses ties for shards.
-            let uplink_log2 = if peer == self.me { 0 } else { report.uplink_bytes_per_s.max(1).ilog2() + 1 };
-            let fetches = FETCHING_MB_MAX * shares.get(true) / expert_mb(self.layout) / served;
+            let link_log2 = if peer == self.me { 0 } else { log2(capacity.up_bytes_per_s) };
+            let fetches = FETCHING_MB_MAX * shares.get(Role::Shards) / expert_mb(self.layout) / served;
             HostLoad {
                 peer,
-                shares: [shares.get(false), shares.get(true) * for_shards]
+                shares: [shares.hosted(Role::Experts), shares.hosted(Role::Shards) * for_shards]
                     .map(|share| share * fitness * usually_served / served),
                 // Handing them over would fill its link. That is no gain if nobody calls them, or if it is soon fast again.
                 keeps_experts: fitness == 1.0
-                    && shares.get(false) < 1.0
+                    && shares.get(Role::Experts) < 1.0
                     && (capacity.dropped.is_none() || capacity.is_backing_off),
+                serves_shards: !report.is_slow && fitness * for_shards >= SHARE_LEAST,
+                unfit_for: match () {
+                    () if self.stagnation.avoids(peer) => "stagnant",
+                    () if report.is_starved && spares_starved => "starved",
+                    () if members.is_shunned(peer) => "shunned",
+                    () if fitness < 1.0 => "relayed",
+                    () => "slow",
+                },
                 experts_max: shares.experts_max.unwrap_or(u32::MAX),
                 parts_max: report.parts_max.unwrap_or(u32::MAX),
                 room: report.room,
                 part_bytes: self.layout.memory_bytes.into(),
-                ranks: [rank, Rank { uplink_log2, nearness: Reverse(report.round_trip_ms), ..rank }],
+                ranks: [rank, Rank { link_log2, nearness: Reverse(report.round_trip_ms), ..rank }],
                 counts: [0; 2],
                 weights: [0; 2],
                 fetches_left: fetches.max(1.0) as i32,

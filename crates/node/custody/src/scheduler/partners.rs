@@ -12,7 +12,7 @@ use super::members::MemberTable;
 use super::placement::lottery_number;
 use crate::config::Layout;
 use crate::limits::{COPIES, PARTNERS};
-use crate::wire::MemberReport;
+use crate::wire::{MemberReport, Role};
 
 /// How far along the ring to look for partners at other addresses.
 const SITES_SOUGHT_WITHIN: usize = 2 * PARTNERS;
@@ -22,7 +22,7 @@ const CROWD_WITHIN: Duration = Duration::from_secs(30);
 const FAST_BYTES_PER_S: usize = 12_500_000;
 /// A member that needs relays still holds some copies, so that they aren't all on a few open members.
 const RELAYED_WEIGHT_MIN: f32 = 0.1;
-/// Under this share of shards, a link is too slow to be sought out.
+/// Under this share of copies, a link is too slow to be sought out.
 const SOUGHT_SHARE_MIN: f32 = 0.1;
 /// Copies seek out members of another kind than their owner only if those are this share of all. Each of them then holds about 40%
 /// more than its share.
@@ -50,7 +50,7 @@ enum Kind {
 
 impl Kind {
     fn all_of(report: &MemberReport) -> [Self; 3] {
-        let is_fast = report.capacity.link_bytes_per_s > scaled(FAST_BYTES_PER_S) as u64;
+        let is_fast = report.capacity.link_bytes_per_s() > scaled(FAST_BYTES_PER_S) as u64;
         [Self::Fast(is_fast), Self::Open(report.open), Self::Block(report.block)]
     }
 }
@@ -62,6 +62,8 @@ struct RingMember {
     began_ms: i64,
     kinds: [Kind; 3],
     is_slow: bool,
+    /// It holds large experts that it could not inherit.
+    only_holds: bool,
 }
 
 impl Ring {
@@ -69,13 +71,20 @@ impl Ring {
         let live = members.all.keys().filter_map(|&peer| Some((peer, members.live(peer)?)));
         let able = live.filter(|(_, report)| !report.leaving && report.writable && report.has_room);
         let directness = Directness::of(members);
-        let member = |(peer, report): (_, &MemberReport)| RingMember {
-            peer,
-            site: report.site,
-            capacity: f32::from(report.link_rating()) * directness.weight(report).max(RELAYED_WEIGHT_MIN),
-            began_ms: members.all[&peer].began_ms,
-            kinds: Kind::all_of(report),
-            is_slow: members.shares(peer).get(true) < SOUGHT_SHARE_MIN,
+        let member = |(peer, report): (_, &MemberReport)| {
+            let (shares, directness) = (members.shares(peer), directness.weight(report));
+            let hosts = shares.hosts(Role::Experts)
+                && ![shares.experts_max, report.parts_max].contains(&Some(0))
+                && directness > RELAYED_WEIGHT_MIN;
+            RingMember {
+                peer,
+                site: report.site,
+                capacity: shares.get(Role::Copies) * directness.max(RELAYED_WEIGHT_MIN),
+                began_ms: members.all[&peer].began_ms,
+                kinds: Kind::all_of(report),
+                is_slow: shares.get(Role::Copies) < SOUGHT_SHARE_MIN,
+                only_holds: layout.has_large_experts() && !hosts,
+            }
         };
         let mut ring: Vec<RingMember> = able.map(member).collect();
         let salt = layout.has_large_experts().then_some(council.into());
@@ -91,8 +100,8 @@ impl Ring {
         self.ring.len()
     }
 
-    /// The owner's partners, best first. Those at an IP address of their own are preferred. A link that is twice as
-    /// fast counts as half as far along the ring, so each member holds copies about in proportion to its link.
+    /// The owner's partners, best first. Those at an IP address of their own are preferred. A member with twice the
+    /// share counts as half as far along the ring, so each holds copies about in proportion to its share.
     pub fn partners(&self, owner: PeerId, report: &MemberReport, began_ms: i64) -> Vec<PeerId> {
         let is_before = |member: &RingMember| position(member.peer, self.salt) <= position(owner, self.salt);
         let (before, after) = self.ring.split_at(self.ring.partition_point(is_before));
@@ -100,6 +109,9 @@ impl Ring {
         let mut following: Vec<(u8, &RingMember)> = (1..).zip(following.take(SITES_SOUGHT_WITHIN)).collect();
         // Positive floats are in the same order as their bits.
         following.sort_by_key(|&(distance, member)| (f32::from(distance) / member.capacity).to_bits());
+        // Two of an expert's three other holders can inherit it. The third may well be a member of another kind.
+        let first = following.iter().find(|(_, member)| member.only_holds).map(|&(distance, _)| distance);
+        following.sort_by_key(|&(distance, member)| member.only_holds && Some(distance) != first);
         let (mut sites, mut apart, mut together) = (vec![report.site], Vec::new(), Vec::new());
         for (_, member) in following {
             if sites.contains(&member.site) {

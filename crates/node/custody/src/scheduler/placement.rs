@@ -16,7 +16,7 @@ use crate::wire::Room;
 /// The share for experts beyond a host's limit. It gets one only if the others have no room.
 const SHARE_BEYOND_LIMIT: f32 = 1e-4;
 /// A host whose share is under this is meant to have no parts at all.
-const SHARE_LEAST: f32 = 0.005;
+pub const SHARE_LEAST: f32 = 0.005;
 /// A holder inherits a part until it has this many times its fair load. Three holders that share a dead host's parts gain
 /// a third each, and two gain a half.
 const LOAD_INHERITED_MAX: f32 = 1.75;
@@ -35,6 +35,10 @@ pub struct HostLoad {
     pub shares: [f32; 2],
     /// A small share brings it few new experts, but takes none away.
     pub keeps_experts: bool,
+    /// However small its share, trainers need not wait for its shards.
+    pub serves_shards: bool,
+    /// Why its share is next to nothing, if it is.
+    pub unfit_for: &'static str,
     pub experts_max: u32,
     pub parts_max: u32,
     pub room: Option<Room>,
@@ -53,8 +57,7 @@ pub struct HostLoad {
 pub struct Rank {
     /// This is its first council. Councils decide without each other, and would otherwise all pick the same best host.
     pub is_home: bool,
-    pub link_rating: u8,
-    pub uplink_log2: u32,
+    pub link_log2: u32,
     pub nearness: Reverse<u16>,
 }
 
@@ -139,13 +142,20 @@ impl HostTable {
         self.layout.is_shard(part) || self.get(peer).is_some_and(|host| host.fetches_left > 0)
     }
 
-    /// Logs why a part is to change owner, with both hosts' loads and shares.
-    pub fn log_move(&self, part: PartId, from: Option<PeerId>, to: Option<PeerId>, why: &str) {
-        let load = |peer: Option<PeerId>| {
-            let host = peer.and_then(|peer| self.get(peer));
-            (peer, host.map(|host| (host.counts, host.shares)))
-        };
-        tracing::debug!(part = part.0, why, from = ?load(from), to = ?load(to), "a part moves");
+    /// Its counts and shares, for the log.
+    pub fn describe(&self, peer: Option<PeerId>) -> impl std::fmt::Debug {
+        (peer, peer.and_then(|peer| self.get(peer)).map(|host| (host.counts, host.shares)))
+    }
+
+    /// Why the host is to hand over a part of this kind.
+    pub fn reason_to_give_up(&self, peer: PeerId, is_shard: bool) -> &'static str {
+        match self.get(peer) {
+            None => "leaving",
+            Some(_) if self.relative_load(peer, is_shard).is_infinite() => "no_room",
+            Some(host) if !is_shard && host.counts[0] > host.experts_max => "late",
+            Some(host) if self.is_last_resort(peer, is_shard, 0) => host.unfit_for,
+            Some(_) => "uneven",
+        }
     }
 
     pub fn owned(&self, peer: PeerId, is_shard: bool) -> u32 {
@@ -186,7 +196,10 @@ impl HostTable {
         let is_shard = self.layout.is_shard(part);
         let Some(host) = self.get(peer).filter(|_| !self.must_give_up(peer, is_shard)) else { return true };
         let rest = host.weights[usize::from(is_shard)].saturating_sub(self.weight(part));
-        rest as f32 / host.share(is_shard, 0) >= LOAD_TOLERATED * self.fair_load(is_shard)
+        let fair = self.fair_load(is_shard);
+        // The second test is for hosts of only a part or two.
+        rest as f32 / host.share(is_shard, 0) >= LOAD_TOLERATED * fair
+            || (rest > 0 && host.relative_load(is_shard, 0) > LOAD_INHERITED_MAX * fair)
     }
 
     fn must_give_up(&self, peer: PeerId, is_shard: bool) -> bool {
@@ -274,7 +287,8 @@ impl HostTable {
     /// Whether a shard would move only because `to` has the faster link, while `from` could well keep it.
     pub fn is_for_speed(&self, from: PeerId, to: PeerId) -> bool {
         let (Some(from), Some(to)) = (self.get(from), self.get(to)) else { return false };
-        (SHARE_LEAST..to.shares[1]).contains(&from.shares[1])
+        from.serves_shards
+            && from.shares[1] < to.shares[1]
             && self.relative_load(from.peer, true).is_finite()
             && to.weights[1] > 0
     }

@@ -1,17 +1,18 @@
 //! How much work each member should have (`docs/internals/placement.md`). No clock and no I/O.
 //!
-//! A member's share of the experts, and of the shards, is its measured capacity over the usual member's. Measurements
-//! wander and moves are dear, so a share follows only a difference that is large or has lasted. No measurement sees
-//! every cause of lateness, so a host that loses far more of its rows than others do also gets a limit on its experts.
+//! A member's share in each [`Role`] is its capacity over the usual member's. It is set when the member has tested its link.
+//! Measurements wander and moves are dear, so after that it follows only a difference that is large or has lasted. No
+//! measurement sees every cause of lateness, so a host that loses far more of its rows than others do also gets a limit on
+//! its experts.
 
 use std::time::Duration;
 
 use super::members::MemberTable;
 use crate::config::Layout;
 use crate::state_machine::CouncilState;
-use crate::wire::{Capacity, MemberReport, SHARE_MAX, Shares};
+use crate::wire::{Capacity, MemberReport, Role, SHARE_MAX, Shares};
 
-/// Routing biases even out the differences between these shares with no move. They span links of 10 to 50 Mbps.
+/// A difference within these factors is small: routing biases even it out. They span links of 10 to 50 Mbps.
 const ORDINARY: (f32, f32) = (0.25, 3.0);
 /// A share is kept while it is within this factor of the right one.
 const TOLERATED: f32 = 1.5;
@@ -25,6 +26,8 @@ const BORNE_PER_MB: Duration = Duration::from_secs(20);
 /// three quarters of their rows, and the count misses gradients that never arrive.
 const LOSS_ALLOWED: f32 = 0.1;
 const USUAL_LOSS_FACTOR: f32 = 1.5;
+/// Beyond that it must lose this long's worth of its rows for each MB of an expert, which a move to a holder costs too.
+const LOST_PER_MB: Duration = Duration::from_secs(5);
 /// A pause or a burst of losses is over by then.
 const LOSS_BORNE: Duration = Duration::from_secs(20);
 /// For this long after a cut, half of that loss for half of that time takes the rest of its experts: load was not the
@@ -36,8 +39,8 @@ const LIMIT_DOUBLES_IN: Duration = Duration::from_secs(600);
 /// A member's shares, and the evidence against them.
 pub struct Standing {
     pub shares: Shares,
-    /// How much of the time that a difference is borne for has passed, for experts and for shards.
-    borne: [f32; 2],
+    /// How much of the time that a difference is borne for has passed, in each role.
+    borne: [f32; 3],
     /// For how long it has lost more rows than it may, and how many more, in seconds' worth of its rows.
     losing_for: Duration,
     lost_s: f32,
@@ -48,11 +51,11 @@ pub struct Standing {
 /// What a member is compared with.
 #[derive(Debug)]
 struct Usual {
-    bytes_per_s: [f32; 2],
+    bytes_per_s: [f32; 3],
     dropped_share: f32,
-    /// A quarter of the members are busy. Otherwise nobody would gain by the faster ones' taking more.
-    is_busy: bool,
-    borne: Duration,
+    /// A quarter of the members know their links. Otherwise the faster ones may only seem so.
+    is_known: bool,
+    expert_mb: f32,
 }
 
 impl Usual {
@@ -65,7 +68,9 @@ impl MemberTable {
     /// Brings the available members' shares up to date.
     pub fn review_shares(&mut self, layout: Layout, council_state: &CouncilState) {
         let elapsed = self.now - std::mem::replace(&mut self.shares_reviewed, self.now);
-        let (usual, peers) = (self.usual(layout), Vec::from_iter(self.available().map(|(peer, _)| peer)));
+        let has_placed = council_state.records.values().any(|record| record.owner.is_some());
+        let (usual, peers) =
+            (self.usual(layout, has_placed), Vec::from_iter(self.available().map(|(peer, _)| peer)));
         let mut owned = vec![[0; 2]; peers.len()];
         for (&part, record) in &council_state.records {
             if let Some(place) = record.owner.and_then(|owner| peers.binary_search(&owner.peer).ok()) {
@@ -76,9 +81,17 @@ impl MemberTable {
             let Some(member) = self.all.get_mut(&peer) else { continue };
             let Some(report) = &member.report else { continue };
             let standing = member.standing.get_or_insert_with(|| Standing::resumed(report));
-            let believed = standing.believed(report.capacity, &usual);
-            for is_shard in [false, true] {
-                standing.follow(believed, is_shard, owned == [0; 2], &usual, elapsed);
+            // Until the first placement, the usual member changes with each test that ends.
+            if let Some(tested) = report.capacity.as_tested()
+                && !(standing.shares.are_tested && has_placed)
+            {
+                standing.shares.are_tested = true;
+                for role in Role::ALL {
+                    standing.shares.set(role, tested.bytes_per_s(role) / usual.bytes_per_s[role as usize]);
+                }
+            }
+            for role in Role::ALL {
+                standing.follow(role, report, owned == [0; 2], &usual, elapsed);
             }
             if self.now.as_millis().is_multiple_of(10_000) {
                 let (capacity, shares) = (report.capacity, standing.shares);
@@ -93,10 +106,11 @@ impl MemberTable {
     }
 
     /// It goes by quartiles, which a fifth of the members can't set by lying.
-    fn usual(&self, layout: Layout) -> Usual {
-        let capacities = || self.available().map(|(_, report)| report.capacity);
-        let bytes_per_s = [false, true].map(|is_shard| {
-            let all = sorted(capacities().map(|capacity| capacity.bytes_per_s(is_shard)));
+    fn usual(&self, layout: Layout, has_placed: bool) -> Usual {
+        let steadiest = |capacity: Capacity| capacity.as_tested().filter(|_| !has_placed).unwrap_or(capacity);
+        let capacities = || self.available().map(|(_, report)| steadiest(report.capacity));
+        let bytes_per_s = Role::ALL.map(|role| {
+            let all = sorted(capacities().map(|capacity| capacity.bytes_per_s(role)));
             let at = |place: usize| all.get(place).copied().unwrap_or(1.0);
             // Where many are fast, the bound on a share would otherwise leave too much to the slow.
             at(all.len() / 2).max(at(all.len().saturating_sub(1) * 3 / 4) / (SHARE_MAX * TOLERATED.sqrt()))
@@ -108,8 +122,9 @@ impl MemberTable {
         Usual {
             bytes_per_s,
             dropped_share: dropped.get(dropped.len().saturating_sub(1) / 4).copied().unwrap_or(0.0),
-            is_busy: 4 * capacities().filter(|capacity| capacity.is_busy).count() >= capacities().count(),
-            borne: BORNE_PER_MB.mul_f32(super::placement::expert_mb(layout)),
+            is_known: 4 * capacities().filter(|capacity| capacity.is_link_known()).count()
+                >= capacities().count(),
+            expert_mb: super::placement::expert_mb(layout),
         }
     }
 }
@@ -133,62 +148,55 @@ impl Standing {
         }
     }
 
-    /// Slow bursts count only against a member that can't show that it serves a full share of experts in time.
+    /// Slow bursts count against a member that is late, or that can show neither a test of its link nor answers in time.
     fn believed(&self, capacity: Capacity, usual: &Usual) -> Capacity {
-        let has_full_share = self.shares.get(false) >= 1.0 && self.shares.experts_max.is_none();
+        let has_proof =
+            self.shares.are_tested || (self.shares.hosts(Role::Experts) && capacity.dropped.is_some());
         // One that has lately lost rows may be in time only because it has asked for fewer.
-        let is_in_time = self.losing_for.is_zero()
-            && capacity.dropped_share().is_some_and(|share| share <= usual.loss_allowed(0.5));
-        if has_full_share && is_in_time { capacity } else { capacity.by_bursts() }
+        let is_late = !self.losing_for.is_zero()
+            || self.shares.experts_max.is_some()
+            || capacity.dropped_share().is_some_and(|share| share > usual.loss_allowed(0.5));
+        if has_proof && !is_late { capacity } else { capacity.by_bursts() }
     }
 
     /// Sets one of the shares by the member's capacity, once the two have differed for long enough.
     fn follow(
         &mut self,
-        capacity: Capacity,
-        is_shard: bool,
+        role: Role,
+        report: &MemberReport,
         is_empty: bool,
         usual: &Usual,
         elapsed: Duration,
     ) {
-        let (kind, share) = (usize::from(is_shard), self.shares.get(is_shard));
-        let least = if capacity.is_upper_bound(is_shard) { 0.0 } else { share.min(1.0) };
+        let (capacity, share) = (self.believed(report.capacity, usual), self.shares.get(role));
+        let least = if capacity.is_upper_bound(role) { 0.0 } else { share.min(1.0) };
         let most = match capacity.dropped_share() {
             // Whatever its estimates say, it can't serve what it has.
             Some(dropped) if dropped > usual.loss_allowed(1.0) => share,
-            _ if usual.is_busy => f32::MAX,
+            _ if usual.is_known => f32::MAX,
             _ => share.max(1.0),
         };
-        let measured = (capacity.bytes_per_s(is_shard) / usual.bytes_per_s[kind]).clamp(least, most);
-
-        let is_ordinary = |ratio: f32| (ORDINARY.0..ORDINARY.1).contains(&ratio);
-        // A shard's host can't turn calls away, as an expert's can.
-        let right = if is_ordinary(measured) && !is_shard { 1.0 } else { measured.min(SHARE_MAX) };
-        let off = measured / share;
-        // A processor that serves no calls may only seem fast.
-        let is_a_trial = !is_shard && off > 1.0 && capacity.dropped.is_none();
-        // Every trainer waits for a slow host's shards, and they are small.
-        let soonest = if is_shard { 0.0 } else { 0.5 };
-        let is_halfway_to_a_cut =
-            self.losing_for >= LOSS_BORNE && self.lost_s >= usual.borne.as_secs_f32() / 4.0;
-        let borne = match is_ordinary(off) || is_a_trial {
-            // Shards are the cheapest load to take off a link that can't keep up.
-            true if is_shard && off < 1.0 && is_halfway_to_a_cut => DIP_BORNE,
-            true => SMALL_DIFFERENCE_BORNE,
-            false => {
-                usual.borne.mul_f32((off / ORDINARY.0).min(ORDINARY.1 / off).max(soonest)).max(DIP_BORNE)
-            }
-        };
+        let measured = (capacity.bytes_per_s(role) / usual.bytes_per_s[role as usize]).clamp(least, most);
+        let (off, right) = (measured / share, measured.min(SHARE_MAX));
+        let large_borne = BORNE_PER_MB.mul_f32(usual.expert_mb).max(DIP_BORNE);
+        let borne = &mut self.borne[role as usize];
         if (right / share).max(share / right) <= TOLERATED {
-            self.borne[kind] =
-                (self.borne[kind] - elapsed.div_duration_f32(usual.borne.max(DIP_BORNE))).max(0.0);
+            *borne = (*borne - elapsed.div_duration_f32(large_borne)).max(0.0);
             return;
         }
-        self.borne[kind] += elapsed.div_duration_f32(borne);
-        // A slow member that has no parts yet is spared them at once.
-        if self.borne[kind] >= 1.0 || (is_empty && off < ORDINARY.0) {
-            self.borne[kind] = 0.0;
-            self.shares.set(is_shard, right);
+        let is_overwhelmed = off < 1.0 && (report.is_slow || self.shares.experts_max.is_some());
+        *borne += elapsed.div_duration_f32(match role {
+            // These are the cheapest load to take off a link that can't keep up.
+            Role::Shards | Role::Copies if is_overwhelmed => DIP_BORNE,
+            // A processor that serves no calls may only seem fast.
+            Role::Experts if off > 1.0 && capacity.dropped.is_none() => SMALL_DIFFERENCE_BORNE,
+            _ if (ORDINARY.0..ORDINARY.1).contains(&off) => SMALL_DIFFERENCE_BORNE,
+            _ => large_borne,
+        });
+        // A slow member that has neither parts nor a test yet is spared them at once.
+        if *borne >= 1.0 || (is_empty && !self.shares.are_tested && off < ORDINARY.0) {
+            *borne = 0.0;
+            self.shares.set(role, right);
         }
     }
 
@@ -214,7 +222,9 @@ impl Standing {
         } else {
             self.losing_for.saturating_sub(elapsed / 2)
         };
-        if self.losing_for >= LOSS_BORNE.mul_f32(leniency) && self.lost_s >= usual.borne.as_secs_f32() / 2.0 {
+        if self.losing_for >= LOSS_BORNE.mul_f32(leniency)
+            && self.lost_s >= LOST_PER_MB.as_secs_f32() * usual.expert_mb
+        {
             (self.losing_for, self.lost_s, self.limited_for) = Default::default();
             let kept = if is_on_probation { 0.0 } else { (1.0 - dropped_share).min(0.5) };
             (*experts_max, self.probation_left) = (Some((experts as f32 * kept) as u32), PROBATION);

@@ -151,7 +151,7 @@ impl Scheduler {
                         || failed.contains_key(peer))
             });
             let best = able.min_by_key(|&(peer, report)| {
-                (report.rating == 0, sites.contains(&report.site), lottery_number(peer, part.0))
+                (report.is_slow, sites.contains(&report.site), lottery_number(peer, part.0))
             });
             if let Some((keeper, _)) = best {
                 self.members.spares.fetching.insert(keeper, (part, from));

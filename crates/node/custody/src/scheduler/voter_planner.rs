@@ -326,22 +326,22 @@ impl VoterPlanner {
         let fit = others.filter(|(.., report)| !report.is_starved);
         let has_backlog = self.behind_for >= BACKLOG_BORNE;
         let needed = scaled(LEAD_BYTES_PER_S_AND_MEMBER * members.all.len()) as u64;
-        let uplink = members.live(self.me).map(|mine| mine.uplink_bytes_per_s);
+        let uplink = members.live(self.me).map(|mine| mine.capacity.up_bytes_per_s);
         let thin_uplink = uplink.filter(|&uplink| uplink < needed && self.tenure >= LEADER_TENURE_MIN);
         let busy = members
             .live(self.me)
             .map(|mine| mine.capacity)
-            .filter(|mine| mine.is_busy && !mine.is_backing_off && self.tenure >= NARROW_TENURE_MIN);
+            .filter(|mine| mine.is_link_known() && !mine.is_backing_off && self.tenure >= NARROW_TENURE_MIN);
         let narrow_link =
-            busy.map(|mine| mine.link_bytes_per_s).filter(|&link| link < scaled(NARROW_BYTES_PER_S) as u64);
+            busy.map(|mine| mine.link_bytes_per_s()).filter(|&link| link < scaled(NARROW_BYTES_PER_S) as u64);
         let able = fit.filter(|&(replica, peer, report)| {
             let is_wider = narrow_link.is_some_and(|link| {
-                report.capacity.link_bytes_per_s > (2 * link).max(scaled(NARROW_BYTES_PER_S) as u64)
-                    && report.uplink_bytes_per_s >= needed
+                report.capacity.link_bytes_per_s() > (2 * link).max(scaled(NARROW_BYTES_PER_S) as u64)
+                    && report.capacity.up_bytes_per_s >= needed
             });
             (has_backlog
                 || is_wider
-                || thin_uplink.is_some_and(|uplink| report.uplink_bytes_per_s > uplink * 3 / 2))
+                || thin_uplink.is_some_and(|uplink| report.capacity.up_bytes_per_s > uplink * 3 / 2))
                 && is_caught_up(replica)
                 && members.silence(peer) < MEMBER_LATE
                 && !self.unseated.contains(&peer)
@@ -382,11 +382,12 @@ fn a_leader_whose_uplink_is_too_thin_for_its_members_passes_the_lead_to_a_much_f
     let successor = |count: usize, mbps: [u64; 3]| {
         let mut members = MemberTable::default();
         for number in 0..count {
-            let uplink_bytes_per_s = mbps[number.min(2)] * 125_000;
+            let capacity =
+                crate::wire::Capacity { up_bytes_per_s: mbps[number.min(2)] * 125_000, ..Default::default() };
             members.enrol(peer(number));
             members.on_report(
                 peer(number),
-                super::MemberReport { uplink_bytes_per_s, writable: true, ..Default::default() },
+                super::MemberReport { capacity, writable: true, ..Default::default() },
             );
         }
         let configuration = Configuration::of_era(1, &[0, 1, 2].map(peer))?;
@@ -406,9 +407,12 @@ fn a_leader_whose_link_is_narrow_and_busy_passes_the_lead_to_a_voter_with_twice_
     let successor = |is_busy, mbps: [u64; 3]| {
         let mut members = MemberTable::default();
         for (number, mbps) in mbps.into_iter().enumerate() {
-            let mut report =
-                super::MemberReport { uplink_bytes_per_s: 5_000_000, writable: true, ..Default::default() };
-            (report.capacity.link_bytes_per_s, report.capacity.is_busy) = (mbps * 125_000, is_busy);
+            let mut report = super::MemberReport {
+                capacity: crate::wire::Capacity { up_bytes_per_s: 5_000_000, ..Default::default() },
+                writable: true,
+                ..Default::default()
+            };
+            (report.capacity.down_bytes_per_s, report.capacity.is_busy) = (mbps * 125_000, is_busy);
             members.enrol(peer(number));
             members.on_report(peer(number), report);
         }

@@ -2,19 +2,14 @@
 
 use std::time::Duration;
 
-use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::Connectivity;
 use serde::{Deserialize, Serialize};
 
+use super::{Capacity, Shares};
 use crate::checkpoint::{Copies, Digest};
 use crate::consensus::ReplicaId;
-use crate::limits::RATING_MAX;
-use crate::link_rating::SLOW_BYTES_PER_S;
 use crate::{AbandonedCopy, Gathering, WaitingPart};
-
-/// The most that a member gets, however fast it is or claims to be.
-pub const SHARE_MAX: f32 = 3.0;
 
 /// The desired state of one member: all that the council wants of it. Each assignment replaces the last, so a lost
 /// one does no harm.
@@ -129,11 +124,10 @@ pub struct MemberReport {
     pub parts_max: Option<u32>,
     /// `None` if it has no limit.
     pub room: Option<Room>,
-    pub uplink_bytes_per_s: u64,
     /// To its median peer.
     pub round_trip_ms: u16,
-    /// The speed of its link, in shards a second. It holds copies in proportion. Zero says that the link is very slow.
-    pub rating: u8,
+    /// Its link has collapsed, so that the trunk's exchange alone fills it.
+    pub is_slow: bool,
     /// It has lately been too short of processor to answer calls in time.
     pub is_starved: bool,
     /// Its arithmetic gets next to no processor, so it can neither serve its parts nor save them.
@@ -143,23 +137,6 @@ pub struct MemberReport {
     pub capacity: Capacity,
     /// Those of its last assignment, from any leader.
     pub shares: Option<Shares>,
-}
-
-/// What a member has measured of itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Capacity {
-    /// In the narrower direction.
-    pub link_bytes_per_s: u64,
-    /// The uplink's rate by its bursts, if that is lower. Busy processors and peers delay bursts as a slow link does.
-    pub burst_bytes_per_s: Option<u64>,
-    /// The link whose calls to experts its processor could just keep up with.
-    pub processor_bytes_per_s: u64,
-    /// Its link or its processor has much to do.
-    pub is_busy: bool,
-    /// It is using only a part of its link just now, for the sake of its household.
-    pub is_backing_off: bool,
-    /// How many of its experts' rows training goes without, in 255ths. `None` while no trainer reports any.
-    pub dropped: Option<u8>,
 }
 
 /// The memory that a member's parts may take.
@@ -173,61 +150,4 @@ pub struct Room {
     pub must_shed: bool,
     /// It is within its room, and has an expert, in any council, that could make way for another part.
     pub can_displace: bool,
-}
-
-impl Capacity {
-    /// 4.4 Mbps. On a slower link even one expert's answers wait too long behind the member's own training. The pacer's
-    /// estimate never falls this low on doubtful evidence, though the bursts' rate does.
-    const SURELY_SLOW_BYTES_PER_S: f64 = 550_000.0;
-
-    /// The same, if its bursts are to be believed.
-    pub fn by_bursts(self) -> Self {
-        Self { link_bytes_per_s: self.burst_bytes_per_s.unwrap_or(self.link_bytes_per_s), ..self }
-    }
-
-    /// What it has for parts of a kind, beyond the trunk's exchange. A shard takes next to no processor.
-    pub fn bytes_per_s(self, is_shard: bool) -> f32 {
-        let link = self.link_bytes_per_s as f64;
-        let is_too_slow = !is_shard && link < scaled(Self::SURELY_SLOW_BYTES_PER_S);
-        let spare = if is_too_slow { 0.0 } else { link - scaled(SLOW_BYTES_PER_S as f64) }.max(link / 1000.0);
-        if is_shard { spare } else { spare.min(self.processor_bytes_per_s as f64) }.max(1.0) as f32
-    }
-
-    /// Whether it is known to have no more. A link's estimate rises only under demand.
-    pub fn is_upper_bound(self, is_shard: bool) -> bool {
-        self.is_busy
-            || (self.link_bytes_per_s as f64) < scaled(Self::SURELY_SLOW_BYTES_PER_S)
-            || self.bytes_per_s(is_shard) < self.bytes_per_s(true)
-    }
-
-    pub fn dropped_share(self) -> Option<f32> {
-        self.dropped.map(|dropped| f32::from(dropped) / 255.0)
-    }
-}
-
-impl MemberReport {
-    pub fn link_rating(&self) -> u8 {
-        self.rating.clamp(1, RATING_MAX)
-    }
-}
-
-/// What a leader has decided of a member. The member shows it to the next leader, so that an election moves nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shares {
-    /// Of the experts and of the shards, as eighths of a doubling from the usual member's.
-    steps: [i8; 2],
-    /// It is given more experts only if nobody else has room.
-    pub experts_max: Option<u32>,
-}
-
-impl Shares {
-    pub const EVEN: Self = Self { steps: [0; 2], experts_max: None };
-
-    pub fn get(self, is_shard: bool) -> f32 {
-        (f32::from(self.steps[usize::from(is_shard)]) / 8.0).exp2().min(SHARE_MAX)
-    }
-
-    pub fn set(&mut self, is_shard: bool, share: f32) {
-        self.steps[usize::from(is_shard)] = (8.0 * share.log2()).round() as i8;
-    }
 }

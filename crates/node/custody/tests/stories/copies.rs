@@ -131,6 +131,8 @@ fn full_size_checkpoints_are_saved_in_time_with_a_modest_share_of_a_slow_uplink(
         swarm.grow(5).await;
         swarm.nodes.iter().for_each(|node| node.machine.set_mbps(10.0, 10.0));
         swarm.settle(60).await;
+        // Until now they have been testing their links.
+        let before = Vec::from_iter(swarm.nodes.iter().map(|node| node.machine.sent_bytes()));
         swarm.train(true);
         for _ in 0..200 {
             swarm.wait(1).await;
@@ -139,7 +141,13 @@ fn full_size_checkpoints_are_saved_in_time_with_a_modest_share_of_a_slow_uplink(
             );
         }
         let uplink_bytes = 200 * 1_250_000;
-        assert!(swarm.nodes.iter().all(|node| node.machine.sent_bytes() < uplink_bytes * 15 / 100));
+        assert!(
+            swarm
+                .nodes
+                .iter()
+                .zip(before)
+                .all(|(node, before)| node.machine.sent_bytes() - before < uplink_bytes * 15 / 100)
+        );
     });
 }
 

@@ -73,14 +73,14 @@ fn the_one_holder_that_is_left_does_not_inherit_all_of_three_hosts() {
 fn a_late_host_loses_its_experts_to_their_holders() {
     let mut harness = Harness::formed(12, 120, 0, LARGE);
     harness.save_all();
-    harness.drop_percent((1..=12).map(|number| if number == 5 { 60 } else { 0 }));
+    harness.drop_percent((1..=12).map(|number| if number == 5 { 40 } else { 0 }));
     let experts = harness.owned(peer(5));
-    while harness.owned(peer(5)).len() > 4 && harness.scheduler.time_as_leader() < 2 * MINUTE {
+    while harness.owned(peer(5)).len() > 5 && harness.scheduler.time_as_leader() < 2 * MINUTE {
         harness.run(TICK);
     }
     let records = experts.iter().map(|(part, _)| &harness.council_state.records[part]);
     let owners = Vec::from_iter(records.map(|record| (record.owner.unwrap().peer, record.holders())));
-    assert_eq!(owners.iter().filter(|(owner, _)| *owner != peer(5)).count(), 6);
+    assert_eq!(owners.iter().filter(|(owner, _)| *owner != peer(5)).count(), 5);
     assert!(owners.iter().all(|(owner, holders)| holders.contains(owner)));
 }
 
@@ -93,4 +93,15 @@ fn a_host_has_other_holders_in_each_council() {
         partners.into_iter().take(3)
     };
     assert!(BTreeSet::from_iter((0..4).flat_map(holders)).len() >= 9);
+}
+
+#[test]
+fn a_host_of_one_expert_that_has_inherited_a_second_passes_one_to_a_newcomer() {
+    let mut harness = Harness::formed(16, 16, 0, LARGE);
+    harness.save_all();
+    harness.crash([5]);
+    harness.run(MINUTE);
+    harness.reports.insert(peer(17), MemberReport { site: 17, ..harness.reports[&peer(1)].clone() });
+    harness.run(MINUTE);
+    assert_eq!((harness.counts(false), harness.moves()), (vec![1; 16], 2));
 }

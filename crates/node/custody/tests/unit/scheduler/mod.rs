@@ -1,5 +1,6 @@
 mod capacity;
 mod heirs;
+mod roles;
 
 use hivemesh_net::Identity;
 use hivemesh_trust::FoundingKey;
@@ -118,13 +119,13 @@ fn as_many_experts_as_hosts_is_one_each_whatever_the_shards() {
 #[test]
 fn shards_go_to_open_hosts_with_fast_links_and_not_to_the_leader() {
     let mut harness = Harness::of(6, 12, 2);
-    for (number, open, uplink_bytes_per_s) in
+    for (number, open, up_bytes_per_s) in
         [(1, true, 6_000_000), (2, false, 6_000_000), (3, true, 5_000_000), (4, true, 3_000_000)]
     {
         harness
             .reports
             .entry(peer(number))
-            .and_modify(|report| *report = MemberReport { open, uplink_bytes_per_s, ..report.clone() });
+            .and_modify(|report| (report.open, report.capacity.up_bytes_per_s) = (open, up_bytes_per_s));
     }
     harness.run(A_WHILE);
     assert_eq!(harness.counts(true), [0, 0, 1, 1, 0, 0]);
@@ -176,7 +177,8 @@ fn one_copy_leaves_its_owners_crowd_unless_hardly_anyone_is_outside_it_or_it_wou
 fn a_parts_copies_are_not_all_on_fast_links_nor_behind_routers_nor_in_one_block() {
     let mut harness = Harness::of(8, 8, 0);
     for (number, report) in (1..).zip(harness.reports.values_mut()) {
-        report.capacity.link_bytes_per_s = if [5, 6].contains(&number) { 3_000_000 } else { 60_000_000 };
+        let mbps = if [5, 6].contains(&number) { 24.0 } else { 480.0 };
+        report.capacity = capacity::capacity(mbps, mbps, mbps);
         (report.open, report.block) = (number >= 7, (number >= 7).into());
     }
     harness.run(A_WHILE);
@@ -207,16 +209,11 @@ fn nodes_serve_fewer_councils_as_the_swarm_grows_whatever_they_serve_now() {
 }
 
 impl Harness {
-    fn rate(&mut self, ratings: &[u8]) {
-        for (report, &rating) in self.reports.values_mut().zip(ratings) {
-            let link_bytes_per_s = if rating == 0 { 250_000 } else { 600_000 + 136_000 * u64::from(rating) };
-            report.rating = rating;
-            report.capacity = Capacity {
-                link_bytes_per_s,
-                processor_bytes_per_s: u64::MAX,
-                is_busy: true,
-                ..report.capacity
-            };
+    /// Busy links of so many Mbps.
+    fn set_links(&mut self, links: &[f64]) {
+        for (report, &mbps) in self.reports.values_mut().zip(links) {
+            report.is_slow = mbps < 2.4;
+            report.capacity = Capacity { is_busy: true, ..capacity::capacity(mbps, mbps, f64::MAX) };
         }
     }
 }
@@ -224,22 +221,22 @@ impl Harness {
 #[test]
 fn shards_leave_slow_links_once_links_are_rated_and_stay_for_small_differences() {
     let mut harness = Harness::of(4, 4, 20);
-    harness.rate(&[20, 22, 24, 20]);
+    harness.set_links(&[27.0, 29.0, 31.0, 27.0]);
     harness.run(A_WHILE);
     let before = harness.counts(true);
-    harness.rate(&[24, 20, 20, 24]);
+    harness.set_links(&[31.0, 27.0, 27.0, 31.0]);
     harness.run(A_WHILE);
     assert_eq!(harness.counts(true), before);
 
-    harness.rate(&[24, 4, 20, 24]);
+    harness.set_links(&[31.0, 9.0, 27.0, 31.0]);
     harness.run(A_WHILE);
-    assert_eq!((harness.counts(true)[1], harness.counts(false)), (1, vec![1; 4]));
+    assert_eq!((harness.counts(true)[1], harness.counts(false)), (0, vec![1; 4]));
 }
 
 #[test]
 fn a_dead_hosts_expert_goes_to_the_fastest_link_though_the_slowest_has_fewer_shards() {
     let mut harness = Harness::of(4, 4, 20);
-    harness.rate(&[20, 4, 30, 20]);
+    harness.set_links(&[27.0, 9.0, 37.0, 27.0]);
     harness.run(A_WHILE);
     harness.reports.remove(&peer(4));
     harness.run(2 * A_WHILE);
@@ -249,7 +246,8 @@ fn a_dead_hosts_expert_goes_to_the_fastest_link_though_the_slowest_has_fewer_sha
 #[test]
 fn copies_pass_over_a_slow_link() {
     let mut harness = Harness::of(6, 6, 0);
-    harness.rate(&[20, 4, 20, 20, 20, 40]);
+    harness.set_links(&[27.0, 5.0, 27.0, 27.0, 27.0, 48.0]);
+    harness.reports.values_mut().for_each(|report| report.capacity = capacity::after_a_test(report.capacity));
     harness.run(A_WHILE);
     assert_eq!(harness.partners_of_first(), [3, 6, 4, 5, 2].map(peer));
 }
@@ -326,7 +324,7 @@ fn starved_hosts_hand_their_parts_over_unless_most_are_starved() {
 
 #[test]
 fn a_slow_link_keeps_its_experts_but_is_given_only_those_that_nobody_else_has_room_for() {
-    let rate = |harness: &mut Harness| harness.rate(&[4, 4, 4, 0]);
+    let rate = |harness: &mut Harness| harness.set_links(&[9.0, 9.0, 9.0, 2.0]);
     for (parts_max, expected) in [(None, [4, 4, 4, 0]), (Some(3), [3; 4])] {
         let mut harness = Harness::of(4, 12, 0);
         rate(&mut harness);

@@ -1,0 +1,80 @@
+//! A node measures its link when it starts, by filling it for some seconds (`journal/roles-by-capacity.md`).
+//!
+//! An idle link's estimate is only a guess. Small experts can wait until training has measured it, and move then. Large ones
+//! should go to the right hosts the first time. The bytes are ordinary transfers, so they give way to calls and keep to the
+//! volunteer's limits.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use hivemesh_ids::PeerId;
+use hivemesh_ids::stand_in::scaled;
+
+use super::Member;
+use crate::directory::Directory;
+use crate::limits::{CALL_TIME, COPIES_MIN, FILLER_BYTES};
+use crate::retrieve::transfer_time;
+use crate::wire::{Filler, LinkTest, Ping};
+
+/// Time to connect, and for an estimate to rise from 10 Mbps to beyond what three cores can serve. A council waits as long
+/// after an arrival in any case, before it places large experts.
+const TEST_TIME: Duration = Duration::from_secs(8);
+const SAMPLED_EVERY: Duration = Duration::from_secs(1);
+/// For each partner and direction. With seven partners that is 42 MB, about what 50 Mbps carry in that time.
+const FILLERS_MAX: u32 = 3;
+
+impl Member {
+    /// Begins the test, the first time that there are enough partners for one slow one not to decide it.
+    pub(super) fn test_link(&self, partners: &[PeerId]) {
+        let mut state = self.link_test.lock();
+        if *state != LinkTest::NotBegun
+            || !self.context.layout.has_large_experts()
+            || partners.len() < COPIES_MIN
+        {
+            return;
+        }
+        *state = LinkTest::UnderWay;
+        let (context, state, partners) = (self.context.clone(), self.link_test.clone(), partners.to_vec());
+        self.world().spawn(async move {
+            let (directory, world) = (&context.directory, context.world());
+            let mut filling = pin!(join_all(partners.iter().map(|&partner| fill(directory, partner))));
+            let (ends, mut up, mut down, mut is_over) = (world.now() + TEST_TIME, 0, 0, false);
+            // Each estimate is a lower bound, and a full downlink can make the uplink's dip.
+            while !is_over {
+                is_over = world.within(SAMPLED_EVERY, &mut filling).await.is_some() || world.now() >= ends;
+                up = directory.net.uplink_bytes_per_s().max(up);
+                down = directory.net.downlink_bytes_per_s().max(down);
+            }
+            tracing::debug!(up, down, "tested the link");
+            *state.lock() = LinkTest::Done(up, down);
+        });
+    }
+
+    pub(super) fn answer_filler(&self, asked: &Filler) -> Bytes {
+        if asked.is_wanted_back && self.context.layout.has_large_experts() { filler() } else { Bytes::new() }
+    }
+}
+
+/// Sends filler to the partner and has it send as much, both at once.
+async fn fill(directory: &Directory, partner: PeerId) {
+    let keep_sending = async |request: Filler| {
+        for _ in 0..FILLERS_MAX {
+            // Through a relay it would measure the relay.
+            if directory.net.is_relayed(partner)
+                || directory.call(partner, &request, transfer_time(scaled(FILLER_BYTES))).await.is_err()
+            {
+                break;
+            }
+        }
+    };
+    if directory.call(partner, &Ping, CALL_TIME).await.is_ok() {
+        let up = Filler { bytes: filler(), is_wanted_back: false };
+        join(keep_sending(up), keep_sending(Filler { bytes: Bytes::new(), is_wanted_back: true })).await;
+    }
+}
+
+fn filler() -> Bytes {
+    vec![0; scaled(FILLER_BYTES)].into()
+}

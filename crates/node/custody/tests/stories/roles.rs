@@ -1,0 +1,66 @@
+//! Full-size experts go to the links that can carry them, and a failover moves none of their bytes.
+
+use hivemesh_ids::PartId;
+use hivemesh_testbed::{Testbed, run};
+
+use crate::swarm::{Swarm, seconds};
+
+const EXPERTS: u32 = 24;
+/// Up and down.
+const MBPS: [(f64, f64); 8] = [
+    (40.0, 40.0),
+    (40.0, 40.0),
+    (8.0, 40.0),
+    (30.0, 50.0),
+    (50.0, 30.0),
+    (40.0, 8.0),
+    (40.0, 40.0),
+    (35.0, 35.0),
+];
+
+async fn placed(bed: Testbed) -> Swarm {
+    let mut swarm = Swarm::new(bed, EXPERTS);
+    (swarm.config.shards_from, swarm.config.checkpoint_bytes) = (EXPERTS, (3_000_000, 0));
+    for (node, (up, down)) in MBPS.into_iter().enumerate() {
+        swarm.grow(1).await;
+        swarm.machine(node).set_mbps(up, down);
+    }
+    swarm.serve_all(60).await;
+    swarm
+}
+
+fn parts_of(swarm: &Swarm, node: usize) -> Vec<PartId> {
+    swarm.parts().filter(|&part| swarm.owner(part) == node).collect()
+}
+
+#[test]
+fn links_are_measured_before_the_first_placement_so_the_narrow_get_nothing_and_nothing_moves() {
+    for seed in 1..=3 {
+        run(seed, async |bed| {
+            let swarm = placed(bed).await;
+            swarm.wait(60).await;
+            let counts = Vec::from_iter((0..MBPS.len()).map(|node| parts_of(&swarm, node).len()));
+            let has_none = Vec::from_iter((0..MBPS.len()).filter(|&node| counts[node] == 0));
+            assert_eq!(has_none, [2, 5], "{counts:?}");
+            assert_eq!(swarm.epochs(), EXPERTS as usize);
+        });
+    }
+}
+
+#[test]
+fn a_dead_hosts_experts_run_on_their_holders_within_15_s() {
+    run(1, async |bed| {
+        let swarm = placed(bed).await;
+        swarm.train(true);
+        swarm.wait(5).await;
+        swarm.train(false);
+        swarm.wait(150).await;
+        let victim = [3, 4].into_iter().find(|&node| node != swarm.voters()[0]).unwrap();
+        let orphans =
+            Vec::from_iter(parts_of(&swarm, victim).into_iter().map(|part| (part, swarm.holders(part))));
+        swarm.kill(&[victim]);
+        let took = swarm.serve_all(60).await;
+        assert!(!orphans.is_empty() && took < seconds(15), "{took:?}");
+        assert!(orphans.iter().all(|(part, holders)| holders.contains(&swarm.owner(*part))), "{orphans:?}");
+    });
+}
