@@ -198,7 +198,6 @@ impl CallLayer {
             Err(WriteError::Blocked) => {}
             Err(_) => self.on_stopped(transport, key),
         }
-        transport.link.up_used.count(with_parity(bytes));
         if class == Class::Bulk {
             transport.link.up_used.count_as_transfer(with_parity(bytes));
         }

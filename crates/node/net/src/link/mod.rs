@@ -201,6 +201,7 @@ impl Link {
     fn count_sent(&mut self, now: Instant, to: SocketAddr, purpose: Purpose) {
         let bytes = self.packet.len() + header_bytes(to);
         self.up.sent(now, bytes);
+        self.up_used.count(bytes);
         self.sent[purpose as usize] += bytes as u64;
     }
 

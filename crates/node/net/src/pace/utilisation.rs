@@ -6,9 +6,10 @@ const EWMA_WEIGHT: f64 = 0.25;
 /// What has lately crossed one direction of the link.
 #[derive(Default)]
 pub struct Utilisation {
-    calls: Rate,
+    /// Every packet, with its headers.
+    all: Rate,
+    /// Of those, long transfers, and the calls of this node's own training.
     transfers: Rate,
-    /// Of `calls`, those of this node's own training.
     own: Rate,
 }
 
@@ -32,30 +33,29 @@ struct Rate {
 
 impl Utilisation {
     pub fn count(&mut self, bytes: usize) {
-        self.calls.bytes += bytes;
+        self.all.bytes += bytes;
     }
 
-    /// Says that bytes which were counted are a long transfer's.
+    /// Says that some of the bytes are a long transfer's.
     pub fn count_as_transfer(&mut self, bytes: usize) {
-        self.calls.bytes = self.calls.bytes.saturating_sub(bytes);
         self.transfers.bytes += bytes;
     }
 
-    /// Says that bytes which were counted belong to this node's own training.
+    /// Says that some belong to this node's own training.
     pub fn count_as_own(&mut self, bytes: usize) {
         self.own.bytes += bytes;
     }
 
     /// Call it once a second.
     pub fn tick(&mut self) {
-        for rate in [&mut self.calls, &mut self.transfers, &mut self.own] {
+        for rate in [&mut self.all, &mut self.transfers, &mut self.own] {
             let newest = std::mem::take(&mut rate.bytes) as f64 / TICK.as_secs_f64();
             rate.bytes_per_s += EWMA_WEIGHT * (newest - rate.bytes_per_s);
         }
     }
 
     pub fn bytes_per_s(&self) -> f64 {
-        self.calls.bytes_per_s + self.transfers.bytes_per_s
+        self.all.bytes_per_s
     }
 
     pub fn load(&self, rate: f64) -> LinkLoad {
@@ -65,7 +65,7 @@ impl Utilisation {
     /// The share of `rate` that is not available to this node's own calls. Transfers count only up to their
     /// guaranteed share, since they would give up the rest.
     pub fn share_of(&self, rate: f64) -> f64 {
-        let others = (self.calls.bytes_per_s - self.own.bytes_per_s).max(0.0);
+        let others = (self.all.bytes_per_s - self.transfers.bytes_per_s - self.own.bytes_per_s).max(0.0);
         (others / rate + (self.transfers.bytes_per_s / rate).min(TRANSFER_SHARE)).min(1.0)
     }
 }

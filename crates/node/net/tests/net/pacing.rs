@@ -261,3 +261,18 @@ fn the_uplinks_estimate_comes_back_to_the_link_after_every_route_has_grown_longe
         assert!((17.0..21.0).contains(&believed), "believes {believed} of 20 Mbps");
     });
 }
+
+#[test]
+fn the_use_of_the_uplink_includes_headers_and_acknowledgements() {
+    run(9, |bed| async move {
+        let (host, callers) = (Node::new(&bed), nodes(&bed, 20));
+        host.meet(&callers).await;
+        let (began, before) = (bed.now(), host.machine.sent_bytes());
+        for _ in 0..20 {
+            join(join_all(callers.iter().map(|caller| caller.call(&host))), bed.sleep(s(1.5))).await;
+        }
+        let sent = (host.machine.sent_bytes() - before) as f64 / (bed.now() - began).as_secs_f64();
+        let [up, _] = host.net.link_loads();
+        assert!((0.85..1.15).contains(&(up.others * up.bytes_per_s / sent)), "{up:?}, and it sent {sent}");
+    });
+}
