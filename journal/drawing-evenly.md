@@ -38,6 +38,12 @@ dictionary, in PyTorch with one seed. These are held-out bits per byte.
 So short contexts, which belong to small models on small texts, keep every offset. The boundary of 256 is a guess. We did not measure what the
 change gains at `loom`'s size.
 
+## No place twice
+
+A node draws a quarter of a chunk before it takes in another. With independent places, 12% of those tokens are repeats, by the Poisson distribution. The trial's
+measure also swung widely: the costly half had 57% and 60% of the training in two runs of 120 steps. So a chunk's places now step by the golden ratio
+from a random first one. Each is still uniform, and a test finds under 1% of repeats.
+
 ## What is left
 
 - Whole contexts need 8,193 tokens. So a passage's first token is never predicted, and one other is predicted twice as often. Ending the last

@@ -6,9 +6,6 @@
 
 use std::ops::Range;
 
-use hivemesh_world::Rng;
-use rand::Rng as _;
-
 use crate::Tokens;
 use crate::limits::PASSAGE_TOKENS;
 
@@ -16,21 +13,23 @@ use crate::limits::PASSAGE_TOKENS;
 /// from seeing it at every offset, and at most one of their sequences in 32 meets the place where the ring closes.
 const WHOLE_CONTEXT_MIN: usize = PASSAGE_TOKENS / 32;
 
-/// The chunk has at least `length` tokens. That is one more than the context, as a sequence's first is not predicted.
-pub(crate) fn draw(chunk: &Tokens, rng: &mut Rng, length: usize, end_of_text: Option<u32>) -> Vec<u32> {
+/// The sequence at `place`, from 0 up to 1. The chunk has at least `length` tokens. That is one more than the context, as a sequence's first is not predicted.
+pub(crate) fn draw(chunk: &Tokens, place: f64, length: usize, end_of_text: Option<u32>) -> Vec<u32> {
     let context = length.saturating_sub(1);
-    let stretch = stretch_around(rng.random_range(0..chunk.count()), chunk.count(), length);
+    let at = place * chunk.count() as f64;
+    let stretch = stretch_around((at as usize).min(chunk.count() - 1), chunk.count(), length);
     let ring = Ring::new(chunk, stretch.clone(), end_of_text);
     let tokens = stretch.len();
+    let one_of = |count: usize| ((at - stretch.start as f64) / tokens as f64 * count as f64) as usize;
     let start = if context >= WHOLE_CONTEXT_MIN && tokens <= PASSAGE_TOKENS && tokens % context <= 1 {
         match tokens.checked_sub(length) {
             // Whole contexts may need one token more than there are, and the last then starts that much sooner.
-            Some(last_start) => last_start.min(context * rng.random_range(0..tokens / context)),
+            Some(last_start) => last_start.min(context * one_of(tokens / context)),
             // The context is the whole passage, and the end of text comes before it.
             None => ring.len() - 1,
         }
     } else {
-        rng.random_range(0..ring.len())
+        one_of(ring.len())
     };
     (start..start + length).map(|at| ring.token(at)).collect()
 }
@@ -78,7 +77,8 @@ impl<'a> Ring<'a> {
 
 #[cfg(test)]
 mod tests {
-    use rand::SeedableRng;
+    use hivemesh_world::Rng;
+    use rand::{Rng as _, SeedableRng};
 
     use super::*;
 
@@ -92,7 +92,7 @@ mod tests {
     fn sequences(tokens: usize, context: usize, count: usize) -> impl Iterator<Item = Vec<u32>> {
         let chunk = Tokens::pack(&Vec::from_iter(0..tokens as u32), 2);
         let mut rng = Rng::seed_from_u64(1);
-        (0..count).map(move |_| draw(&chunk, &mut rng, context + 1, Some(END)))
+        (0..count).map(move |_| draw(&chunk, rng.random(), context + 1, Some(END)))
     }
 
     #[test]

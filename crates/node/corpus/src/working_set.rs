@@ -13,6 +13,9 @@ use crate::{Digest, Tokens, sequence};
 const WORKING_CHUNKS_MIN: usize = 4;
 const WORKING_CHUNKS_MAX: usize = 16;
 
+/// Places that are this far apart, round and round a chunk, stay as far from each other as can be.
+const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
+
 #[derive(Default)]
 pub(crate) struct WorkingSet {
     chunks: VecDeque<LoadedChunk>,
@@ -23,6 +26,8 @@ pub(crate) struct WorkingSet {
 struct LoadedChunk {
     digest: Digest,
     tokens: Tokens,
+    /// Of the last sequence, from 0 up to 1. Only the first is random: independent ones would have an eighth of the text twice.
+    place: Option<f64>,
 }
 
 impl WorkingSet {
@@ -40,7 +45,7 @@ impl WorkingSet {
 
     pub fn admit(&mut self, digest: Digest, tokens: Tokens) {
         self.credit += tokens.count() as u64 / FRESH_PER_DRAWN;
-        self.chunks.push_front(LoadedChunk { digest, tokens });
+        self.chunks.push_front(LoadedChunk { digest, tokens, place: None });
         self.chunks.truncate(WORKING_CHUNKS_MAX);
     }
 
@@ -48,9 +53,11 @@ impl WorkingSet {
     pub fn draw(&mut self, rng: &mut Rng, length: usize, end_of_text: Option<u32>) -> Option<Vec<u32>> {
         let sizes = self.chunks.iter().map(|chunk| chunk.tokens.count());
         let chunks = WeightedIndex::new(sizes.map(|size| if size < length { 0 } else { size })).ok()?;
-        let chunk = &self.chunks[rng.sample(&chunks)];
+        let chunk = &mut self.chunks[rng.sample(&chunks)];
+        let place = chunk.place.map_or_else(|| rng.random(), |last| (last + GOLDEN_RATIO).fract());
+        chunk.place = Some(place);
         self.credit = self.credit.saturating_sub(length as u64);
-        Some(sequence::draw(&chunk.tokens, rng, length, end_of_text))
+        Some(sequence::draw(&chunk.tokens, place, length, end_of_text))
     }
 }
 
@@ -74,5 +81,22 @@ mod tests {
         assert_eq!(tokens.len(), 200 * 1025);
         assert!(tokens.chunks(1025).all(|run| run[0] == run[1024] && (1000..1003).contains(&run[0])));
         assert!(set.needs_chunk());
+    }
+
+    #[test]
+    fn hardly_a_token_is_predicted_twice_before_the_next_chunk_is_due() {
+        for context in [64, 1024, 3000] {
+            let (mut set, mut rng) = (WorkingSet::default(), Rng::seed_from_u64(1));
+            set.admit(Digest::of(b""), Tokens::pack(&Vec::from_iter(0..1 << 18), 4));
+            let (mut predicted, mut twice) = (std::collections::BTreeSet::new(), 0);
+            while set.credit > 0 {
+                twice += set.draw(&mut rng, context + 1, None).unwrap()[1..]
+                    .iter()
+                    .filter(|&&id| !predicted.insert(id))
+                    .count();
+            }
+            // Whole contexts overlap by a token, and two sequences may meet where a ring closes.
+            assert!(twice < predicted.len() / 100, "{twice} at a context of {context}");
+        }
     }
 }
