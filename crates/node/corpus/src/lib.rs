@@ -14,6 +14,7 @@ mod piece;
 mod seeding;
 mod sequence;
 mod store;
+mod streaming;
 mod text;
 mod tokens;
 mod transfer;
@@ -25,6 +26,7 @@ pub use manifest::{Attachment, Manifest, SOURCES_MAX, Source, TooLarge, VolumeSt
 pub use mix::{Mix, MixChange, SourceShare};
 pub use piece::{Digest, Piece, is_other_than_named, is_piece};
 pub use store::{CorpusStatus, CorpusStore, CorpusStoreConfig, Replication};
+pub use streaming::{Sample, Stream, StreamFiles, Streamer};
 pub use text::Text;
 pub use tokens::{Token, Tokens};
 pub use transfer::{Mirror, fetch_piece, is_lacked_by_all};

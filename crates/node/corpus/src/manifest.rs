@@ -3,7 +3,7 @@
 //! A corpus has sources, which are mixed by their shares. A source is a sequence of volumes, and each
 //! volume is dealt into chunks. The manifest lists a replicated volume's chunks itself, and the swarm keeps
 //! copies of them. For a mirrored volume it lists only an index of the chunks, so that one piece can
-//! describe terabytes.
+//! describe terabytes. The first source may instead be [streamed](crate::streaming), and has no volumes.
 
 use std::ops::Range;
 
@@ -12,9 +12,12 @@ use hivemesh_world::format::{Format, Unreadable};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{CHUNK_BYTES_MIN, PASSAGE_TOKENS, PIECE_BYTES_MAX, PIECES_MAX, VOLUME_BYTES};
+use crate::streaming::Streamed;
 use crate::{Digest, Piece};
 
 const FORMAT: Format<Manifest> = Format::new("manifest", 3).reading_older(from_version_1);
+/// It is a kind of its own, so that a release which can't stream refuses it, and other manifests keep their bytes.
+const STREAMED_FORMAT: Format<(Manifest, Streamed)> = Format::new("streamed manifest", 1);
 pub(crate) const INDEX: Format<Vec<Digest>> = Format::new("index", 1);
 /// Each source costs a trainer a working set.
 pub const SOURCES_MAX: usize = 16;
@@ -78,6 +81,9 @@ pub struct Source {
     /// How often a training sequence comes from here, relative to the other sources, before any [`Mix`](crate::Mix).
     pub weight: f64,
     pub(crate) volumes: Vec<Volume>,
+    /// Only the first source's. A file has it after the manifest.
+    #[serde(skip)]
+    streamed: Option<Streamed>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +106,10 @@ pub enum TooLarge {
     ForTheSwarm,
     #[error("a corpus may have about 3 TB of tokens, from {SOURCES_MAX} sources; give less")]
     ForAnyRun,
+}
+
+fn slices(file: &[u8]) -> Vec<Piece> {
+    file.chunks(CHUNK_BYTES_MIN).map(|slice| Piece::new(slice.into(), Digest::file_name)).collect()
 }
 
 impl Manifest {
@@ -144,10 +154,21 @@ impl Manifest {
 
     /// Returns the pieces that are to be stored.
     pub fn attach(&mut self, attachment: Attachment, file: &[u8]) -> Vec<Piece> {
-        let pieces: Vec<_> =
-            file.chunks(CHUNK_BYTES_MIN).map(|slice| Piece::new(slice.into(), Digest::file_name)).collect();
+        let pieces = slices(file);
         self.attachments[attachment as usize] = self.list(&pieces);
         pieces
+    }
+
+    /// Makes the first source a streamed one, with this `list` of shards. Returns the pieces that are to be stored.
+    pub fn add_stream(&mut self, name: String, list: &[u8], tokens: u64) -> Vec<Piece> {
+        let pieces = slices(list);
+        let streamed = Some(Streamed { list: self.list(&pieces), tokens });
+        self.sources.insert(0, Source { streamed, ..Source::new(name, tokens as f64) });
+        pieces
+    }
+
+    pub(crate) fn streamed(&self) -> Option<&Streamed> {
+        self.sources.first()?.streamed.as_ref()
     }
 
     fn list(&mut self, pieces: &[Piece]) -> Range<usize> {
@@ -159,7 +180,10 @@ impl Manifest {
 
     /// The manifest as a piece, whose digest names the corpus.
     pub fn encode(&self) -> Result<Piece, TooLarge> {
-        let file = FORMAT.encode(self);
+        let file = match self.streamed() {
+            Some(streamed) => STREAMED_FORMAT.encode(&(self.clone(), streamed.clone())),
+            None => FORMAT.encode(self),
+        };
         if self.pieces.len() > PIECES_MAX {
             Err(TooLarge::ForTheSwarm)
         } else if file.len() > PIECE_BYTES_MAX || self.sources.len() > SOURCES_MAX {
@@ -170,13 +194,21 @@ impl Manifest {
     }
 
     pub fn decode(file: &[u8]) -> Result<Self, Unreadable> {
-        let manifest = FORMAT.decode(file)?;
+        let manifest = match STREAMED_FORMAT.decode(file) {
+            Ok((mut manifest, streamed)) => {
+                manifest.sources.first_mut().ok_or(Unreadable::Damaged)?.streamed = Some(streamed);
+                manifest
+            }
+            Err(Unreadable::Damaged) => FORMAT.decode(file)?,
+            Err(why) => return Err(why),
+        };
         let is_listed = |range: &Range<usize>| manifest.pieces.get(range.clone()).is_some();
         let is_valid = |source: &Source| source.weight.is_finite() && source.replicated().all(is_listed);
         let is_valid = (1..=4).contains(&manifest.token_bytes)
             && (1..=PIECE_BYTES_MAX).contains(&(manifest.piece_bytes as usize))
             && manifest.pieces.len() <= PIECES_MAX
             && manifest.attachments.iter().all(is_listed)
+            && manifest.streamed().is_none_or(|streamed| is_listed(&streamed.list))
             && manifest.sources.len() <= SOURCES_MAX
             && manifest.held_out_ends.len() <= manifest.sources.len()
             && manifest.sources.iter().all(is_valid);
@@ -189,8 +221,16 @@ impl Manifest {
         attachment: Attachment,
         fetch: impl Fn(Digest) -> F,
     ) -> Option<Vec<u8>> {
+        self.join(self.attachments[attachment as usize].clone(), fetch).await
+    }
+
+    pub(crate) async fn join<F: Future<Output = Option<Bytes>>>(
+        &self,
+        pieces: Range<usize>,
+        fetch: impl Fn(Digest) -> F,
+    ) -> Option<Vec<u8>> {
         let mut file = Vec::new();
-        for &digest in self.pieces_of_attachment(attachment) {
+        for &digest in &self.pieces[pieces] {
             file.extend(fetch(digest).await.filter(|piece| Digest::of(piece) == digest)?);
         }
         Some(file)
@@ -240,8 +280,15 @@ impl Manifest {
 }
 
 impl Source {
+    pub const NAME_CHARS_MAX: usize = 40;
+
     pub fn new(name: String, weight: f64) -> Self {
-        Self { name, weight, volumes: Vec::new() }
+        Self { name, weight, volumes: Vec::new(), streamed: None }
+    }
+
+    /// Its count of tokens is then an estimate.
+    pub fn is_streamed(&self) -> bool {
+        self.streamed.is_some()
     }
 
     pub fn volumes(&self) -> usize {
@@ -249,7 +296,8 @@ impl Source {
     }
 
     pub fn tokens(&self) -> u64 {
-        self.volumes.iter().map(|volume| u64::from(volume.tokens)).sum()
+        let stored = || self.volumes.iter().map(|volume| u64::from(volume.tokens)).sum();
+        self.streamed.as_ref().map_or_else(stored, |streamed| streamed.tokens)
     }
 
     pub(crate) fn replicated(&self) -> impl Iterator<Item = &Range<usize>> {
@@ -275,6 +323,7 @@ impl Source {
 #[test]
 fn golden() {
     hivemesh_testbed::golden::file(&FORMAT);
+    hivemesh_testbed::golden::file(&STREAMED_FORMAT);
     hivemesh_testbed::golden::file(&INDEX);
 }
 

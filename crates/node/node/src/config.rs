@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hivemesh_corpus::{Batches, Mirror, Token};
+use hivemesh_corpus::{Batches, Mirror, Streamer, Token};
 use hivemesh_model::device::Accelerator;
 use hivemesh_net::{BackOff, Identity};
 use hivemesh_run::{Invite, MemberKey, Organiser, RunFile};
@@ -45,6 +45,8 @@ pub struct NodeConfig {
     pub import: Option<Arc<dyn Disk>>,
     /// Makes a mirror of the run file's URLs. The web is outside the node's world, so it is handed in.
     pub mirror: Option<MirrorMaker>,
+    /// Reads a dataset that stays on the web, if the run has one.
+    pub streamer: Option<Arc<dyn Streamer>>,
     pub allowance: Allowance,
 }
 
@@ -65,6 +67,7 @@ impl NodeConfig {
             machine: None,
             import: None,
             mirror: None,
+            streamer: None,
             allowance: Allowance::default(),
         }
     }

@@ -540,6 +540,7 @@ fn start_corpus_store(net: &Net, dht: &Dht, run: &RunFile, config: &NodeConfig) 
         disk_bytes_max: config.allowance.corpus_disk_bytes(),
     };
     let store = CorpusStore::start(net.clone(), dht.clone(), corpus);
+    config.streamer.iter().for_each(|streamer| store.set_streamer(streamer.clone()));
     let is_trial = is_trial(&config.invite);
     config.machine.into_iter().for_each(|id| store.set_machine(Machine { id, is_trial }));
     Some(Arc::new(store))

@@ -3,9 +3,9 @@ use std::path::{Path, PathBuf};
 
 use hivemesh_corpus::TooLarge;
 
-use crate::TokenizerError;
 use crate::read::MixedEncodings;
 use crate::whole::TEXT_BYTES_MIN;
+use crate::{FetchError, TokenizerError};
 
 const KINDS: &str = "give parquet, JSONL, CSV or text files, or a folder of them";
 
@@ -45,6 +45,18 @@ pub enum DatasetError {
         "{0} and {1} seem to be shards of two copies of one dataset; remove the copy that you don't want, or name the other with a quoted glob"
     )]
     TwoUploads(PathBuf, PathBuf),
+    #[error("can't read {0}: {1}")]
+    UnreadableList(PathBuf, io::Error),
+    #[error("can't fetch {0}: {1}")]
+    Fetch(String, FetchError),
+    #[error("{0}: {1}")]
+    Shard(String, Problem),
+    #[error(
+        "{0} can't be streamed, since over {1} MiB of it must be fetched to read any; stream parquet with smaller row groups, or JSONL that is not packed, or download it and give it to --data"
+    )]
+    NotStreamable(String, u64),
+    #[error("no shard has text that can be read; stream parquet, JSONL, CSV, Arrow or text files")]
+    NoShardLeft,
     #[error(transparent)]
     TooLarge(#[from] TooLarge),
     #[error(transparent)]

@@ -175,10 +175,33 @@ fn words_of(name: &str) -> Vec<String> {
 /// The files to train on.
 fn list(written: &Path, column: &str) -> Result<FileList, DatasetError> {
     let Folder { root, mut files, mut left_out, is_of_tables, is_dataset } = Folder::open(written, column)?;
+    left_out.extend(extract_scoring_splits(root, &mut files, is_of_tables, is_dataset));
+    Ok((files, left_out))
+}
+
+/// Of a dataset on the Hub, which has only its files' names and sizes to go by.
+pub(crate) fn not_for_training(mut files: Vec<DataFile>) -> BTreeSet<PathBuf> {
+    let is_hidden = |file: &DataFile| file.path.iter().any(|name| name.as_encoded_bytes().starts_with(b"."));
+    let mut left_out =
+        Vec::from_iter(files.extract_if(.., |file| is_hidden(file) || METADATA.contains(&file.name())));
+    let is_of_tables = share(&files, |file| file.table().is_some()) > 0.5;
+    let is_data =
+        |file: &DataFile| if is_of_tables { file.table().is_some() } else { file.name().contains(".txt") };
+    left_out.extend(files.extract_if(.., |file| !is_data(file)));
+    left_out.extend(extract_scoring_splits(Path::new(""), &mut files, is_of_tables, true));
+    left_out.into_iter().map(|file| file.path).collect()
+}
+
+fn extract_scoring_splits(
+    root: &Path,
+    files: &mut Vec<DataFile>,
+    is_of_tables: bool,
+    is_dataset: bool,
+) -> Vec<DataFile> {
     let is_for_training = |file: &DataFile| file.split(root) == Some(Split::Training);
     // A source tree may have a `test/` and a small `train.py`.
     let has_splits =
-        files.iter().any(is_for_training) && (is_dataset || share(&files, is_for_training) > 1.0 / 3.0);
+        files.iter().any(is_for_training) && (is_dataset || share(files, is_for_training) > 1.0 / 3.0);
     let is_named_for_scoring = |file: &DataFile| is_scoring_split(file.name());
     let families =
         BTreeSet::from_iter(files.iter().filter(|file| !is_named_for_scoring(file)).map(DataFile::family));
@@ -192,10 +215,11 @@ fn list(written: &Path, column: &str) -> Result<FileList, DatasetError> {
         false => is_of_tables && file.named_split(root) == Some(Split::Scoring),
     };
     // Whoever gives a folder of nothing but test splits means those.
-    if !files.iter().all(is_for_scoring) {
-        left_out.extend(files.extract_if(.., |file| is_for_scoring(file)));
+    if files.iter().all(is_for_scoring) {
+        Vec::new()
+    } else {
+        files.extract_if(.., |file| is_for_scoring(file)).collect()
     }
-    Ok((files, left_out))
 }
 
 /// It warns here, before hours of work, and in every command that reads data. Whoever names one file means just that.

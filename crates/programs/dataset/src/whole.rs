@@ -43,7 +43,13 @@ pub fn read_text(path: &Path, column: &str) -> Result<Vec<u8>, DatasetError> {
     unless_empty(path, join(path, verbatim(files::list_held_out(path, column)?), usize::MAX)?)
 }
 
-/// The same for a corpus, in which every document has an end.
+/// A small text file that somebody has written by hand.
+pub fn read_list(path: &Path) -> Result<String, DatasetError> {
+    let text = std::fs::File::open(path).and_then(|file| std::io::read_to_string(crate::read::decoded(file)));
+    text.map_err(|error| DatasetError::UnreadableList(path.into(), error))
+}
+
+/// Text to score for a corpus, in which every document has an end.
 pub(crate) fn read_documents(path: &Path, column: &str, bytes_max: usize) -> Result<Vec<u8>, DatasetError> {
     let files = files::list_held_out(path, column)?.into_iter();
     join(path, files.map(|file| DataFile { marks_documents: true, ..file }).collect(), bytes_max)

@@ -6,6 +6,7 @@ use rand::Rng as _;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IteratorRandom;
 
+use super::streamed::Sequences;
 use super::{Corpus, StoreInner};
 use crate::limits::RETRY_EVERY;
 use crate::working_set::WorkingSet;
@@ -15,6 +16,8 @@ use crate::{Digest, Manifest, Mix, Tokens};
 #[derive(Default)]
 pub(super) struct Mixture {
     sets: Vec<WorkingSet>,
+    /// In place of the first, if that source is streamed.
+    pub streamed: Sequences,
     pub mix: Mix,
     /// It counts from when the node started.
     pub tokens_drawn: u64,
@@ -22,7 +25,7 @@ pub(super) struct Mixture {
 
 impl Mixture {
     pub fn chunks(&self) -> usize {
-        self.sets.iter().map(WorkingSet::len).sum()
+        self.sets.iter().map(WorkingSet::len).sum::<usize>() + usize::from(!self.streamed.is_empty())
     }
 
     /// Other text may take the places of the rest.
@@ -43,12 +46,24 @@ impl Mixture {
         sequences: usize,
         length: usize,
     ) -> Option<Vec<u32>> {
-        let sets = self.sets.iter().zip(self.mix.shares(manifest));
-        let weights = sets.map(|(set, share)| if set.len() > 0 { share } else { 0.0 });
+        let is_streamed = |source: usize| manifest.sources[source].is_streamed();
+        let has_streamed = manifest.streamed().is_some() && self.streamed.expect(sequences, length);
+        let has_text = |source| {
+            if is_streamed(source) {
+                has_streamed
+            } else {
+                self.sets.get(source).is_some_and(|set| set.len() > 0)
+            }
+        };
+        let shares = self.mix.shares(manifest).into_iter().enumerate();
+        let weights = shares.map(|(source, share)| if has_text(source) { share } else { 0.0 });
         let sources = WeightedIndex::new(weights).ok()?;
         let mut tokens = Vec::with_capacity(sequences * length);
         for _ in 0..sequences {
-            tokens.extend(self.sets[rng.sample(&sources)].draw(rng, length, manifest.end_of_text)?);
+            tokens.extend(match rng.sample(&sources) {
+                source if is_streamed(source) => self.streamed.draw(rng)?,
+                source => self.sets[source].draw(rng, length, manifest.end_of_text)?,
+            });
         }
         self.tokens_drawn += tokens.len() as u64;
         Some(tokens)

@@ -2,7 +2,8 @@
 //!
 //! Five tasks run side by side. The survey learns what other peers hold, and the audit checks it. Replication copies
 //! the replicated pieces that too few others hold, so that they outlive the organiser. Read-ahead keeps a week's supply
-//! of the mirrored ones. The feeder brings random chunks into memory as fast as the trainer uses them.
+//! of the mirrored ones. The feeder brings random chunks into memory as fast as the trainer uses them. A streamed
+//! source has a supply of its own, in place of those two.
 
 mod audit;
 mod feeder;
@@ -14,6 +15,7 @@ mod overflow;
 mod proofs;
 mod read_ahead;
 mod replicate;
+mod streamed;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +26,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{Either, join4, join5, select};
+use futures::future::{Either, join5, select};
 use futures::stream::{self, BoxStream, StreamExt};
 use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
@@ -44,12 +46,13 @@ use crate::transfer::{
     self, AskBitfield, AskExcerpt, AskFirstCopy, AskMirroredChunk, AskPiece, AskProof, AskToKeep,
     AskToTakeOver, AskWhetherLacking,
 };
-use crate::{Attachment, Batches, Digest, Manifest, Mirror, Mix, SourceShare, Token};
+use crate::{Attachment, Batches, Digest, Manifest, Mirror, Mix, SourceShare, Streamer, Token};
 use feeder::Mixture;
 use mirror_check::MirrorCheck;
 use neighbours::FirstCopies;
 use proofs::Proofs;
 use read_ahead::ReadAhead;
+use streamed::Supply;
 pub use survey::Replication;
 
 /// A manifest is one reply, so a wait of this long means that nobody has it.
@@ -115,6 +118,8 @@ struct StoreInner {
     originals: Option<Originals>,
     cache: Cache,
     read_ahead: ReadAhead,
+    streamer: Mutex<Option<Arc<dyn Streamer>>>,
+    supply: Supply,
     disk_bytes_max: Mutex<u64>,
     began: Instant,
     /// The newest manifest that the organiser has named, which need not be the one in use.
@@ -166,6 +171,8 @@ impl CorpusStore {
             originals: config.originals.map(Originals::new),
             cache: Cache::new(world.clone(), FILE_PREFIX),
             read_ahead: ReadAhead::new(world.clone()),
+            streamer: Mutex::default(),
+            supply: Supply::new(world.clone()),
             disk_bytes_max: Mutex::new(config.disk_bytes_max),
             began: world.now(),
             ordered: Mutex::new(config.manifest),
@@ -263,6 +270,11 @@ impl CorpusStore {
         *self.inner.machine.lock() = Some(machine);
     }
 
+    /// Without one, the node trains on no streamed source.
+    pub fn set_streamer(&self, streamer: Arc<dyn Streamer>) {
+        *self.inner.streamer.lock() = Some(streamer);
+    }
+
     /// Whether this node reads an organiser's folder that has any text in it now.
     pub async fn has_originals(&self) -> bool {
         self.inner.look_for_originals().await
@@ -325,10 +337,13 @@ impl CorpusStore {
             replication: inner.replication(&corpus),
             is_seeding: inner.is_seeding(&corpus),
             tokens: manifest.tokens(),
-            mirrored_tokens: manifest.mirrored_tokens(),
+            mirrored_tokens: manifest.mirrored_tokens()
+                + manifest.streamed().map_or(0, |streamed| streamed.tokens),
             hours_ahead: inner.time_ahead(manifest).as_secs() / 3600,
             in_memory,
-            disk_bytes: inner.replica_bytes(manifest) + inner.read_ahead.disk_bytes(),
+            disk_bytes: inner.replica_bytes(manifest)
+                + inner.read_ahead.disk_bytes()
+                + inner.supply.disk_bytes(manifest),
         }
     }
 }
@@ -397,7 +412,8 @@ impl StoreInner {
             self.replicate_forever(corpus),
             self.fill_ahead(manifest),
             self.feed(corpus),
-            join4(
+            join5(
+                self.stream_forever(manifest),
                 self.check_mirror_forever(corpus),
                 self.challenge_forever(corpus),
                 self.audit_forever(corpus),

@@ -21,7 +21,7 @@ const USED_FILE: &str = "used-chunks";
 /// The stored chunks that have been trained on.
 const USED: Format<BTreeSet<Digest>> = Format::new("used chunks", 1);
 
-const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
+pub(super) const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 /// It is assumed for a node that is slower, or has not begun. A node of `loom` on a home link makes about 24.
 const TOKENS_PER_S_MIN: f64 = 30.0;
 /// The node's pacer can't see what comes from the web. This keeps it to about 1.6 Mbps.
@@ -31,7 +31,8 @@ const CHUNK_DISK_BYTES: u64 = PIECE_BYTES_MAX as u64 + (17 << 10);
 
 /// Read-ahead's share of the corpus's disk limit.
 pub(super) fn bytes_max(manifest: &Manifest, disk_bytes_max: u64) -> u64 {
-    let is_needed = manifest.sources.iter().any(|source| source.mirrored().next().is_some());
+    let is_needed =
+        manifest.sources.iter().any(|source| source.is_streamed() || source.mirrored().next().is_some());
     if is_needed { disk_bytes_max / 2 } else { 0 }
 }
 
@@ -180,15 +181,20 @@ impl StoreInner {
     }
 
     pub(super) fn time_ahead(&self, manifest: &Manifest) -> Duration {
-        self.shortest_supply(manifest).map(|(lasts, _)| lasts).unwrap_or_default()
+        let streamed = || Duration::from_secs_f64(self.supply.tokens_ahead() as f64 / self.tokens_per_s());
+        self.shortest_supply(manifest).map_or_else(streamed, |(lasts, _)| lasts)
+    }
+
+    pub(super) fn tokens_per_s(&self) -> f64 {
+        // The first hour counts as a whole one, so that the first batch doesn't look like a great rate.
+        let elapsed_s = self.net.world().since(self.began).as_secs_f64().max(3600.0);
+        (self.mixture.lock().tokens_drawn as f64 / elapsed_s).max(TOKENS_PER_S_MIN)
     }
 
     /// The source whose unused chunks would run out first, and when. One whose mirrored chunks are all
     /// here never runs out.
     fn shortest_supply(&self, manifest: &Manifest) -> Option<(Duration, usize)> {
-        // The first hour counts as a whole one, so that the first batch doesn't look like a great rate.
-        let elapsed_s = self.net.world().since(self.began).as_secs_f64().max(3600.0);
-        let tokens_per_s = (self.mixture.lock().tokens_drawn as f64 / elapsed_s).max(TOKENS_PER_S_MIN);
+        let tokens_per_s = self.tokens_per_s();
         let shares = self.mixture.lock().mix.shares(manifest);
         let supplies = manifest.sources.iter().enumerate().filter_map(|(source, listed)| {
             let mirrored = Some(listed.mirrored_tokens()).filter(|&tokens| tokens > 0)?;

@@ -14,8 +14,8 @@ fn volume(token: u8, bytes: usize) -> Vec<u8> {
     tokens
 }
 
-fn serving(pieces: Vec<Piece>) -> Arc<Server> {
-    let site = Website(pieces.into_iter().map(|piece| (piece.path, piece.bytes)).collect());
+pub(super) fn serving(pieces: &[Piece]) -> Arc<Server> {
+    let site = Website(pieces.iter().map(|piece| (piece.path.clone(), piece.bytes.clone())).collect());
     Arc::new(Server { site, is_up: true.into() })
 }
 
@@ -43,7 +43,7 @@ fn the_last_fifth_of_a_large_source_is_a_fifth_of_what_is_drawn_wherever_it_is_k
         let mut pieces = manifest.add_volume(0, &volume(201, VOLUME_BYTES), first);
         pieces.extend(manifest.add_volume(0, &volume(202, VOLUME_BYTES / 4), last));
         pieces.push(manifest.encode().unwrap());
-        let (manifest, server) = (pieces[pieces.len() - 1].digest, serving(pieces));
+        let (manifest, server) = (pieces[pieces.len() - 1].digest, serving(&pieces));
         let percent = hivemesh_testbed::run(1, |bed| async move {
             let alone = member(&bed, bed.machine(), None, through(&server, manifest, 0)).await;
             let mut tokens = Vec::new();
@@ -64,7 +64,7 @@ fn a_source_that_takes_a_dropped_ones_place_has_none_of_its_text() {
             let mut pieces = Vec::new();
             let [first, bad, good] =
                 [&[201][..], &[201, 202], &[201, 203]].map(|sources| add_corpus(&mut pieces, sources));
-            let alone = member(&bed, bed.machine(), None, through(&serving(pieces), first, PLENTY)).await;
+            let alone = member(&bed, bed.machine(), None, through(&serving(&pieces), first, PLENTY)).await;
             for manifest in [bad, if sees_the_drop { first } else { bad }, good] {
                 alone.store.set_manifest(manifest);
                 bed.sleep(Duration::from_secs(15)).await;
@@ -81,7 +81,7 @@ fn dropped_text_is_not_drawn_while_the_manifest_without_it_has_yet_to_come() {
     hivemesh_testbed::run(3, |bed| async move {
         let mut pieces = Vec::new();
         let [first, bad] = [&[201][..], &[201, 202]].map(|sources| add_corpus(&mut pieces, sources));
-        let alone = member(&bed, bed.machine(), None, through(&serving(pieces), first, PLENTY)).await;
+        let alone = member(&bed, bed.machine(), None, through(&serving(&pieces), first, PLENTY)).await;
         alone.store.set_manifest(bad);
         bed.sleep(Duration::from_secs(15)).await;
         alone.store.set_manifest(add_corpus(&mut Vec::new(), &[201, 203]));
@@ -130,7 +130,7 @@ fn both_halves_of_a_passage_are_trained_on_alike_and_no_sequence_joins_two() {
         let mut pieces =
             manifest.add_volume(0, &Vec::from_iter((0..1 << 20).map(token)), VolumeStorage::Replicated);
         pieces.push(manifest.encode().unwrap());
-        let (manifest, server) = (pieces[pieces.len() - 1].digest, serving(pieces));
+        let (manifest, server) = (pieces[pieces.len() - 1].digest, serving(&pieces));
         let alone = member(&bed, bed.machine(), None, through(&server, manifest, PLENTY)).await;
         bed.sleep(Duration::from_secs(5)).await;
         for context in [64, 1024, 3000, 4096, 8192] {

@@ -4,6 +4,7 @@
 mod drawing;
 mod limits;
 mod mirrors;
+mod streaming;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

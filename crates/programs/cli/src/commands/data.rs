@@ -1,6 +1,7 @@
 //! Turning an organiser's text into a corpus, for `init` and `order add-data`.
 
 pub mod repeats;
+pub mod stream;
 
 use std::path::Path;
 
@@ -95,7 +96,12 @@ pub fn explain(built: &Built, mix: Mix, corpus: &Path, urls: &[String]) {
         };
         let (documents, files) =
             (plural(report.documents as usize, "document"), plural(report.files, "file"));
-        println!("    from {documents} in {files}, {} of text", words::bytes(report.text_bytes));
+        match manifest.sources[index].is_streamed() {
+            true => {
+                println!("    which members fetch from {files}; that count is an estimate, from {documents}")
+            }
+            false => println!("    from {documents} in {files}, {} of text", words::bytes(report.text_bytes)),
+        }
         if !report.left_out.is_empty() {
             println!("    left out: {}", words::list(&report.left_out));
         }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow, ensure};
 use clap::builder::PossibleValuesParser;
 use hivemesh_corpus::{Digest, Mix};
-use hivemesh_dataset::{BuildJob, Built, Input, Tokenizer, build_attachments};
+use hivemesh_dataset::{BuildJob, Built, Input, StreamJob, Tokenizer, build_attachments};
 use hivemesh_model::ModelSpec;
 use hivemesh_model::files::{Export, FirstSaves};
 use hivemesh_node::Capacity;
@@ -33,15 +33,19 @@ pub struct Args {
     dir: PathBuf,
     /// Parquet, Arrow, JSON, CSV or text (plain, gzip, xz or zstd), or a folder or a quoted glob of them.
     /// Repeat it to mix sources, by their weights or else their sizes. Without it nodes only host, for PyTorch
-    #[arg(long, value_name = "PATH[#COLUMN][:WEIGHT]")]
+    #[arg(long, group = "text", value_name = "PATH[#COLUMN][:WEIGHT]")]
     data: Vec<Input>,
+    /// In place of --data, a dataset that members fetch for themselves: hf://datasets/OWNER/NAME[@REVISION][/GLOB], or a
+    /// text file with one shard's URL on each line
+    #[arg(long, group = "text", value_name = "SOURCE")]
+    stream: Option<String>,
     #[command(flatten)]
     data_flags: data::Flags,
     /// Text kept for scoring, so that all of --data can be trained on [default: its last 2%, up to 1 MB]
-    #[arg(long, requires = "data")]
+    #[arg(long, requires = "text")]
     held_out: Option<PathBuf>,
     /// A Hugging Face tokenizer.json, or its folder [default for `tiny`: one token a byte]
-    #[arg(long, requires = "data")]
+    #[arg(long, requires = "text")]
     tokenizer: Option<PathBuf>,
     /// Train a larger preset than `tiny` on one token a byte
     #[arg(long, conflicts_with = "tokenizer")]
@@ -50,7 +54,7 @@ pub struct Args {
     #[arg(long)]
     address: Vec<String>,
     /// A web folder to which you will copy DIR/corpus
-    #[arg(long, requires = "data")]
+    #[arg(long, requires = "data", conflicts_with = "stream")]
     url: Vec<String>,
     /// The run's name [default: the folder's]
     #[arg(long)]
@@ -121,7 +125,7 @@ pub fn main(mut args: Args) -> Result<()> {
     let mut run = draft_run_file(&mut args, &dir, import.as_ref(), tokenizer.as_ref())?;
     (run.invite_only, run.recovery_key) = (!is_open(&args, &invite), Some(recovery.id().to_string()));
     sizes::warn_of_cards(&run.model);
-    let corpus = build_corpus(&args, &dir, export, tokenizer, &mut run)?;
+    let corpus = build_corpus(&args, &dir, &invite, export, tokenizer, &mut run)?;
     let import = import.map(|mut saves| import::write(&mut saves, &dir.join(WEIGHTS)));
     run.import = import.transpose().inspect_err(|_| undo(&dir))?;
     run.councils =
@@ -232,7 +236,7 @@ fn is_free(dir: &Path) -> bool {
 
 /// That of the run's text, if it has any.
 fn read_tokenizer(args: &Args, export: Option<&Export>) -> Result<Option<Tokenizer>> {
-    if args.data.is_empty() {
+    if args.data.is_empty() && args.stream.is_none() {
         return Ok(None);
     }
     let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?
@@ -284,6 +288,7 @@ fn draft_run_file(
 fn build_corpus(
     args: &Args,
     dir: &Path,
+    invite: &Invite,
     export: Option<&Export>,
     tokenizer: Option<Tokenizer>,
     run: &mut RunFile,
@@ -302,7 +307,7 @@ fn build_corpus(
     let vocab = tokenizer.vocab();
     let data = |manifest| Some(Data { manifest, vocab, urls: args.url.clone() });
     RunFile { data: data(Digest::of(&[])), ..run.clone() }.validate()?;
-    let built = data::build(&BuildJob {
+    let job = BuildJob {
         inputs: &args.data,
         column: &args.data_flags.column,
         tokenizer: &tokenizer,
@@ -313,7 +318,16 @@ fn build_corpus(
         earlier_contributors: &contributors,
         replicated_bytes: args.data_flags.replicated_bytes(&args.url),
         staging: &dir.join(STAGING),
-    })?;
+    };
+    let BuildJob { column, tokenizer, held_out, earlier_contributors, staging, .. } = job;
+    let built = match &args.stream {
+        Some(source) => data::stream::pin(
+            source,
+            invite,
+            &StreamJob { column, tokenizer, held_out, earlier_contributors, staging },
+        )?,
+        None => data::build(&job)?,
+    };
     run.data = data(built.digest);
     Ok(Some(built))
 }
@@ -338,8 +352,12 @@ fn write(
 
 /// The folder was empty, so these are ours.
 fn undo(dir: &Path) {
-    // Its record of the pieces that are done must go before any of them.
-    hivemesh_dataset::discard(&dir.join(STAGING));
+    // A large corpus is hours of work, and the next attempt goes on from it.
+    let (corpus, staging) = (dir.join(CORPUS), dir.join(STAGING));
+    match !corpus.exists() || hivemesh_dataset::publish(&corpus, &staging).is_ok() {
+        true => hivemesh_dataset::put_aside(&staging),
+        false => hivemesh_dataset::discard(&staging),
+    }
     for name in [CORPUS, WEIGHTS] {
         let _ = fs::remove_dir_all(dir.join(name));
     }

@@ -193,6 +193,7 @@ fn run(args: &Args, lock: &FolderLock, choices: Choices, listener: &TcpListener)
         let mut config = NodeConfig::new(identity.clone(), invite.clone());
         config.train = !settings.host_only;
         config.mirror = Some(mirror::on_the_web);
+        config.streamer = Some(mirror::streamer(&invite));
         // A backup may have only the keys, and `add-data` may fill this while the node runs.
         folder.iter().for_each(|folder| _ = std::fs::create_dir(folder.dir.join(CORPUS)));
         config.corpus_originals = subfolder(folder.as_ref(), CORPUS)?;

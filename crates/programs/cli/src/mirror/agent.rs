@@ -17,7 +17,7 @@ use super::metering::Metering;
 
 /// The time allowed for one file from a mirror.
 const MIRROR_TIMEOUT: Duration = Duration::from_secs(30);
-const REDIRECTS_MAX: u32 = 5;
+pub(super) const REDIRECTS_MAX: u32 = 5;
 
 /// The system's, for a firewall that inspects TLS or a mirror on an intranet, and Mozilla's, since a container may have none.
 static AUTHORITIES: LazyLock<RootCerts> = LazyLock::new(|| {

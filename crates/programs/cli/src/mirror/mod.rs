@@ -1,8 +1,10 @@
-//! Fetches corpus files from the run file's URLs.
+//! Fetches corpus files from the run file's URLs, and a streamed dataset's shards from where they were published.
 
 mod agent;
 mod metering;
 mod pace;
+pub mod shards;
+mod stream;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +24,7 @@ use ureq::{Agent, Body, Error};
 
 pub use metering::take_fetched_bytes;
 pub use pace::set_pace;
+pub use stream::{is_at_home, streamer};
 
 /// The wait after "too many requests" from a mirror that doesn't say for how long.
 const WAIT_UNNAMED: Duration = Duration::from_secs(60);
@@ -45,9 +48,10 @@ pub fn is_fetching() -> bool {
     FETCHES.load(Ordering::Relaxed) > 0
 }
 
-/// Why no mirror gives this node text, if that is so.
+/// Why no mirror gives this node text, or what is wrong with a streamed dataset, if anything is.
 pub fn trouble() -> Option<String> {
-    TROUBLE.lock().clone().filter(|(seen, _)| seen.elapsed() < TROUBLE_LASTS).map(|(_, words)| words)
+    let lasting = TROUBLE.lock().clone().filter(|(seen, _)| seen.elapsed() < TROUBLE_LASTS);
+    lasting.map(|(_, words)| words).or_else(stream::trouble)
 }
 
 pub fn on_the_web(urls: &[String]) -> Arc<dyn Mirror> {
@@ -138,13 +142,17 @@ impl Site {
     }
 }
 
-/// `Retry-After` gives either seconds or a date (RFC 9110).
+/// `Retry-After` gives either seconds or a date (RFC 9110). The Hub gives the seconds as `t` in `RateLimit`.
 fn wait_asked(reply: &Response<Body>) -> Option<Duration> {
     let named = reply.headers().get(header::RETRY_AFTER).and_then(|value| {
         let text = value.to_str().ok()?;
         let until = |date: SystemTime| date.duration_since(SystemTime::now()).unwrap_or_default();
         text.parse().map(Duration::from_secs).ok().or(httpdate::parse_http_date(text).ok().map(until))
     });
-    let unnamed = (reply.status() == StatusCode::TOO_MANY_REQUESTS).then_some(WAIT_UNNAMED);
+    let until_reset = reply.headers().get("ratelimit").and_then(|value| {
+        value.to_str().ok()?.split([';', ',']).find_map(|field| field.trim().strip_prefix("t=")?.parse().ok())
+    });
+    let unnamed = (reply.status() == StatusCode::TOO_MANY_REQUESTS)
+        .then(|| until_reset.map_or(WAIT_UNNAMED, Duration::from_secs));
     Some(named.or(unnamed)?.clamp(WAIT_MIN, WAIT_MAX))
 }

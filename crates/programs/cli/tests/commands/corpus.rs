@@ -1,3 +1,5 @@
+mod streaming;
+
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 

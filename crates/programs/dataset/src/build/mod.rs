@@ -20,9 +20,10 @@ use crate::{DatasetError, Tokenizer, card, discard};
 
 const FORMAT: Format<BuildState> = Format::new("corpus-progress", 3);
 /// Taken from the ends of the sources. A quarter of a million words measure a loss to a fraction of a percent.
-const HELD_OUT_BYTES: usize = 1 << 20;
+pub(crate) const HELD_OUT_BYTES: usize = 1 << 20;
 /// For text that the organiser chose.
-const HELD_OUT_BYTES_MAX: usize = 16 << 20;
+pub(crate) const HELD_OUT_BYTES_MAX: usize = 16 << 20;
+pub(crate) const PREVIEW_TOKENS: usize = 200;
 
 /// A file, a folder or a glob, written `PATH[#COLUMN][:WEIGHT]`.
 #[derive(Clone, Debug)]
@@ -100,7 +101,7 @@ struct BuildState {
 impl Input {
     /// What the source that is made from this path is called.
     pub fn name_of(path: &Path) -> String {
-        Location::parse(path).name().chars().take(40).collect()
+        Location::parse(path).name().chars().take(Source::NAME_CHARS_MAX).collect()
     }
 }
 
@@ -158,6 +159,26 @@ pub fn resumable_tokens(staging: &Path) -> Option<u64> {
     (tokens * manifest.token_bytes() as u64 >= VOLUME_BYTES as u64).then_some(tokens)
 }
 
+/// Stores the finished manifest. A new corpus also gets its tokenizer, its held-out text and its earlier contributors.
+pub(crate) fn attach_and_name(
+    staging: &Staging,
+    manifest: &mut Manifest,
+    tokenizer: &Tokenizer,
+    attachments: Option<(&[u8], &[u8])>,
+) -> Result<Digest, DatasetError> {
+    if let Some((held_out, earlier_contributors)) = attachments {
+        let tokens = Token::FORMAT.encode(&tokenizer.measure(held_out)?);
+        staging.store(&manifest.attach(Attachment::Tokenizer, tokenizer.json()))?;
+        staging.store(&manifest.attach(Attachment::HeldOutText, held_out))?;
+        staging.store(&manifest.attach(Attachment::HeldOutTokens, &tokens))?;
+        staging.store(&manifest.attach(Attachment::EarlierContributors, earlier_contributors))?;
+    }
+    manifest.end_of_text = tokenizer.end_of_text().map(|(id, _)| id);
+    let piece = manifest.encode()?;
+    let digest = piece.digest;
+    staging.store(&[piece]).map(|()| digest)
+}
+
 impl BuildJob<'_> {
     fn resume(
         &self,
@@ -178,7 +199,15 @@ impl BuildJob<'_> {
         );
         let fingerprint = Digest::of(&[words.as_bytes(), self.tokenizer.json(), &held_out].concat());
         let saved = read_progress(self.staging)?.and_then(|progress| FORMAT.decode(&progress).ok());
-        if let Some(state) = saved.filter(|state| state.fingerprint == fingerprint) {
+        if let Some(mut state) = saved.filter(|state| state.fingerprint == fingerprint) {
+            // The record doesn't say which of the earlier sources is streamed.
+            let earlier = base.iter().flat_map(|base| &base.sources);
+            state
+                .manifest
+                .sources
+                .iter_mut()
+                .zip(earlier)
+                .for_each(|(source, earlier)| source.clone_from(earlier));
             return Ok(state);
         }
         staging.clear()?;
@@ -233,17 +262,8 @@ impl BuildJob<'_> {
         }
 
         let BuildState { mut manifest, held_out, reports, .. } = state;
-        if self.base.is_none() {
-            let tokens = Token::FORMAT.encode(&self.tokenizer.measure(&held_out)?);
-            staging.store(&manifest.attach(Attachment::Tokenizer, self.tokenizer.json()))?;
-            staging.store(&manifest.attach(Attachment::HeldOutText, &held_out))?;
-            staging.store(&manifest.attach(Attachment::HeldOutTokens, &tokens))?;
-            staging.store(&manifest.attach(Attachment::EarlierContributors, self.earlier_contributors))?;
-        }
-        manifest.end_of_text = self.tokenizer.end_of_text().map(|(id, _)| id);
-        let piece = manifest.encode()?;
-        let digest = piece.digest;
-        staging.store(&[piece])?;
+        let attachments = self.base.is_none().then_some((&held_out[..], self.earlier_contributors));
+        let digest = attach_and_name(staging, &mut manifest, self.tokenizer, attachments)?;
         Ok(Built { manifest, digest, reports, held_out_bytes: held_out.len(), resumed_tokens })
     }
 

@@ -8,15 +8,13 @@ use std::thread;
 use hivemesh_corpus::limits::{PASSAGE_TOKENS, VOLUME_BYTES};
 use hivemesh_corpus::{Tokens, VolumeStorage};
 
-use super::{BuildJob, BuildState, FORMAT};
+use super::{BuildJob, BuildState, FORMAT, PREVIEW_TOKENS};
 use crate::excerpt::Excerpt;
 use crate::files::DataFile;
 use crate::held_out::HeldOut;
 use crate::staging::Staging;
 use crate::stream::{Cursor, TextStream};
 use crate::{DatasetError, Tokenizer, TokenizerError};
-
-const PREVIEW_TOKENS: usize = 200;
 
 type Encoded = Result<Tokens, TokenizerError>;
 

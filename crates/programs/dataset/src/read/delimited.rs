@@ -1,13 +1,12 @@
 //! One column of CSV or TSV, as spreadsheets save them: with any usual separator, and perhaps a title on top.
 
-use std::fs::File;
 use std::io::BufRead;
 
-use super::Chunker;
 use super::cells::{Row, Rows, filled, line_breaks_before};
 use super::columns::{Columns, is_number};
 use super::habits::Habits;
 use super::unpack::START_BYTES;
+use super::{Chunker, Contents};
 use crate::error::Problem;
 
 /// Where the decimal sign is a comma, spreadsheets part cells with semicolons.
@@ -31,7 +30,7 @@ struct Header {
 }
 
 pub(super) fn read(
-    file: &File,
+    file: &Contents,
     start: &[u8],
     reader: impl BufRead,
     column: &str,

@@ -3,14 +3,13 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt;
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 
 use serde::Deserializer as _;
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::{Chunker, ROW_BYTES_MAX, check_no_hole};
+use super::{Chunker, Contents, ROW_BYTES_MAX, check_no_hole};
 use crate::error::Problem;
 
 /// Only the wanted field is decoded, so half an emoji in another does no harm.
@@ -24,7 +23,7 @@ pub(super) fn begins_as_table(start: &[u8]) -> bool {
 }
 
 pub(super) fn read(
-    file: &File,
+    file: &Contents,
     start: &[u8],
     reader: impl BufRead,
     column: &str,
@@ -36,7 +35,12 @@ pub(super) fn read(
     }
 }
 
-fn lines(file: &File, mut reader: impl BufRead, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
+fn lines(
+    file: &Contents,
+    mut reader: impl BufRead,
+    column: &str,
+    chunker: &mut Chunker,
+) -> Result<(), Problem> {
     let mut line = Vec::new();
     loop {
         line.clear();
@@ -97,7 +101,7 @@ fn decode(text: &str) -> Result<Option<String>, Problem> {
     serde_json::from_str(text).map_err(|_| Problem::LoneSurrogate)
 }
 
-fn array(file: &File, reader: impl Read, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
+fn array(file: &Contents, reader: impl Read, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
     let (row_bytes, mut outcome) = (Cell::new(0), Ok(()));
     let mut parser = serde_json::Deserializer::from_reader(BufReader::new(Bounded(reader, &row_bytes)));
     let parsed = parser.deserialize_seq(EachRow(|row: &str| {

@@ -1,9 +1,8 @@
 //! Plain text.
 
-use std::fs::File;
 use std::io::{Read, Seek};
 
-use super::{CHUNK_BYTES, Chunker, check_no_hole};
+use super::{CHUNK_BYTES, Chunker, Contents, check_no_hole};
 use crate::END_OF_TEXT;
 use crate::cut::cut_before;
 use crate::error::Problem;
@@ -17,7 +16,7 @@ const LETTERS_PER_STRAY: usize = 100;
 const STRAYS_AHEAD_MAX: usize = 1000;
 
 /// The whole file is one document.
-pub(super) fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker) -> Result<(), Problem> {
+pub(super) fn text(mut file: &Contents, mut reader: impl Read, chunker: &mut Chunker) -> Result<(), Problem> {
     let (mut text, mut bytes, mut letters) = (Vec::new(), 0, 0);
     let (mut strays_seen, mut first_stray) = (0, None);
     let count_lines = |text: &[u8]| text.iter().filter(|&&byte| byte == b'\n').count() as u64;

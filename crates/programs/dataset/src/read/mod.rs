@@ -3,6 +3,7 @@
 mod bad_rows;
 mod cells;
 mod columns;
+mod contents;
 mod delimited;
 mod habits;
 mod json;
@@ -14,9 +15,13 @@ mod unpack;
 
 use std::fs::File;
 use std::io::{BufReader, Read, Seek};
+use std::ops::Range;
+
+use parquet::file::reader::ChunkReader;
 
 use self::bad_rows::BadRows;
 pub use self::bad_rows::Skipped;
+pub(crate) use self::contents::Contents;
 pub(crate) use self::mixed_encodings::MixedEncodings;
 pub(crate) use self::unpack::decoded;
 use crate::error::Problem;
@@ -26,7 +31,7 @@ use crate::{DatasetError, END_OF_TEXT};
 /// The column of a table that is read unless another is named.
 pub const TEXT_COLUMN: &str = "text";
 /// Far longer than any book. It keeps a file without line breaks from filling the memory.
-const ROW_BYTES_MAX: u64 = 32 << 20;
+pub(crate) const ROW_BYTES_MAX: u64 = 32 << 20;
 /// Large enough that handing it to a thread costs nothing, and small enough to queue two for every core.
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 /// Fewer NULs together are strays, and too few to hide a row.
@@ -57,13 +62,46 @@ struct Chunker<'a> {
 
 /// Gives `take` each chunk, until it returns false. The same file always gives the same chunks.
 pub(crate) fn read(data: &DataFile, take: &mut dyn FnMut(Chunk) -> bool) -> Result<(), DatasetError> {
-    let mut head = Vec::new();
-    let open = |head: &mut Vec<u8>| {
-        let mut file = File::open(&data.path)?;
-        (&file).take(32).read_to_end(head)?;
-        file.rewind().map(|()| file)
-    };
-    let file = open(&mut head).map_err(DatasetError::unreadable(&data.path))?;
+    let file = File::open(&data.path).map_err(DatasetError::unreadable(&data.path))?;
+    contents(data, Contents::File(file), take)
+}
+
+/// The same, wherever its bytes are.
+pub(crate) fn contents(
+    data: &DataFile,
+    file: Contents,
+    take: &mut dyn FnMut(Chunk) -> bool,
+) -> Result<(), DatasetError> {
+    let (mut head, column) = (Vec::new(), &data.column);
+    let peeked = (&file).take(32).read_to_end(&mut head).and_then(|_| (&file).rewind());
+    peeked.map_err(DatasetError::unreadable(&data.path))?;
+    in_chunks(data, take, |chunker| match data.table() {
+        _ if head.is_empty() && data.is_named_as_packed() => Err(Problem::damaged("it has no bytes")),
+        _ if head.starts_with(b"version https://git-lfs") => Err(Problem::LfsPointer),
+        _ if head.starts_with(b"PAR1") => tables::parquet(file, column, chunker),
+        _ if head.starts_with(b"ARROW1\0") => tables::arrow_file(&file, column, chunker),
+        _ if head.starts_with(b"FEA1\0") => Err(Problem::OtherKind("Feather version 1")),
+        Some(TableFormat::Parquet) => tables::parquet(file, column, chunker),
+        Some(TableFormat::Arrow) => tables::arrow_stream(&file, column, chunker),
+        table => read_textual(&file, &head, table, column, chunker),
+    })
+}
+
+/// The same for some of a parquet file's row groups.
+pub(crate) fn row_groups(
+    data: &DataFile,
+    file: impl ChunkReader + 'static,
+    groups: Range<usize>,
+    take: &mut dyn FnMut(Chunk) -> bool,
+) -> Result<(), DatasetError> {
+    in_chunks(data, take, |chunker| tables::row_groups(file, groups, &data.column, chunker))
+}
+
+fn in_chunks(
+    data: &DataFile,
+    take: &mut dyn FnMut(Chunk) -> bool,
+    read: impl FnOnce(&mut Chunker) -> Result<(), Problem>,
+) -> Result<(), DatasetError> {
     let mut chunker = Chunker {
         chunk: Chunk::default(),
         rows: 0,
@@ -73,17 +111,7 @@ pub(crate) fn read(data: &DataFile, take: &mut dyn FnMut(Chunk) -> bool) -> Resu
         reported: 0,
         take,
     };
-    let column = &data.column;
-    let outcome = match data.table() {
-        _ if head.is_empty() && data.is_named_as_packed() => Err(Problem::damaged("it has no bytes")),
-        _ if head.starts_with(b"version https://git-lfs") => Err(Problem::LfsPointer),
-        _ if head.starts_with(b"PAR1") => tables::parquet(file, column, &mut chunker),
-        _ if head.starts_with(b"ARROW1\0") => tables::arrow_file(&file, column, &mut chunker),
-        _ if head.starts_with(b"FEA1\0") => Err(Problem::OtherKind("Feather version 1")),
-        Some(TableFormat::Parquet) => tables::parquet(file, column, &mut chunker),
-        Some(TableFormat::Arrow) => tables::arrow_stream(&file, column, &mut chunker),
-        table => read_textual(&file, &head, table, column, &mut chunker),
-    };
+    let outcome = read(&mut chunker);
     chunker.position = data.bytes;
     match outcome {
         Ok(()) => {
@@ -101,7 +129,7 @@ pub(crate) fn read(data: &DataFile, take: &mut dyn FnMut(Chunk) -> bool) -> Resu
 
 /// A table needn't be named as one, if it begins as one.
 fn read_textual(
-    file: &File,
+    file: &Contents,
     head: &[u8],
     named: Option<TableFormat>,
     column: &str,
@@ -157,7 +185,7 @@ impl Chunker<'_> {
     }
 
     /// Asks the system only once for each chunk.
-    fn note_position(&mut self, mut file: &File) -> Result<(), Problem> {
+    fn note_position(&mut self, mut file: &Contents) -> Result<(), Problem> {
         if self.chunk.text.is_empty() {
             self.position = file.stream_position().map_err(Problem::damaged)?;
         }

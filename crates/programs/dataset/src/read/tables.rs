@@ -1,16 +1,16 @@
 //! One column of a parquet file, or of Arrow: a stream, as Hugging Face's `save_to_disk` writes, or a file (Feather).
 
-use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek};
+use std::ops::Range;
 
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef, RecordBatchReader};
 use arrow_ipc::reader::{FileReader as ArrowFileReader, StreamReader};
 use parquet::basic::Compression;
 use parquet::column::reader::ColumnReader;
-use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 
-use super::{Chunker, HOLE, pages};
+use super::{Chunker, Contents, HOLE, pages};
 use crate::error::Problem;
 
 /// Only the pages of these rows are in memory, however large their row group.
@@ -26,14 +26,29 @@ fn find(column: &str, names: Vec<String>) -> Result<usize, Problem> {
         .ok_or(Problem::NoColumn { wanted: column.into(), found: names })
 }
 
-pub(super) fn parquet(file: File, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
-    let bytes = file.metadata().map_err(Problem::damaged)?.len();
+pub(super) fn parquet(file: Contents, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
+    match file {
+        Contents::File(file) => row_groups(file, 0..usize::MAX, column, chunker),
+        Contents::Fetched(bytes) => {
+            row_groups(bytes.into_inner().into_inner(), 0..usize::MAX, column, chunker)
+        }
+    }
+}
+
+/// Those of the `groups` that a parquet file has.
+pub(super) fn row_groups(
+    file: impl ChunkReader + 'static,
+    groups: Range<usize>,
+    column: &str,
+    chunker: &mut Chunker,
+) -> Result<(), Problem> {
+    let bytes = file.len();
     let reader = SerializedFileReader::new(file).map_err(Problem::damaged)?;
     let metadata = reader.metadata().file_metadata();
     let columns = metadata.schema_descr().columns();
     let index = find(column, columns.iter().map(|column| column.path().string()).collect())?;
     let not_null = columns[index].max_def_level();
-    for group in 0..reader.num_row_groups() {
+    for group in groups.start..groups.end.min(reader.num_row_groups()) {
         let group = reader.get_row_group(group).map_err(Problem::damaged)?;
         let mut cells = match group.get_column_reader(index).map_err(Problem::damaged)? {
             ColumnReader::ByteArrayColumnReader(cells) if columns[index].max_rep_level() == 0 => cells,
@@ -68,7 +83,7 @@ pub(super) fn parquet(file: File, column: &str, chunker: &mut Chunker) -> Result
     Ok(())
 }
 
-pub(super) fn arrow_stream(file: &File, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
+pub(super) fn arrow_stream(file: &Contents, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
     let mut bytes = BufReader::new(file);
     let is_before_0_15 = !bytes.fill_buf().map_err(Problem::damaged)?.starts_with(&STREAM_END[..4]);
     arrow(file, StreamReader::try_new(&mut bytes, None).map_err(Problem::damaged)?, column, chunker)?;
@@ -87,12 +102,12 @@ pub(super) fn arrow_stream(file: &File, column: &str, chunker: &mut Chunker) -> 
     if is_closed { Ok(()) } else { Err(Problem::damaged("its writer never closed it")) }
 }
 
-pub(super) fn arrow_file(file: &File, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
+pub(super) fn arrow_file(file: &Contents, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
     arrow(file, ArrowFileReader::try_new_buffered(file, None).map_err(Problem::damaged)?, column, chunker)
 }
 
 fn arrow(
-    mut file: &File,
+    mut file: &Contents,
     reader: impl RecordBatchReader,
     column: &str,
     chunker: &mut Chunker,

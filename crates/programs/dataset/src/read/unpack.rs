@@ -1,12 +1,12 @@
 //! A file's bytes as UTF-8: unpacked from gzip, xz or zstd, and decoded if a byte order mark says how.
 
-use std::fs::File;
 use std::io::{BufReader, Read};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use lzma_rust2::XzReader;
 
+use super::Contents;
 use super::mixed_encodings::OneEncoding;
 use crate::error::Problem;
 
@@ -20,7 +20,7 @@ pub(crate) fn decoded(bytes: impl Read) -> impl Read {
 }
 
 /// The start of the text, and the rest. `head` is the file's first bytes. An archive or the like is refused by name.
-pub(super) fn open<'a>(file: &'a File, head: &[u8]) -> Result<(Vec<u8>, impl Read + use<'a>), Problem> {
+pub(super) fn open<'a>(file: &'a Contents, head: &[u8]) -> Result<(Vec<u8>, impl Read + use<'a>), Problem> {
     let unpacked: Box<dyn Read> = match head {
         [0x1f, 0x8b, ..] => Box::new(MultiGzDecoder::new(file)),
         // A frame of data, or the skippable one with which `pzstd` begins.

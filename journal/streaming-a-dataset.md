@@ -1,0 +1,58 @@
+# Streaming a dataset
+
+**Decision.** `init --stream` pins a list of shards in the manifest. Each shard has a number of *parts* that follows from its size alone, and
+each document is in exactly one. A member picks parts evenly, reads them with `init`'s own readers, and trains on each token once.
+
+## The problem
+
+A trillion tokens took one person 18 hours and 2 TB, which they then had to host, though the text was on a public server all along.
+The aims were an `init` of under a minute for 40,000 shards, a member that fetches at most twice what it trains on, even drawing, no repeats
+after a restart, and no held-out text in training.
+
+## Drawing evenly without an index
+
+`init` can't open 40,000 shards in a minute, so nobody knows where their rows are. These were reasoned about, and only the last was built.
+
+| option | fault |
+| --- | --- |
+| Each member reads random shards from their starts | A member of `loom` needs weeks for one shard, so the swarm would see only shards' beginnings. |
+| Pick a random byte, and take its row group or its line | Large groups and long documents are picked more often, and are also longer. |
+| Deal the shards out among the members | Members come and go, and have no list of each other. |
+| **Pick one of `size / part_bytes` parts, and take whatever begins in it** | A part may be empty, which costs a footer or 256 KiB. |
+
+If all parts are equally likely and each is trained on whole, then so is every token, whatever the parts' sizes. A packed shard is one part, so
+that holds among mixed kinds too. For parquet, `part_bytes` is the smallest row group of four sampled footers, and at least four times a footer.
+
+## Fetching no more than twice
+
+Stored corpora bring four tokens into memory for each that is drawn, and read a week ahead at once. Either breaks the aim. So a streamed source has its own
+supply: chunks on disk, each with a count of the tokens that were taken. That count is synced before the trainer gets them, and only a few seconds'
+worth is in memory, so a power cut skips a little and repeats nothing. The node reads ahead half of what it has trained on in all its lives. A newcomer
+therefore has little in reserve, which is the price of the aim.
+
+## Trust
+
+- The Hub lists each file's SHA-256, but a range can't be checked against that. We compare the size, and the hash that the Hub names in its redirect. So redirects
+  are followed by our own loop, since the library shows only the last answer.
+- A mirror's host is trusted because the organiser named it, and is asked only for files that are named by hashes. A list names any path, and what comes
+  back is trained on, so it could read a page of a volunteer's router into the model. So named hosts get no exemption here, unless the invite itself is local.
+- For the same reason `HF_TOKEN` goes only to the Hub that the node's owner chose.
+
+## Formats
+
+No existing format changed. A manifest with a stream is a new kind of file, which holds the usual manifest and the place of the list among its pieces.
+The list and the node's ledger are new kinds too.
+
+## What was measured
+
+MEASURED
+
+Nothing was tried against the real Hub. The test server follows its documents on paging, redirects, rate limits and gated datasets.
+
+## What is left
+
+- Packed shards and row groups of over 64 MiB are refused, which rules out C4 and other large JSONL in gzip or zstd.
+- A run has one streamed source, which `init` gives.
+- A skipped shard is reported on the member that found it, and not to the organiser.
+- Members don't lend streamed text, since nothing proves it. A newcomer waits while the source is away.
+- Tokenizing a part takes a thread and memory that the node's lanes and budget don't reserve.
