@@ -145,10 +145,12 @@ impl ReadAhead {
             let chunk = stored.name.chunk;
             (chunk, chunks.iter().filter(|stored| stored.is_used).map(|stored| stored.name.chunk).collect())
         };
+        // A used chunk may be replaced at any moment, so it is read first.
+        let bytes = self.read(chunk).await;
         if let Err(error) = self.world.disk().create(USED_FILE, USED.encode(&used).into()).await {
             tracing::info!(%error, "can't note which text has been trained on");
         }
-        Some((chunk, self.read(chunk).await?))
+        Some((chunk, bytes?))
     }
 }
 
