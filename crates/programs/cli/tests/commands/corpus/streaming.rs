@@ -193,17 +193,14 @@ fn forty_thousand_shards_are_pinned_with_a_request_for_each_page_and_a_few_more(
     let workspace = Workspace::new();
     let hub =
         Hub::with((0..40_000).map(|shard| (format!("data/{}/{shard:05}.jsonl", shard % 2), rows(shard, 5))));
-    for (glob, files) in [("", "40000 files"), ("/data/1", "20000 files"), ("/**/0000?.jsonl", "10 files")] {
+    for (glob, files) in [("", "40000 files"), ("/data/1", "20000 files"), ("/**/000??.jsonl", "100 files")] {
         hub.state.lock().requests = 0;
         let (said, beside) = hub.init(
             &workspace,
             &at_home(&format!("hf://datasets/owls/sightings@main{glob} --held-out text")),
             TOKEN,
         );
-        assert!(
-            said.contains(files) || files == "10 files" && beside.contains("too little text"),
-            "{said}{beside}"
-        );
+        assert!(said.contains(&format!(" {files}")), "{said}{beside}");
         assert!(hub.state.lock().requests <= 40 + 40);
         let _ = fs::remove_dir_all(workspace.path("run"));
     }
