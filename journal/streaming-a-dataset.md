@@ -45,7 +45,18 @@ The list and the node's ledger are new kinds too.
 
 ## What was measured
 
-MEASURED
+The server was Python's own, on loopback, with parquet from `pyarrow` that had the dictionary in row groups of 500 KB. Each is one run, on a
+shared machine with twice as much load as cores, in a build that is optimised but not a release.
+
+| `init` of | 4,000 shards | 40,000 shards | requests for those |
+| --- | --- | --- | --- |
+| a dataset on the Hub | 0.7 s | 2.1 s | 153 |
+| a list of URLs | 2.6 s | 35.6 s | 40,056 |
+
+A list needs a request for each URL, 64 at once, so at round trips of 100 ms it would just miss the minute. The estimate of the tokens was 4.5% low.
+
+A node fetched one part of 351 KB at its start, and nothing more in its first 120,000 tokens. So the aim of twice is missed until a member is
+halfway through its first part. On virtual time it holds from the first 100 s on, through five power cuts, and no token comes twice.
 
 Nothing was tried against the real Hub. The test server follows its documents on paging, redirects, rate limits and gated datasets.
 
