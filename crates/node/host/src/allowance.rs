@@ -8,11 +8,12 @@ use hivemesh_rate::HostUse;
 
 use crate::{Host, UPKEEP_INTERVAL};
 
-/// What messages have asked for, whether they were admitted or refused.
+/// What messages have asked for, in time.
 #[derive(Default)]
 pub struct WorkAsked {
+    /// Only of those that were refused, since the link counts the rest.
     pub sending: Duration,
-    /// Of all the cores that hosting may use.
+    /// Of all the cores that hosting may use, whether they were refused or not.
     pub computing: Duration,
 }
 
@@ -26,7 +27,7 @@ impl Host {
     pub(crate) fn review_rate(&self) {
         let WorkAsked { sending, computing } = std::mem::take(&mut *self.asked.lock());
         let used = HostUse {
-            link: self.net.link_used().max(sending.div_duration_f64(UPKEEP_INTERVAL)),
+            link: self.net.link_used() + sending.div_duration_f64(UPKEEP_INTERVAL),
             processor: computing.div_duration_f64(UPKEEP_INTERVAL),
         };
         self.rate.lock().review(used, UPKEEP_INTERVAL, self.world.now());

@@ -151,14 +151,15 @@ impl Host {
             reply_bytes,
         };
         let fits = reply_bytes <= CALL_BYTES_MAX;
-        if fits && lane == Lane::Calls {
-            let mut asked = self.asked.lock();
-            asked.sending += if caller == self.net.id() { Duration::ZERO } else { sending };
-            asked.computing += Duration::from_secs_f64(flops / self.cpu.flops_per_s());
-        }
         let member = self.net.member_behind(caller);
+        if fits && lane == Lane::Calls {
+            self.asked.lock().computing += Duration::from_secs_f64(flops / self.cpu.flops_per_s());
+        }
         if fits && self.admission.lock().admit(member, op, estimate) {
             return Some(self.cpu.enqueue(lane, flops));
+        }
+        if fits && self.net.uplink_backlog(Class::Call) > computing {
+            self.asked.lock().sending += sending;
         }
         // The reason is the largest part of the time that the message would have taken.
         let reasons = [

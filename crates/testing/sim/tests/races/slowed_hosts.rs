@@ -71,7 +71,20 @@ fn from_the_start(sets: &[&str], story: impl AsyncFn(&Swarm)) {
 /// See `journal/second-reading-of-routing.md`.
 #[test]
 fn a_slow_hosts_experts_learn_from_their_rows_though_nobody_has_room_for_them() {
-    from_the_start(&[], async |swarm| {
+    with_no_room(&[]);
+}
+
+/// Trainers pass it over, so only its experts' biases relieve it.
+#[test]
+fn a_lone_slow_hosts_experts_learn_from_their_rows_though_nobody_has_room_for_them() {
+    with_no_room(&[r#"links.classes=[
+        { name = "fast", share = 0.8, up_mbps = [50, 50], down_mbps = [50, 50] },
+        { name = "slow", share = 0.2, up_mbps = [0.5, 0.5], down_mbps = [50, 50] },
+    ]"#]);
+}
+
+fn with_no_room(sets: &[&str]) {
+    from_the_start(sets, async |swarm| {
         for host in swarm.rows_sent_and_learned().into_keys() {
             let node = swarm.node(host).unwrap();
             node.custody().set_parts_max(Some(node.custody().status().owned.len() as u32));
