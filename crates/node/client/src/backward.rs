@@ -144,7 +144,7 @@ impl Client {
         let mut ends = Vec::with_capacity(calls.len());
         let finish = |(position, part, id, rows, earlier): (_, _, _, _, Earlier)| {
             let result = reply.as_mut().map_err(|error| error.clone()).and_then(|results| {
-                let Accepted { staleness, counted, input_gradient, .. } =
+                let Accepted { staleness, counted, input_gradient } =
                     results.next().unwrap_or(Err(Refusal::Invalid)).map_err(|why| earlier.error_for(why))?;
                 self.world().saw_work(Work::Hosting, host, rows as u64);
                 let counted_share = f32::from(counted) / 255.0;

@@ -16,7 +16,7 @@ const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// The longest that a message may queue. It is short for greedy callers, so that a storm fills only this much of the
 /// queue and everyone else finds room behind it.
 const WAIT_MAX_GREEDY: Duration = Duration::from_millis(200);
-const WAIT_MAX_FORWARD: Duration = Duration::from_millis(700);
+pub(crate) const WAIT_MAX_FORWARD: Duration = Duration::from_millis(700);
 /// Longest, because refusing a gradient wastes the forward call too.
 const WAIT_MAX_BACKWARD: Duration = Duration::from_millis(1000);
 /// The longest that a message may take to queue and be served.
@@ -115,12 +115,7 @@ impl Admission {
     }
 
     fn is_greedy(&self, caller: PeerId) -> bool {
-        self.takes_over(GREED_FACTOR, caller)
-    }
-
-    /// Whether the caller lately took over so many times the median caller's bytes.
-    pub fn takes_over(&self, medians: f64, caller: PeerId) -> bool {
-        self.usage.get(&caller).zip(self.median).is_some_and(|(&used, median)| used > median * medians)
+        self.usage.get(&caller).zip(self.median).is_some_and(|(&used, median)| used > median * GREED_FACTOR)
     }
 
     /// From 0 to 1.

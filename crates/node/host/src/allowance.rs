@@ -6,6 +6,7 @@ use hivemesh_ids::PeerId;
 use hivemesh_protocol::calls::Forward;
 use hivemesh_rate::HostUse;
 
+use crate::admission::WAIT_MAX_FORWARD;
 use crate::{Host, UPKEEP_INTERVAL};
 
 /// What messages have asked for, in time.
@@ -26,9 +27,11 @@ impl Host {
 
     pub(crate) fn review_rate(&self) {
         let WorkAsked { sending, computing } = std::mem::take(&mut *self.asked.lock());
+        // Among many small messages it is the network's thread that fills, which shows only as a wait.
+        let waiting = self.net.read_backlog().div_duration_f64(WAIT_MAX_FORWARD).min(1.0);
         let used = HostUse {
             link: self.net.link_used() + sending.div_duration_f64(UPKEEP_INTERVAL),
-            processor: computing.div_duration_f64(UPKEEP_INTERVAL),
+            processor: computing.div_duration_f64(UPKEEP_INTERVAL).max(waiting),
         };
         self.rate.lock().review(used, UPKEEP_INTERVAL, self.world.now());
     }

@@ -39,8 +39,6 @@ const STEPS_SHARE: f32 = 0.2;
 const CHEAP_STEP_MAX: Duration = Duration::from_millis(20);
 /// A founder that still has every part must step them often enough to have something to save.
 const REST_MAX: Duration = Duration::from_secs(20);
-/// Under the three medians that count, so that a trainer that slows down is still told of discards at that bound.
-const AHEAD_MEDIANS: f64 = 2.0;
 
 impl Host {
     /// 1. A message of gradients arrives, and is admitted or refused whole.
@@ -135,8 +133,7 @@ impl Host {
             let input_gradient = self.fault_hook.input_gradient(input_gradient);
             self.world.meter().observe("staleness", staleness as f64);
             let counted = (255.0 * learned / visits.max(1) as f64).round() as u8;
-            let is_ahead = self.admission.lock().takes_over(AHEAD_MEDIANS, member);
-            Ok(Accepted { staleness: staleness as u8, counted, is_ahead, input_gradient })
+            Ok(Accepted { staleness: staleness as u8, counted, input_gradient })
         };
         checks.into_iter().map(accept).collect()
     }

@@ -248,8 +248,6 @@ pub struct Accepted {
     pub staleness: u8,
     /// How much of it the bound on a member's influence has let through, from 0 (nothing) to 255 (all).
     pub counted: u8,
-    /// Whether its member lately sent over twice as much as the median caller.
-    pub is_ahead: bool,
     pub input_gradient: InputGradient,
 }
 
