@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use hivemesh_ids::PeerId;
 
-use crate::round::WAIT_MIN;
-
+/// No answer is dropped sooner than this. Where rounds take tens of milliseconds, a sound host often overruns them.
+pub const WAIT_MIN: Duration = Duration::from_millis(300);
 /// The share of a round's rows that is waited for.
 const AWAITED_SHARE: f32 = 0.4;
 /// The share that is sent first. It is larger, since some near hosts will be busy.

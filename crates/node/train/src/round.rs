@@ -13,10 +13,8 @@ const ROUND_GRACE: f32 = 1.15;
 /// With half of its rows back, a round also stops at this many times the quorum's usual time: more than a
 /// tenth of the hosts may have crashed together.
 const ROUND_OVERRUN: f32 = 1.6;
-/// No answer is dropped sooner than this. Where rounds take tens of milliseconds, a sound host often overruns them.
-pub const WAIT_MIN: Duration = Duration::from_millis(300);
-/// A host that is further than this is waited for only as if it were this far. A path through a relay has two
-/// such legs.
+/// The longest planned round trip. No answer is dropped before one from that far could have come, so a near host may take
+/// as long over its queue. A path through a relay has two such legs.
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 
 /// The results that came in time, and the share of the rows that were refused, failed or still unanswered.
@@ -66,14 +64,13 @@ pub async fn gather<T>(
     RoundResults { results, missed_share, took, most_took: most_took.unwrap_or(took) }
 }
 
-/// The least wait for these experts. A few hosts that are further than the rest would otherwise miss every round,
-/// however idle they are.
+/// The least wait for these experts' answers. A few hosts that are further or slower than the rest would otherwise miss
+/// every round.
 pub fn least_wait(client: &Client, experts: impl Iterator<Item = PartId>) -> Duration {
-    let allowed = |expert| {
-        let legs = if client.net().is_relayed(client.owner(expert)?) { 2 } else { 1 };
-        Some(client.round_trip(expert)?.min(legs * ROUND_TRIP_MAX))
-    };
-    experts.filter_map(allowed).max().unwrap_or_default().mul_f32(ROUND_GRACE).max(WAIT_MIN)
+    let relayed =
+        experts.filter(|&expert| client.owner(expert).is_some_and(|host| client.net().is_relayed(host)));
+    let farthest = relayed.filter_map(|expert| client.round_trip(expert)).max().unwrap_or_default();
+    farthest.clamp(ROUND_TRIP_MAX, 2 * ROUND_TRIP_MAX).mul_f32(ROUND_GRACE)
 }
 
 pub fn describe_gradient(gradient: &Gradient) -> (PartId, usize) {

@@ -228,18 +228,12 @@ impl<'a> Step<'a> {
         let least_wait = round::least_wait(&client, calls.iter().map(|&(part, _)| part));
         let replies = self.trainer.instalments.send_for_step(
             Some(self.began),
-            &self.retrying(&client),
+            &client.retrying_until(began + least_wait),
             calls,
             describe,
             Client::forward_streamed,
         );
         Calls { replies, rows, hosts, began, least_wait, enough: 1.0 }
-    }
-
-    /// For a round that begins now. It retries a refusal only if the answer would come within a usual round.
-    fn retrying(&self, client: &Client) -> Client {
-        let usual = self.trainer.rate.lock().usual_round(true);
-        client.retrying_until(client.world().now() + usual.unwrap_or_default())
     }
 
     /// The answers that come in time. Each host is told how many of its own did.
@@ -366,7 +360,7 @@ impl<'a> Step<'a> {
             hosts: calls.iter().map(|call| Some(call.ticket.host)).collect(),
             began,
             least_wait: match is_sampled {
-                true => round::WAIT_MIN,
+                true => near_hosts::WAIT_MIN,
                 false => round::least_wait(&client, calls.iter().map(|call| call.ticket.part)),
             },
             enough: near_hosts::enough(rows_sent, calls.iter().map(|call| call.ticket.len / width).sum()),
