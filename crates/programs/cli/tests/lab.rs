@@ -3,8 +3,9 @@
 #![cfg(unix)]
 #![allow(clippy::unwrap_used, clippy::disallowed_methods)]
 
-use std::fs;
+use std::fs::{self, Metadata};
 use std::net::{TcpListener, UdpSocket};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -105,6 +106,33 @@ fn real_processes_learn_through_a_pause_and_a_power_cut() {
     let left = |name| workspace.0.path().join("run").join(name).exists();
     assert!(left("model/model.safetensors") && left("report.html") && !left("nodes") && !left("corpus"));
     assert_eq!(workspace.lab("check run").status().unwrap(), status);
+}
+
+#[test]
+fn hollow_nodes_send_and_save_looms_bytes_on_a_slowed_clock() {
+    const HOLLOW: &str = r#"
+        name = "hollow"
+        train_s = 40
+        swarm = { nodes = 4, cores_per_node = 8, slowdown = 2 }
+        model = { preset = "loom", hollow = true, grid = [4, 4, 2] }
+        links = { rtt_ms = [20, 60], classes = [{ name = "fast", share = 1.0, up_mbps = 200, down_mbps = 200 }] }
+    "#;
+    let (workspace, began) = (Workspace::new(), Instant::now());
+    fs::write(workspace.0.path().join("hollow.toml"), HOLLOW).unwrap();
+    workspace.lab("run hollow.toml --data text --out run --keep-disks").status().unwrap();
+    let report = workspace.report("run");
+    assert!(began.elapsed() > Duration::from_secs(80) && report["saved_bpb"] == Value::Array(Vec::new()));
+    assert_no_wrong_answer(&report);
+
+    let seen = |name: &str| &report["meter_histograms"][name];
+    assert!(seen("step_cpu_s")["p50"].as_f64() > Some(2.5), "a step is charged for the whole trunk");
+    assert!(seen("trunk_lag_percent")["max"].as_f64() > Some(0.0), "no large shard has taken a push");
+    // A holder keeps each shard whole, and most have 131,072 weights.
+    let files = fs::read_dir(workspace.0.path().join("run/nodes/1")).unwrap();
+    let files = Vec::from_iter(files.map(|file| file.unwrap().metadata().unwrap()));
+    let [len, room] = [Metadata::len, |file: &Metadata| 512 * file.blocks()]
+        .map(|size| files.iter().map(size).sum::<u64>());
+    assert!(len > 10 * 131_072 && room < len / 2, "{len} bytes take {room}");
 }
 
 #[test]

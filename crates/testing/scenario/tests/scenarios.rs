@@ -57,6 +57,9 @@ fn each_mistake_gets_one_line_that_names_it() {
         ("model.round=2", "model: unknown key `round`"),
         ("model.rounds=9", "rounds is 9"),
         ("model.preset=huge", "one of tiny, small, medium, loom"),
+        ("model.hollow=true", "only `loom` has been timed"),
+        ("model.hollow=1", "true or false"),
+        ("swarm.slowdown=2", "needs model.hollow"),
         ("train_s", "KEY=VALUE"),
     ] {
         let problem = home_with(&[set]).unwrap_err();

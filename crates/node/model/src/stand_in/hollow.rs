@@ -27,8 +27,11 @@ pub const IS_BUILT: bool = cfg!(feature = "stand-in");
 
 /// The side of a shard's miniature.
 const SIDE: usize = 64;
-/// The weights in any miniature. They are enough that the header of a delta is little of it.
+/// The weights in any miniature.
 const MINIATURE_LEN: usize = SIDE * SIDE;
+
+/// About what a delta takes for its part's age and its Huffman table, which don't grow with the part.
+const DELTA_HEADER_BYTES: usize = 100;
 
 struct Hollow {
     costs: Costs,
@@ -105,7 +108,7 @@ pub(super) fn full_len(part: PartId) -> Option<usize> {
 /// delta can be has its ballast already.
 pub(super) fn padded_len(part: PartId, bytes: usize) -> usize {
     match full_len(part).filter(|&len| len > 2 * MINIATURE_LEN && bytes < 2 * MINIATURE_LEN) {
-        Some(len) => (bytes * len / MINIATURE_LEN).min(len),
+        Some(len) => (bytes.saturating_sub(DELTA_HEADER_BYTES) * len / MINIATURE_LEN).clamp(bytes, len),
         None => bytes,
     }
 }

@@ -18,7 +18,7 @@ use crate::{Kernel, ShardGradient, Sublayer};
 
 /// The share of a gate's variance that a sequence's tokens have in common. It gives a call as many rows as real text does
 /// (`journal/the-hollow-loom.md`).
-const TOPIC_SHARE: f32 = 0.22;
+const TOPIC_SHARE: f32 = 0.17;
 /// Drawing each number afresh would cost more than all else that a hollow step does.
 const NOISE_LEN: usize = 1 << 18;
 
