@@ -31,7 +31,11 @@ impl Footprint {
         let matrices =
             spec.full_blocks(PartId(0)).into_iter().map(|matrix| block(matrix.len(), matrix.columns));
         let expert = factors + matrices.sum::<usize>();
-        let shard = spec.shard_blocks().map(|shard| block(shard.len(), shard.columns)).max().unwrap_or(0);
+        // A shard that travels as deltas also keeps a velocity.
+        let velocity = |len| if crate::is_sent_whole(len) { 0 } else { len * FLOAT };
+        let shards =
+            spec.shard_blocks().map(|shard| block(shard.len(), shard.columns) + velocity(shard.len()));
+        let shard = shards.max().unwrap_or(0);
 
         // Two quantized copies of the trunk, and error feedback at two bytes a weight. Then the logits, and three
         // matrices of the vocabulary's size: the head, its gradient, and another step's embedding.

@@ -78,7 +78,11 @@ pub fn conduct(experiment: Experiment, observer: &mut dyn Observer) -> Result<En
     let lab = Lab::new(plan, folder.clone(), addresses, machine, clock, export)?;
     let lab = Arc::new(lab);
     let stream = link.map(|link| link.stream(lab.clone()));
-    let form_s = form_s.unwrap_or(if stream.is_some() { SLICE_FORMING_S } else { FORMING_MAX_S });
+    let form_s = form_s.or(scenario.swarm.form_s).unwrap_or(if stream.is_some() {
+        SLICE_FORMING_S
+    } else {
+        FORMING_MAX_S
+    });
 
     // Children are started from this thread, which outlives them all: Linux kills them when it ends.
     let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build();

@@ -68,6 +68,7 @@ impl Scenario {
         require(self.is_hollow() || self.swarm.slowdown.is_none(), || {
             "swarm.slowdown needs model.hollow".into()
         })?;
+        if_given("swarm.form_s", self.swarm.form_s, SECONDS)?;
         if_given("swarm.disk_mb", self.swarm.disk_mb, [0.1, 1e9])?;
         if_given("swarm.memory_mb", self.swarm.memory_mb, [10.0, 1e9])?;
         if_given("swarm.councils", self.swarm.councils.map(f64::from), [1.0, 32.0])?;

@@ -66,6 +66,8 @@ pub struct SwarmTable {
     pub card_speed: Option<f64>,
     /// With a hollow model, the real seconds in each of the swarm's. The lab chooses if it is left out.
     pub slowdown: Option<f64>,
+    /// The longest that the lab waits for the swarm to form, unless `--form-s` says otherwise.
+    pub form_s: Option<f64>,
     pub disk_mb: Option<f64>,
     pub memory_mb: Option<f64>,
     /// As in a run file.
