@@ -143,6 +143,10 @@ impl Supervisor {
         log.parent().map_or(Ok(()), fs::create_dir_all)?;
         let mut command = tokio::process::Command::new(program);
         command.args(["lab", "member"]).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+        if lab.record.setup().hollow {
+            // The allocator otherwise keeps freed memory, which is a quarter of a hollow node's.
+            command.env("MIMALLOC_PURGE_DELAY", "0");
+        }
         os::detach(command.stderr(File::options().create(true).append(true).open(log)?));
         let mut child = command.spawn()?;
 
