@@ -40,13 +40,16 @@ impl Member {
         self.world().spawn(async move {
             let (directory, world) = (&context.directory, context.world());
             let mut filling = pin!(join_all(partners.iter().map(|&partner| fill(directory, partner))));
-            let (ends, mut up, mut down, mut is_over) = (world.now() + TEST_TIME, 0, 0, false);
-            // Each estimate is a lower bound, and a full downlink can make the uplink's dip.
+            let estimates = || [directory.net.uplink_bytes_per_s(), directory.net.downlink_bytes_per_s()];
+            let (ends, first, mut best, mut is_over) = (world.now() + TEST_TIME, estimates(), [0; 2], false);
             while !is_over {
                 is_over = world.within(SAMPLED_EVERY, &mut filling).await.is_some() || world.now() >= ends;
-                up = directory.net.uplink_bytes_per_s().max(up);
-                down = directory.net.downlink_bytes_per_s().max(down);
+                best = [0, 1].map(|way| best[way].max(estimates()[way]));
             }
+            // An estimate rises only on proof, so its best is true, though it may dip again. One that never rose may have
+            // fallen from its first guess.
+            let [up, down] =
+                [0, 1].map(|way| if best[way] > first[way] { best[way] } else { estimates()[way] });
             tracing::debug!(up, down, "tested the link");
             *state.lock() = LinkTest::Done(up, down);
         });

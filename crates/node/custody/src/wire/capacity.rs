@@ -57,7 +57,7 @@ pub enum LinkTest {
     #[default]
     NotBegun,
     UnderWay,
-    /// With the best estimates that it had meanwhile, up and down.
+    /// With the bytes a second that it found, up and down.
     Done(u64, u64),
 }
 
