@@ -64,6 +64,7 @@ struct RingMember {
     is_slow: bool,
     /// It holds large experts that it could not inherit.
     only_holds: bool,
+    is_tested: bool,
 }
 
 impl Ring {
@@ -83,6 +84,7 @@ impl Ring {
                 began_ms: members.all[&peer].began_ms,
                 kinds: Kind::all_of(report),
                 is_slow: shares.get(Role::Copies) < SOUGHT_SHARE_MIN,
+                is_tested: shares.are_tested,
                 only_holds: layout.has_large_experts() && !hosts,
             }
         };
@@ -106,6 +108,10 @@ impl Ring {
         let is_before = |member: &RingMember| position(member.peer, self.salt) <= position(owner, self.salt);
         let (before, after) = self.ring.split_at(self.ring.partition_point(is_before));
         let following = after.iter().chain(before).filter(|member| member.peer != owner);
+        // A newcomer's test fills its link, and then changes its share. Large copies go to it only after that.
+        let has_tested = report.capacity.as_tested().is_some()
+            && self.ring.iter().filter(|member| member.is_tested).count() > COPIES;
+        let following = following.filter(|member| member.is_tested || !has_tested);
         let mut following: Vec<(u8, &RingMember)> = (1..).zip(following.take(SITES_SOUGHT_WITHIN)).collect();
         // Positive floats are in the same order as their bits.
         following.sort_by_key(|&(distance, member)| (f32::from(distance) / member.capacity).to_bits());

@@ -6,9 +6,9 @@ use hivemesh_testbed::{Testbed, run};
 use crate::swarm::{Swarm, seconds};
 
 const EXPERTS: u32 = 24;
-/// Up and down.
+/// Up and down. The first leads, and a leader may not give itself over an eighth at once.
 const MBPS: [(f64, f64); 8] = [
-    (40.0, 40.0),
+    (20.0, 20.0),
     (40.0, 40.0),
     (8.0, 40.0),
     (30.0, 50.0),
