@@ -318,6 +318,10 @@ impl Status {
             _ if node.short_of_memory => {
                 (State::Hosting, "Not training, to stay under the memory limit.".into())
             }
+            _ if train.only_hosts => (
+                State::Hosting,
+                "Not training, since hosting leaves too little of this computer's link or processor.".into(),
+            ),
             Activity::Paused => (State::Preparing, "About to train.".into()),
             Activity::FetchingTrunk { shards, of } => {
                 (State::Preparing, format!("Fetching the trunk: {shards} of {of}."))

@@ -33,16 +33,29 @@ pub struct Room {
     is_short_of_memory: bool,
     /// Its work waits long for a core, though it may be far from its limit.
     is_crowded_out: bool,
+    /// What held its trainer's last step back, if that was not its own link or processor.
+    step_limit: Option<&'static str>,
+}
+
+fn step_limit_in_words(label: &str) -> Option<&'static str> {
+    match label {
+        "host_links" | "host_processors" => Some("the other members, whose links or processors are full"),
+        "influence" => Some("the swarm, which lets no one member teach far more than the rest"),
+        "memory" => Some("its memory"),
+        _ => None,
+    }
 }
 
 impl Room {
     pub fn of(node: &Node) -> Self {
         let status = node.status();
+        let training = status.train.as_ref().filter(|train| train.activity == Activity::Training);
         Self {
             cores: node.net().world().cores().into(),
             upload_bytes_per_s: status.uplink_bytes_per_s as f64,
             download_bytes_per_s: status.downlink_bytes_per_s as f64,
             is_short_of_memory: status.short_of_memory,
+            step_limit: training.and_then(|train| step_limit_in_words(train.limited_by.as_deref()?)),
             is_crowded_out: status.train.is_some_and(|train| train.activity == Activity::WaitingForProcessor),
         }
     }
@@ -70,6 +83,7 @@ impl RecentUse {
             (room.is_short_of_memory, "its memory limit, which has no room for training"),
             (room.is_crowded_out, "other programs, which have the processor"),
             (processor >= PROCESSOR_FULL_SHARE, "its share of the processor"),
+            (room.step_limit.is_some(), room.step_limit.unwrap_or_default()),
             (upload == fullest, "its upload"),
             (download == fullest, "its download"),
         ];
@@ -104,6 +118,8 @@ fn the_bottleneck_is_whatever_has_lately_been_fullest_if_anything_is_full() {
     assert!(after(1.7, 50, 70, room).starts_with("its upload"));
     assert!(after(1.0, 70, 160, room).starts_with("its download"));
     assert!(after(1.0, 30, 70, room).starts_with("nothing"));
+    let step_limit = step_limit_in_words("host_links");
+    assert!(after(1.0, 50, 70, Room { step_limit, ..room }).starts_with("the other members"));
     assert!(after(0.1, 3, 3, Room { is_crowded_out: true, ..room }).starts_with("other programs"));
     assert!(after(0.1, 3, 3, Room { is_short_of_memory: true, ..room }).starts_with("its memory limit"));
 }

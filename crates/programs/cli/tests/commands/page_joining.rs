@@ -106,7 +106,7 @@ fn the_right_invite_takes_the_place_of_another_runs_and_what_that_run_may_need_i
     assert!(!workspace.path("unanswered/earlier-1").exists());
 
     let astray =
-        workspace.join("astray", &format!("{} --port 0 --name Ada --monthly-gb 900", wrong[0].invite()));
+        elsewhere.join("astray", &format!("{} --port 0 --name Ada --monthly-gb 900", wrong[0].invite()));
     astray.until("it holds saves", |status| status["node"]["custody"]["copies_held"].as_u64() > Some(0));
     let used = astray.json("status")["totals"]["month_bytes"].as_u64();
     paste_the_right_invite(&astray, "other-invite", &right[0].invite(), &right[0]);
@@ -114,7 +114,7 @@ fn the_right_invite_takes_the_place_of_another_runs_and_what_that_run_may_need_i
     assert!(status["name"] == "Ada" && status["limits"]["monthly_gb"] == 900.0, "{status}");
     assert!(status["totals"]["month_bytes"].as_u64() > used);
 
-    fs::rename(workspace.path("astray/earlier-1"), workspace.path("earlier")).unwrap();
+    fs::rename(elsewhere.path("astray/earlier-1"), workspace.path("earlier")).unwrap();
     let earlier = workspace.join("earlier", "--port 0").json("status");
     assert_eq!(earlier["node"]["founding"], wrong[0].json("status")["node"]["founding"]);
     assert!(earlier["node"]["custody"]["copies_held"].as_u64() > Some(0), "{earlier}");
