@@ -5,7 +5,7 @@ were removed, and removing them warned that the folder "may hold the only copy".
 
 **Cause.** A folder belonged to its first invite for good, and counted as needed once it had the run file.
 
-**Fix.** A folder that has only what a node is handed as it joins is not needed. `join` gives a folder that no run needs to any invite. The page does so
+**Fix.** A folder that has only what a node is handed as it joins is not needed. `join` gives a folder that no run needs to another run or member. The page does so
 for any node in its first ten minutes, since it has no `--dir` to offer: the node hands over, and the next one starts in the same process.
 Whatever may be a save, a log or text moves to `earlier-1`, which is a whole node's folder. The month's traffic stays counted.
 

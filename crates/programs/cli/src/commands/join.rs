@@ -151,6 +151,10 @@ fn choose(args: &Args) -> Result<Choices> {
         && !(settings.folder_needed && args.home.has_taken_part(&settings));
     let (invite, passed_over) = match choose_invite(given.clone(), &settings, folder.as_ref(), &args.home) {
         Ok(invite) => (invite, None),
+        // A second founding is the organiser's mistake, which nobody would notice if nodes changed sides.
+        Err(conflict) if matches!(conflict.downcast_ref(), Some(JoinError::OtherFounding)) => {
+            return Err(conflict);
+        }
         Err(conflict) => match given.filter(|_| is_free) {
             Some(given) => (given, Some(conflict)),
             None => return Err(conflict),
