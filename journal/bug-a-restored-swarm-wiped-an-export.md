@@ -13,4 +13,9 @@
 **Cost.** An earlier release's export names no run, so another run needs another folder until it has passed those versions. So does a run with a part that was given up or reclaimed, until that has as many steps again. A restored swarm that has made up every part's steps replaces the export.
 
 **What a second tester found.** A `--partial` export during a rollback noted that rollback, and so blocked the next export. It now notes none that is unfinished. That has no test in the suite.
-A snapshot's export notes no rollback, so any earlier one lets a restored swarm replace it. That stays open, with no attempt: `known_bug_a_restored_swarm_that_was_once_rolled_back_replaces_no_snapshots_export`.
+
+**What was left.** A snapshot's export noted no rollback, so any earlier one let a restored swarm replace it. Any earlier rollback also excused parts
+that the restored swarm had never saved, and its snapshots replaced anything. There is now one rule: the folder's saves may go only if the run's last
+saves have as many steps, or if they were the last saves and a later rollback threw them away. `--force` overrides it. Refusing after every rollback too would have been
+simpler, but a scheduled export would then keep the ruined model. An export of an earlier release doesn't say whether it is a snapshot's, so it is taken for one.
+The test is `a_restored_swarm_replaces_no_export_that_is_ahead_of_it_whatever_it_was_rolled_back_to`.

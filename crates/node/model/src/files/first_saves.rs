@@ -50,12 +50,12 @@ impl FirstSaves {
     }
 
     /// Call it at most once.
-    pub fn grow(&mut self, grid: Vec<u16>) -> Result<Option<&mut Growth>, GrowthError> {
+    pub fn grow(&mut self, grid: Vec<u16>) -> Result<(), GrowthError> {
         if grid != self.spec.grid {
             let (growth, grown) = Growth::new(&self.spec, grid)?;
             (self.growth, self.spec) = (Some(growth), grown);
         }
-        Ok(self.growth.as_mut())
+        Ok(())
     }
 
     /// The part's weights and bias, with no training behind them. Shards are quickest in their order.

@@ -12,7 +12,12 @@ use hivemesh_ids::PartId;
 use rand::Rng;
 use rand_distr::StandardNormal;
 
+use crate::architecture::balance::BIAS_MAX;
 use crate::{ModelSpec, SpecError, bounded_bias};
+
+/// The standard deviation of the score that a repetition adds. With less, a token takes an expert and its copy
+/// together. With more, the gate's choice of experts is drowned.
+const SPREAD: f32 = 0.5;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum GrowthError {
@@ -28,13 +33,7 @@ pub enum GrowthError {
     Spec(#[from] SpecError),
 }
 
-pub struct Growth {
-    /// The standard deviation of the score that a repetition adds.
-    pub spread: f32,
-    /// The same for each of its rows alone.
-    pub row_spread: f32,
-    /// How far a copy's bias begins below its original's.
-    pub bias_gap: f32,
+pub(super) struct Growth {
     /// With a side of 1 for each new axis.
     old: ModelSpec,
     old_axes: usize,
@@ -67,7 +66,7 @@ impl Growth {
             grown = unpinned(&grown).pinned();
         }
         let (old_axes, skew) = (spec.grid.len(), spec.skew_biases());
-        Ok((Self { spread: 1.0, row_spread: 0.0, bias_gap: 8.0, old, old_axes, skew }, grown))
+        Ok((Self { old, old_axes, skew }, grown))
     }
 
     /// The expert of the smaller model whose weights this one begins with, and its own bias.
@@ -88,7 +87,7 @@ impl Growth {
         }
         let original = self.old.experts_in(layer).start + within_layer as u32;
         let bias = bias_of(PartId(original))? + self.skew[original as usize];
-        Ok((PartId(original), bounded_bias(if is_copy { bias - self.bias_gap } else { bias })))
+        Ok((PartId(original), bounded_bias(if is_copy { bias - BIAS_MAX } else { bias })))
     }
 
     /// A layer's gate, from the smaller model's.
@@ -96,11 +95,11 @@ impl Growth {
         let width = grown.width;
         // A second growth must not draw the first one's directions.
         let mut rng = grown.rng("growth", u64::from(grown.experts()) << 8 | layer as u64);
-        let mut draw = |spread: f32| {
+        let mut draw = || {
             let values = Vec::from_iter((0..width).map(|_| rng.sample::<f32, _>(StandardNormal)));
             // The mean of the gate's input is nearly a constant, which would only stand in for a bias.
             let mean = values.iter().sum::<f32>() / width as f32;
-            Vec::from_iter(values.iter().map(|value| (value - mean) * spread / (width as f32).sqrt()))
+            Vec::from_iter(values.iter().map(|value| (value - mean) * SPREAD / (width as f32).sqrt()))
         };
         let (mut gate, mut rest, zeros) = (Vec::new(), old_gate, vec![0.0; width]);
         for (axis, (side, old_side)) in grown.sides(layer).zip(self.old.sides(layer)).enumerate() {
@@ -109,12 +108,9 @@ impl Growth {
                 if axis < self.old_axes { rest.split_at(old_side * width) } else { (&zeros[..], rest) };
             gate.extend(old_rows);
             for first in (old_side..side).step_by(old_side) {
-                let direction = draw(self.spread);
+                let direction = draw();
                 for row in old_rows.chunks(width).take(side - first) {
-                    let own = draw(self.row_spread);
-                    gate.extend(
-                        row.iter().zip(&direction).zip(own).map(|((old, shared), own)| old + shared + own),
-                    );
+                    gate.extend(row.iter().zip(&direction).map(|(old, added)| old + added));
                 }
             }
         }

@@ -29,7 +29,7 @@ pub use config::Vocabulary;
 pub use first_saves::FirstSaves;
 pub use floats::FloatType;
 pub use gguf::{GGUF_FILE, Gguf, byte_tokenizer_json};
-pub use growth::{Growth, GrowthError};
+pub use growth::GrowthError;
 pub use origin::Replaced;
 pub use reader::Export;
 pub use swap::locate;

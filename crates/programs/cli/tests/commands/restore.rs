@@ -1,5 +1,7 @@
 //! The way back when no swarm is left: an export from its nodes' folders, and a new run from that.
 
+mod growth;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 
