@@ -172,6 +172,13 @@ impl ExportWriter {
         Ok(Replaced { versions, rollback })
     }
 
+    /// Whether the export that it would replace has parts that this model hasn't.
+    pub fn replaces_another_model(&self) -> bool {
+        let is_readable =
+            config::has_versions(&self.dir) && Origin::read(&self.dir, is_gguf(&self.layout)).is_ok();
+        is_readable && self.replaced().is_err()
+    }
+
     /// Whether the export that it would replace says that it is another run's.
     pub fn replaces_another_run(&self) -> Result<bool, FileError> {
         let origin = Origin::read(&self.dir, is_gguf(&self.layout))?;

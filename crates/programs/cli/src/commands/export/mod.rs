@@ -320,7 +320,8 @@ impl Outcome {
         is_from_folders: bool,
     ) -> Result<()> {
         let out = self.out.display();
-        let is_another_runs = !is_from_folders && writer.replaces_another_run()?;
+        let is_another_runs =
+            writer.replaces_another_model() || (!is_from_folders && writer.replaces_another_run()?);
         let stand_ins = BTreeSet::from_iter(self.older.iter().chain(&self.missed));
         if is_another_runs && stand_ins.is_empty() {
             return Ok(());

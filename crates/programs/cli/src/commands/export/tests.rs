@@ -215,3 +215,10 @@ fn a_rollback_throws_away_an_export_of_the_last_saves_and_not_a_snapshots() {
     assert!(replaces(swarm(1, 50, 0), snapshot(20, swarm(2, 20, 4)), &[]));
     assert!(!replaces(snapshot(50, swarm(1, 60, 3)), swarm(2, 20, 4), &[]));
 }
+
+#[test]
+fn an_export_whose_parts_have_other_names_is_another_models_and_is_replaced() {
+    let mut other = swarm(1, 50, 0);
+    other.run.model.grid = vec![2, 8];
+    assert!(replaces(other, swarm(1, 20, 0), &[]));
+}

@@ -35,6 +35,10 @@ fn a_grown_run_begins_at_the_exports_loss_uses_its_copies_and_keeps_the_credit()
     let _others = ["w0", "w1"].map(|name| workspace.join(name, &format!("{invite} --port 0")));
     let weights = |folder: &str| fs::read(workspace.path(folder).join("model.safetensors")).unwrap();
     let first = weights("begun");
+    // The originals' eight, the copies' eight, and one more.
+    until("a copy has learned", || {
+        workspace.output("export later --dir w0").status.success() && experts(&weights("later")).len() > 16
+    });
     until("every expert has learned, and differs from every other", || {
         workspace.output("export later --dir w0").status.success() && {
             let later = weights("later");
