@@ -107,7 +107,8 @@ impl TrunkExchange {
                         share,
                         copy,
                         feedback: ErrorFeedback::new(columns).into(),
-                        residual_life: ResidualLife::new(draw + part.0 as usize).into(),
+                        residual_life: ResidualLife::new(spec.is_low_rank(part), draw + part.0 as usize)
+                            .into(),
                     },
                 )
             };
@@ -141,14 +142,6 @@ impl TrunkExchange {
     /// How many shards have weights to train on.
     pub fn fetched(&self) -> usize {
         self.shards.values().filter(|shard| shard.copy.lock().version().is_some()).count()
-    }
-
-    /// How many versions the median shard has had.
-    #[allow(dead_code)]
-    pub fn steps(&self) -> u64 {
-        let step = |shard: &ShardState| shard.copy.lock().version().unwrap_or_default().step;
-        let mut steps = Vec::from_iter(self.shards.values().map(step));
-        *steps.select_nth_unstable(self.shards.len() / 2).1
     }
 
     /// The last rollback, unless a step that begins now could meet weights from before it.

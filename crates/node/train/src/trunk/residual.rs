@@ -10,9 +10,12 @@ use hivemesh_world::history::Event;
 
 /// A residual is cleared once in this many versions. The other six are for a push that is later than those before it.
 const CYCLE_VERSIONS: u64 = 27;
+/// A shard that publishes at every step is pushed whole. Little is left out, and its pushes' staleness varies more.
+const WHOLE_CYCLE_VERSIONS: u64 = 17;
 const _: () = assert!(CYCLE_VERSIONS < STALENESS_MAX);
 
 pub struct ResidualLife {
+    cycle: u64,
     /// Trainers begin together. If they cleared together too, a whole version's pushes would be poor ones.
     phase: u64,
     /// How many versions late the last push was.
@@ -20,8 +23,9 @@ pub struct ResidualLife {
 }
 
 impl ResidualLife {
-    pub fn new(draw: usize) -> Self {
-        Self { phase: draw as u64 % CYCLE_VERSIONS, staleness: 0 }
+    pub fn new(is_low_rank: bool, draw: usize) -> Self {
+        let cycle = if is_low_rank { CYCLE_VERSIONS } else { WHOLE_CYCLE_VERSIONS };
+        Self { cycle, phase: draw as u64 % cycle, staleness: 0 }
     }
 
     pub fn note_push(&mut self, staleness: u8) {
@@ -31,7 +35,7 @@ impl ResidualLife {
     /// How many versions before `version` the oldest gradient in a push may have been computed. A slow trainer leaves
     /// more room, so that its pushes aren't refused for their residuals.
     pub fn age_max(&self, version: Version) -> u8 {
-        let into_cycle = (version.step % CYCLE_VERSIONS + self.phase) % CYCLE_VERSIONS;
+        let into_cycle = (version.step % self.cycle + self.phase) % self.cycle;
         into_cycle.min(STALENESS_MAX.saturating_sub(2 * u64::from(self.staleness) + 2)) as u8
     }
 }
@@ -61,17 +65,18 @@ mod tests {
     fn a_residual_lasts_27_versions_and_trainers_clear_theirs_in_turn() {
         let mut clearing = [0; 270];
         for draw in 0..27 {
-            let ages = ages(&ResidualLife::new(draw));
+            let ages = ages(&ResidualLife::new(true, draw));
             assert_eq!(ages.iter().max(), Some(&26));
             clearing.iter_mut().zip(ages).for_each(|(count, age)| *count += usize::from(age == 0));
         }
         assert_eq!(clearing[1..], [1; 269]);
+        assert_eq!(ages(&ResidualLife::new(false, 0)).iter().max(), Some(&16));
     }
 
     #[test]
     fn a_push_that_is_twice_as_late_as_the_last_is_not_refused_for_its_residual() {
         for staleness in (0..=16).chain([u8::MAX]) {
-            let mut life = ResidualLife::new(5);
+            let mut life = ResidualLife::new(true, 5);
             life.note_push(staleness);
             let oldest = u64::from(ages(&life).into_iter().max().unwrap());
             assert!(oldest == 0 || oldest + 2 * u64::from(staleness) < STALENESS_MAX, "{staleness}");
