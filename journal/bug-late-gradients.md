@@ -18,4 +18,4 @@ the owner adds that to its staleness, so the bound holds however late the push c
 | the residual never cleared | 2.691, 2.699 | 2.506, 2.473 | 2.336, 2.321 |
 | cleared after 16 versions | 2.739, 2.760 | 2.568, 2.539 | 2.408, 2.395 |
 
-That is 0.07 bits. `tiny` pushes all of its trunk at 4 bits, and has little residual. A longer life for a quick trainer's residual, or a larger push before it is cleared, might win some back; neither was tried.
+That is 0.07 bits. `tiny` pushes all of its trunk at 4 bits, and has little residual. A longer life for a quick trainer's residual, or a larger push before it is cleared, might win some back. [The first was built later](keeping-the-residual.md), and the history now records the age.

@@ -501,7 +501,7 @@ fn a_large_shard_publishes_once_in_a_turnaround_and_a_small_one_at_every_step() 
 }
 
 #[test]
-fn a_handover_publishes_the_steps_that_no_version_has_yet() {
+fn a_handover_publishes_a_large_shard_before_its_version_is_due() {
     hivemesh_testbed::run(10, |bed| async move {
         let (swarm, part) = (Swarm::start(&bed, wide_spec(), HOSTS, 1).await, largest_shard(&wide_spec()));
         let (owner, caller) = (&swarm.members[part.0 as usize % HOSTS], &swarm.members[HOSTS]);
