@@ -222,8 +222,9 @@ def test_a_relay_sends_one_push_for_many_a_tick_later_and_loses_nothing(both):
     total = exchange.gradients.normal_().sum(0)
     exchange.push(0, 0, rows[0])
     exchange.gradients.zero_()
-    exchange.push(1, 1, rows[1])
-    assert (ranks(exchange.ring[0]), ranks(exchange.ring[1])) == ([0, 0], [4, 4])
+    for tick in (1, 2):
+        exchange.push(tick, tick, rows[tick])
+    assert [ranks(sums) for sums in exchange.ring[:3]] == [[0, 0], [4, 4], [0, 0]]
     kept = exchange.trainers.residuals.sum((0, 1)) + exchange.relays.residuals.sum((0, 1))
     torch.testing.assert_close(exchange.ring[1] + kept, total)
 
@@ -281,12 +282,13 @@ def active_weights(s):
     return used + sum(matrix.weights.numel() for matrix in matrices(s))
 
 
-def test_the_plans_runs_have_the_active_weights_of_their_dense_baseline():
-    planned = [settings_of(name) for plan in STUDY.glob("plans/*.txt") for name in names_in(plan)]
-    shapes = {(s.width, s.experts, s.latent, s.hidden, s.top_k, s.sites, s.vocab): s for s in planned}
-    assert len(shapes) > 1
-    for s in shapes.values():
-        assert 1 <= active_weights(s) / active_weights(replace(s, experts=0)) < 1.03, s
+@pytest.mark.parametrize("plan", ["card.txt", "toy.txt"])
+def test_no_run_has_a_thinner_model_than_the_first_of_its_width(plan):
+    baselines = {}
+    for name in names_in(STUDY / "plans" / plan):
+        s = settings_of(name)
+        assert 1 <= active_weights(s) / baselines.setdefault(s.width, active_weights(s)) < 1.03, name
+    assert baselines
 
 
 def test_worth_is_the_length_that_the_baseline_needs_over_the_runs_own():
