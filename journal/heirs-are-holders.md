@@ -29,9 +29,10 @@ The stand-in for 200 at `ballast = 16` (13 nodes and one council, which is the w
 | --- | --- | --- | --- |
 | 1.0.0-rc.4 | 37.1; 18.6 | 58.3; 58.0 | 106; 75.2 |
 | rules 1 to 4 alone ("Give a large part to one of its holders") | **15.3; 12.9** | **19.8; 19.2** | 107; 73.8 |
-| with roles too | CRASH_MED; 15.9 | CRASH_MAX; 27.6 | CRASH_RATE; 87.0 |
+| with roles too | 15.0; 15.9 | 36.8; 27.6 | 114; 87.0 |
 
-Of a failover, 7.5 s go to finding the owner dead. With roles, seed 7202's dead host had 29 experts and not 20. We didn't trace why its last heirs were later.
+Of a failover, 7.5 s go to finding the owner dead. With roles the dead hosts had 25 and 29 experts, and not 20, and one run's longest is over the 30 s that we wanted. We didn't trace why.
+In [the run of 200 hollow peers](roles-by-capacity.md#among-200-hollow-peers), 23 parts failed over, after 26 s at the median and 28.5 at most. That is not traced either.
 
 The scheduler's tests drive one of `loom`'s ten councils at its true size, with 80 members and 522 parts. When eight crash, every heir is a holder, none has over 10 experts (the mean is 5.7), and at most a quarter
 as many parts move again.

@@ -63,10 +63,26 @@ The stand-in for 200, with 1.0.0-rc.4's rate control on both sides. Each figure 
 | the worst host's rows learned from | 91.6% | 93.0% |
 | moves after the first placement | 15 | **0** |
 | members that host no expert, of 25; the most experts on one | 0; 21 | 5; 29 |
-| with a crash, `ballast = 16`, 620 s, seeds 7201; 7202 | 106; 75.2 | CRASH_RATE; 87.0 |
-| all have 10 Mbps up and 300 down, 300 s | CABLE_BASE | CABLE_TWO |
+| with a crash, `ballast = 16`, 620 s, seeds 7201; 7202 | 106; 75.2 | 114; 87.0 |
+| all have 10 Mbps up and 300 down, 300 s: the rate; the worst host's rows | 44.0; 95.0% | **42.7; 89.5%** |
 
-Heirs alone gave 107 and 73.8 with the crash, so the gain is the roles'. We didn't measure the three roles' rules apart. The stand-in flatters: its rates are about twice the real ones, and its messages cost little processor, which favours uneven loads.
+The last row is a small loss. Where all links are alike the test can only add its errors, and that is our guess of the cause. Heirs alone gave 107 and 73.8 with the crash, so the gain is the roles'. We didn't measure the three roles' rules apart. The stand-in flatters: its rates are about twice the real ones, and its messages cost little processor, which favours uneven loads.
+
+### Among 200 hollow peers
+
+One run of 360 s, with the new control of the rate and other changes too, so its 81 to 93 useful tokens/s a member (41 to 53 before) are not this change's alone. **It is void:** one of 15 machines delivered 2.4% of its packets late.
+
+| by the narrower direction, Mbps | under 15 | 15 to 20 | 20 to 30 | over 30 |
+| --- | --- | --- | --- | --- |
+| experts; shards, at the end | 6; 1.3 | 19; 5 | 26; 7 | 27; 8 |
+| cores busy, of 3 | 1.0 | 1.6 | 2.2 | 2.4 |
+| bytes dropped at the downlink | 7.7% | 3.5% | 1.2% | 0.3% |
+
+Half of the experts had owners after 33 s, and all after 49, against 30 and 46 on real members. The widest hosts' cores are nearly full, so fewer hosts would not do.
+Narrow downlinks still overflow, with hardly any parts, so that is their own training.
+
+**Two things are still wrong.** The worst host learned from only half of its rows. And 460 moves of experts were begun: 223 `late`, 87 `leaving`, 82 `starved`, 50 `uneven`, 11 `given_back` and 7 `slow`. Of shards there were
+53 `uneven`, 36 `starved` and 31 `leaving`. We traced none of them. The late machine may explain `late` and `starved`, and so may the shorter patience below. `leaving` is probably members that served too many councils when the first placement came.
 
 ## Needless moves
 
@@ -80,5 +96,7 @@ Among the 200, parts changed owner 620 times in 14 minutes with six crashes. Tha
 | Narrow hosts were late, and lost shards and then experts | the narrowest had 18 experts each, and not 20 | they start with few or none |
 | A leader may give itself only its quota at once, and gets the rest just after | 8 moves in the stand-in of 13, before anything had learned | unchanged. Among 200 its share is far under the quota. |
 | Owners are shunned on trainers' complaints after a slow start | that earlier trace | unchanged, and counted as `shunned` |
+
+`no_part_moves_in_a_calm_run_on_home_links` was a known bug, and now passes on its three seeds. The control of the rate changed at the same time.
 
 A late host now loses experts once its excess adds up to 15 s of its rows, and not 30, since a move to a holder costs less and no step waits for it. That figure is argued, not measured.
