@@ -82,7 +82,9 @@ Half of the experts had owners after 33 s, and all after 49, against 30 and 46 o
 Narrow downlinks still overflow, with hardly any parts, so that is their own training.
 
 **Two things are still wrong.** The worst host learned from only half of its rows. And 460 moves of experts were begun: 223 `late`, 87 `leaving`, 82 `starved`, 50 `uneven`, 11 `given_back` and 7 `slow`. Of shards there were
-53 `uneven`, 36 `starved` and 31 `leaving`. We traced none of them. The late machine may explain `late` and `starved`, and so may the shorter patience below. `leaving` is probably members that served too many councils when the first placement came.
+53 `uneven`, 36 `starved` and 31 `leaving`. We traced none of them. The late machine may explain `late` and `starved`, and so may the shorter patience below.
+The 118 `leaving` are what twenty members have in one council. So we think that one leader, whose count of councils for each member had been set while the crowd came, lowered it from five to four for a straggler.
+Once parts are placed, a leader now bears one council too many. That was not run again at this size.
 
 ## Needless moves
 

@@ -288,7 +288,7 @@ impl Scheduler {
             self.owners.is_settled() && self.owners.has_nothing_for_itself(council_state);
         self.is_needed_as_host = self.time_as_leader() >= STRANGERS_AWAITED
             && self.owners.has_room_beyond_its_quota(council_state, &self.members);
-        self.size_up_swarm();
+        self.size_up_swarm(council_state);
         if self.lacks_company(council_state) {
             self.census_from = self.time_as_leader();
         }
@@ -622,7 +622,7 @@ impl Scheduler {
 
     /// Works out how many councils each node should serve. It counts only the members for whom this council comes
     /// first, since their number doesn't depend on the answer.
-    fn size_up_swarm(&mut self) {
+    fn size_up_swarm(&mut self, council_state: &CouncilState) {
         if self.time_as_leader() < MEMBER_AWAITED {
             return;
         }
@@ -633,7 +633,11 @@ impl Scheduler {
             .count() as f32;
         let each =
             |slack: f32| ((MEMBERS_WANTED * slack / homes).ceil() as u16).clamp(1, self.layout.councils());
-        if self.councils_each.is_none_or(|now| !(each(0.6)..=each(1.2)).contains(&now)) {
+        // A number that was set while a crowd came may be at the edge of this range, and each member that drops a council
+        // hands over its parts there. One council too many among several costs less.
+        let has_placed = council_state.records.values().any(|record| record.owner.is_some());
+        let most = each(1.2) + u16::from(has_placed && each(1.2) >= 3);
+        if self.councils_each.is_none_or(|now| !(each(0.6)..=most).contains(&now)) {
             tracing::debug!(self.council, homes, was = self.councils_each, now = each(1.0), "councils each");
             self.councils_each = Some(each(1.0));
         }

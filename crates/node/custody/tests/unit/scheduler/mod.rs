@@ -208,6 +208,21 @@ fn nodes_serve_fewer_councils_as_the_swarm_grows_whatever_they_serve_now() {
     }
 }
 
+#[test]
+fn one_straggler_does_not_make_members_drop_a_council_whose_parts_they_have() {
+    let mut harness = Harness::of(1, 5120, 0);
+    let home = MemberReport { councils_served: 5, ..harness.reports[&peer(1)].clone() };
+    // The first of the ten councils comes first for an id that begins with two zeros.
+    let homes = (0..=u8::MAX).map(|third| PeerId(std::array::from_fn(|at| if at == 2 { third } else { 0 })));
+    harness.reports.clear();
+    let councils_each = [15, 19, 20, 26].map(|count| {
+        harness.reports.extend(homes.clone().take(count).map(|peer| (peer, home.clone())));
+        harness.run(2 * A_WHILE);
+        harness.scheduler.councils_each.unwrap()
+    });
+    assert_eq!(councils_each, [5, 5, 5, 3]);
+}
+
 impl Harness {
     /// Busy links of so many Mbps.
     fn set_links(&mut self, links: &[f64]) {
