@@ -79,7 +79,7 @@ Letting PyTorch use bfloat16 for the trunk's products made a toy no faster on ou
 
 ## Not run
 
-We asked for a card five times in 50 minutes, and none was free. So `plans/card.txt` has not run, and these are open:
+We asked for a card six times in an hour, and none was free. So `plans/card.txt` has not run, and these are open:
 
 - `kept` on a card, and in a long run. That it reaches 0.84 there too is inferred from the tie above.
 - **The final design's worth against dense.** Groups of 16 cost 0.88 at equal tokens, and `lead` gave 1.06 at 400 turnarounds. That puts it
