@@ -18,6 +18,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(45);
 const TRAINERS_MAX: usize = 8192;
 /// With fewer there is no majority, and experts bound nobody's influence.
 const TRAINERS_FOR_MEDIAN_MIN: usize = 3;
+/// A trainer keeps to this share of the bound on its influence, since gradients come in bursts.
+const INFLUENCE_USED: f64 = 0.8;
 
 /// The shares that hosting asks for, without the node's own training. They are above 1 where it has to refuse work.
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,7 +70,7 @@ impl HostRate {
             false => (self.used.processor, HostLimit::Processor),
         };
         let share = fair_share(&wanted, self.swarm_tokens_per_s * USE_AIM / fullest);
-        let bound = influence_bound(&wanted);
+        let bound = INFLUENCE_USED * influence_bound(&wanted);
         let (rate, limit) = if share < bound { (share, limit) } else { (bound, HostLimit::Influence) };
         let usual = wanted.iter().rev().nth(((wanted.len() - 1) / 2).max(TRAINERS_FOR_MEDIAN_MIN));
         let usual_tokens_per_s = usual.copied().unwrap_or(0.0) as f32;

@@ -195,7 +195,7 @@ fn no_trainer_goes_faster_than_experts_will_learn_from_it() {
     let run =
         Run::new([vec![host(1000.0); 50], vec![trainer(10.0); 149], vec![trainer(500.0)]].concat(), 400);
     let medians = run.rate(199..200, 100..400) / (run.rate(50..199, 100..400) / 149.0);
-    assert!((2.5..3.2).contains(&medians), "{medians}");
+    assert!((2.0..2.6).contains(&medians), "{medians}");
 }
 
 #[test]
