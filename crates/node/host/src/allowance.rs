@@ -29,8 +29,9 @@ impl Host {
         let WorkAsked { sending, computing } = std::mem::take(&mut *self.asked.lock());
         // Among many small messages it is the network's thread that fills, which shows only as a wait.
         let waiting = self.net.read_backlog().div_duration_f64(WAIT_MAX_FORWARD).min(1.0);
+        let [up, down] = self.net.link_loads().map(|load| load.others);
         let used = HostUse {
-            link: self.net.link_used() + sending.div_duration_f64(UPKEEP_INTERVAL),
+            link: [up + sending.div_duration_f64(UPKEEP_INTERVAL), down],
             processor: computing.div_duration_f64(UPKEEP_INTERVAL).max(waiting),
         };
         self.rate.lock().review(used, UPKEEP_INTERVAL, self.world.now());

@@ -10,10 +10,12 @@ use hivemesh_ids::PeerId;
 use hivemesh_model::ModelSpec;
 use hivemesh_protocol::calls::{Allowance, HostLimit, TrainerPace};
 
-use crate::{LOAD_TIME, USE_AIM, average_in};
+use crate::{LINK_AIMS, LOAD_TIME, average_in};
 
 /// A trainer calls or greets each host at least every 20 s, so one that is silent for this long has stopped.
 const SILENCE_MAX: Duration = Duration::from_secs(45);
+/// Of the cores that hosting may use. The rest is for optimizers and saves.
+const PROCESSOR_AIM: f64 = 0.85;
 /// Twice Open Loom's volunteers.
 const TRAINERS_MAX: usize = 8192;
 /// With fewer there is no majority, and experts bound nobody's influence.
@@ -24,8 +26,8 @@ const INFLUENCE_USED: f64 = 0.8;
 /// The shares that hosting asks for, without the node's own training. They are above 1 where it has to refuse work.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct HostUse {
-    /// Of its fuller direction.
-    pub link: f64,
+    /// Up, and down.
+    pub link: [f64; 2],
     pub processor: f64,
 }
 
@@ -62,14 +64,14 @@ impl HostRate {
         let believed = influence_bound(&made);
         let in_all = made.iter().map(|rate| rate.min(believed)).sum();
         average_in(&mut self.swarm_tokens_per_s, in_all, elapsed, LOAD_TIME);
-        average_in(&mut self.used.link, used.link, elapsed, LOAD_TIME);
+        average_in(&mut self.used.link[0], used.link[0], elapsed, LOAD_TIME);
+        average_in(&mut self.used.link[1], used.link[1], elapsed, LOAD_TIME);
         average_in(&mut self.used.processor, used.processor, elapsed, LOAD_TIME);
 
-        let (fullest, limit) = match self.used.link >= self.used.processor {
-            true => (self.used.link, HostLimit::Link),
-            false => (self.used.processor, HostLimit::Processor),
-        };
-        let share = fair_share(&wanted, self.swarm_tokens_per_s * USE_AIM / fullest);
+        let link = f64::max(self.used.link[0] / LINK_AIMS[0], self.used.link[1] / LINK_AIMS[1]);
+        let processor = self.used.processor / PROCESSOR_AIM;
+        let limit = if link >= processor { HostLimit::Link } else { HostLimit::Processor };
+        let share = fair_share(&wanted, self.swarm_tokens_per_s / link.max(processor));
         let bound = INFLUENCE_USED * influence_bound(&wanted);
         let (rate, limit) = if share < bound { (share, limit) } else { (bound, HostLimit::Influence) };
         let usual = wanted.iter().rev().nth(((wanted.len() - 1) / 2).max(TRAINERS_FOR_MEDIAN_MIN));

@@ -21,8 +21,9 @@ pub use host::{HostRate, HostUse};
 pub use role::{Role, Worth};
 pub use trainer::{Direction, Limit, Plan, Resources, StepCost, TrainerRate};
 
-/// The share of a link or a processor that is to be in use. Calls come in bursts, which overflow a fuller link's router.
-const USE_AIM: f64 = 0.85;
+/// The shares of the uplink and the downlink that are to be in use. Calls come in bursts. Those that the node sends wait in
+/// its own queue, but those that it is sent overflow its router's.
+const LINK_AIMS: [f64; 2] = [0.85, 0.7];
 /// Loads are averaged over about this long. It is a step of `loom`, which is how long a new rate takes to show in them.
 const LOAD_TIME: Duration = Duration::from_secs(10);
 /// However full the swarm is, a trainer begins a step this often, or its gradients would stop reaching the model.

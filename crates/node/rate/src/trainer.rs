@@ -12,7 +12,7 @@ use hivemesh_protocol::trunk::delta_bytes_per_s;
 
 use crate::Worth;
 use crate::size::StepSizes;
-use crate::{LOAD_TIME, SPACING_MAX, USE_AIM, average_in};
+use crate::{LINK_AIMS, LOAD_TIME, SPACING_MAX, average_in};
 
 /// One host in this many is passed over: those that allow least. It is more than the fifth that may be hostile. They shed
 /// their rows by their experts' biases, or lose their experts.
@@ -66,7 +66,7 @@ pub enum Limit {
     OwnProcessor,
     /// As many steps are in flight as it has room for.
     Memory,
-    /// Its steps are small, and each waits for round trips.
+    /// Its steps are small or its first, and each waits for round trips.
     Overlap,
     Hosts(HostLimit),
 }
@@ -104,8 +104,9 @@ pub struct TrainerRate {
     /// Up, and down.
     link: [LinkAccount; 2],
     /// The tokens that [`LinkAccount::own_bytes`] were for.
-    tokens_begun: f64,
+    tokens_sent: f64,
     steps_begun: u64,
+    steps_finished: u64,
     /// Those that rows have lately gone to, with the number of steps begun by then.
     hosts: BTreeMap<PeerId, u64>,
     allowance: Option<Allowance>,
@@ -148,13 +149,14 @@ impl TrainerRate {
             row_bytes_per_token: WIRE_OVERHEAD
                 * (spec.row_bytes_per_token(forward) + spec.row_bytes_per_token(backward)) as f64,
             own_bytes: 0.0,
-            others: USE_AIM / 2.0,
+            others: 0.0,
         };
         Self {
             sizes: StepSizes::new(spec, step_tokens_max),
             link: [account(bits.input, bits.output_gradient), account(bits.output, bits.input_gradient)],
-            tokens_begun: 0.0,
+            tokens_sent: 0.0,
             steps_begun: 0,
+            steps_finished: 0,
             hosts: BTreeMap::new(),
             allowance: None,
             usual_tokens_per_s: 0.0,
@@ -174,7 +176,9 @@ impl TrainerRate {
     /// Training is to begin, or to go on after a pause. So may all others', and then hosting takes half of the link. The
     /// first step is due after this `share` of the spacing, so that they don't all come at once.
     pub fn resume(&mut self, share: f64, now: Instant) {
-        self.link.iter_mut().for_each(|account| account.others = account.others.max(USE_AIM / 2.0));
+        for (account, aim) in self.link.iter_mut().zip(LINK_AIMS) {
+            account.others = account.others.max(aim / 2.0);
+        }
         (self.progress, self.counted_at, self.last_step) = (1.0 - share, now, None);
     }
 
@@ -206,13 +210,13 @@ impl TrainerRate {
     }
 
     /// A step has begun, this long after it was due.
-    pub fn note_begun(&mut self, tokens: usize, delay: Duration, now: Instant) {
+    pub fn note_begun(&mut self, delay: Duration, now: Instant) {
         let spacing = self.last_step.as_ref().map(|last| now - last.began);
         (self.progress, self.counted_at) = (0.0, now);
         self.last_step = Some(LastStep { began: now, spacing });
         self.usual_delay = self.usual_delay.mul_f32(0.75) + delay.min(SPACING_MAX) / 4;
         self.link.iter_mut().for_each(|account| account.own_bytes *= 0.9);
-        self.tokens_begun = 0.9 * self.tokens_begun + tokens as f64;
+        self.tokens_sent *= 0.9;
         self.steps_begun += 1;
         self.hosts.retain(|_, called| self.steps_begun - *called <= HOST_REMEMBERED_STEPS);
     }
@@ -227,8 +231,9 @@ impl TrainerRate {
         self.hosts.extend(hosts.map(|host| (host, self.steps_begun)));
     }
 
-    /// Most of a round's rows were back after this long.
-    pub fn note_round(&mut self, is_forward: bool, took: Duration) {
+    /// Most of a round's rows were back after this long. Its step has so many tokens.
+    pub fn note_round(&mut self, is_forward: bool, took: Duration, tokens: usize) {
+        self.tokens_sent += tokens as f64 / (2 * self.sizes.rounds) as f64;
         let usual = &mut self.usual_rounds[usize::from(!is_forward)];
         *usual = Some(usual.map_or(took, |usual| update_ema(usual, took)));
     }
@@ -241,6 +246,7 @@ impl TrainerRate {
             *mean = if mean.is_zero() { each } else { update_ema(*mean, each) };
         }
         self.sizes.last_tokens = cost.tokens;
+        self.steps_finished += 1;
     }
 }
 
@@ -255,7 +261,7 @@ impl TrainerRate {
         let sending = [0, 1].map(|way| tokens * self.bytes_per_token(way) / resources.link[way].bytes_per_s);
         let [up, down] = [0, 1].map(|way| {
             let assured = LINK_SHARE_ASSURED.min(sending[way] / rarest);
-            sending[way] / (USE_AIM - self.link[way].others).max(assured)
+            sending[way] / (LINK_AIMS[way] - self.link[way].others).max(assured)
         });
 
         let cpu_time = self.cpu_time_per_token * size.tokens as u32;
@@ -265,9 +271,10 @@ impl TrainerRate {
             (cpu_time.as_secs_f64() / cores).max(computing / (STEPS_COMPUTING_PER_CORE * cores.max(2.0)));
 
         let rounds: Duration = self.usual_rounds.iter().map(|usual| usual.unwrap_or(ROUND_AT_FIRST)).sum();
-        let in_flight = if size.is_growing { 1.0 } else { SMALL_STEPS_IN_FLIGHT };
-        let overlap =
-            if size.is_small { rounds.as_secs_f64() * self.sizes.rounds as f64 / in_flight } else { 0.0 };
+        // Slow start: only steps that have ended show what one costs, and each lets one more overlap.
+        let most = if size.is_growing { 1.0 } else { (self.steps_finished + 1) as f64 };
+        let in_flight = if size.is_small { most.min(SMALL_STEPS_IN_FLIGHT) } else { most };
+        let overlap = rounds.as_secs_f64() * self.sizes.rounds as f64 / in_flight;
 
         let longer = |one: (f64, Limit), other: (f64, Limit)| if other.0 > one.0 { other } else { one };
         let own = [(processor, Limit::OwnProcessor), (overlap, Limit::Overlap)]
@@ -317,7 +324,7 @@ impl TrainerRate {
 
     fn bytes_per_token(&self, way: usize) -> f64 {
         let LinkAccount { row_bytes_per_token, own_bytes, .. } = self.link[way];
-        row_bytes_per_token.max(if self.tokens_begun > 0.0 { own_bytes / self.tokens_begun } else { 0.0 })
+        row_bytes_per_token.max(if self.steps_finished > 0 { own_bytes / self.tokens_sent } else { 0.0 })
     }
 
     pub fn allowance(&self) -> Option<Allowance> {

@@ -2,12 +2,13 @@
 //! after it begins, and every report and every allowance is seconds old when it is used.
 #![allow(clippy::disallowed_methods, reason = "any instant will do")]
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
 use hivemesh_model::ModelSpec;
 use hivemesh_protocol::calls::{Allowance, HostLimit, TrainerPace};
-use hivemesh_rate::{Direction, HostRate, HostUse, Resources, Role, TrainerRate};
+use hivemesh_rate::{Direction, HostRate, HostUse, Resources, Role, StepCost, TrainerRate};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MBPS: f64 = 125_000.0;
@@ -47,6 +48,8 @@ struct Member {
     host: HostRate,
     trainer: TrainerRate,
     role: Role,
+    /// When its steps in flight end.
+    ends: VecDeque<usize>,
     /// For each second.
     tokens: Vec<f64>,
     fullest: Vec<f64>,
@@ -63,6 +66,7 @@ impl Run {
             host: HostRate::default(),
             trainer: TrainerRate::new(&spec, Some(STEP_TOKENS), start),
             role: Role::default(),
+            ends: VecDeque::new(),
             tokens: vec![0.0; seconds + STEP_S],
             fullest: Vec::new(),
             allowed: Vec::new(),
@@ -88,12 +92,8 @@ impl Run {
                 own_bytes_per_s: member.tokens[second] * TOKEN_BYTES[way],
             });
             let [up, down] = link.map(|way| way.others + way.own_bytes_per_s / way.bytes_per_s);
-            member.fullest.push(up.max(down));
-            member.host.review(
-                HostUse { link: link[0].others.max(link[1].others), processor: 0.0 },
-                SECOND,
-                now,
-            );
+            member.fullest.push(f64::max(up / 0.85, down / 0.7));
+            member.host.review(HostUse { link: link.map(|way| way.others), processor: 0.0 }, SECOND, now);
             let lie = kind.false_allowance.map(|tokens_per_s| Allowance {
                 tokens_per_s,
                 limit: HostLimit::Link,
@@ -112,10 +112,26 @@ impl Run {
                     trainer.note_only_hosting();
                     continue;
                 }
+                if member.tokens[second] > 0.0 {
+                    // Eight rounds in the ten seconds.
+                    trainer.note_round(
+                        second.is_multiple_of(2),
+                        SECOND.mul_f32(1.25),
+                        (8.0 * member.tokens[second]) as usize,
+                    );
+                }
+                if member.ends.pop_front_if(|ends| *ends <= second).is_some() {
+                    trainer.note_finished(&StepCost {
+                        tokens: STEP_TOKENS,
+                        cpu_time: SECOND,
+                        clock_time: SECOND,
+                    });
+                }
                 let left = trainer.time_to_step(&plan, now);
                 if left < SECOND {
-                    trainer.note_begun(STEP_TOKENS, Duration::ZERO, now + left);
+                    trainer.note_begun(Duration::ZERO, now + left);
                     trainer.note_hosts(hosts.iter().map(|&host| id(host)));
+                    member.ends.push_back(second + STEP_S);
                     let sending = &mut member.tokens[second + 1..][..STEP_S];
                     sending.iter_mut().for_each(|tokens| *tokens += STEP_TOKENS as f64 / STEP_S as f64);
                 }
@@ -136,7 +152,7 @@ impl Run {
             / seconds.len() as f64
     }
 
-    /// How full the members' fuller directions were on average, in each 20 s.
+    /// How full the members' fuller directions were on average in each 20 s, as a share of the aim.
     fn fullness(&self, members: std::ops::Range<usize>, from_s: usize) -> Vec<f64> {
         let (members, seconds) = (&self.0[members], self.0[0].fullest.len());
         let sum = |at: usize| members.iter().flat_map(|member| &member.fullest[at..at + 20]).sum::<f64>();
@@ -145,7 +161,7 @@ impl Run {
 
     fn assert_full(&self, members: std::ops::Range<usize>, from_s: usize) {
         let fullness = self.fullness(members, from_s);
-        assert!(fullness.iter().all(|share| (0.75..0.93).contains(share)), "{fullness:.2?}");
+        assert!(fullness.iter().all(|share| (0.88..1.1).contains(share)), "{fullness:.2?}");
     }
 }
 

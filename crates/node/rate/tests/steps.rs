@@ -10,7 +10,9 @@ use hivemesh_rate::{Direction, Limit, Resources, StepCost, TrainerRate};
 const MBPS: f64 = 125_000.0;
 
 fn trainer(spec: &ModelSpec) -> TrainerRate {
-    TrainerRate::new(spec, None, Instant::now())
+    let mut trainer = TrainerRate::new(spec, None, Instant::now());
+    trainer.resume(0.0, Instant::now());
+    trainer
 }
 
 fn resources(mbps: f64, cores: f32, hosts: usize) -> Resources {
@@ -64,7 +66,7 @@ fn among_many_hosts_wide_rows_still_cross_the_slowest_link_within_a_calls_deadli
 #[test]
 fn a_card_on_500_mbps_overlaps_enough_steps_to_take_its_share_of_the_link() {
     let mut trainer = trainer(&ModelSpec::loom());
-    trainer.note_finished(&cost(1024, Duration::from_millis(40)));
+    (0..30).for_each(|_| trainer.note_finished(&cost(1024, Duration::from_millis(40))));
     let plan = trainer.plan(resources(500.0, 2.0, 200));
     assert_eq!((plan.sequences, plan.limit), (3, Limit::OwnLink));
 }
@@ -85,12 +87,13 @@ fn a_faster_link_gets_a_larger_step_unless_the_processor_is_slow() {
 fn each_direction_of_the_link_has_a_budget_of_its_own() {
     let spacing = |others: [f64; 2]| {
         let (mut trainer, mut resources) = (trainer(&ModelSpec::loom()), resources(20.0, 1.0, 200));
+        (0..30).for_each(|_| trainer.note_finished(&cost(1024, Duration::from_millis(40))));
         (resources.link[0].others, resources.link[1].others) = others.into();
         trainer.review(resources, Duration::from_secs(600), |_| None);
         trainer.plan(resources).spacing.as_secs_f64()
     };
     // A token sends more than it receives.
-    assert_eq!(spacing([0.25, 0.3]), spacing([0.25, 0.0]));
+    assert_eq!(spacing([0.25, 0.2]), spacing([0.25, 0.0]));
     assert!((spacing([0.55, 0.0]) / spacing([0.25, 0.0]) - 2.0).abs() < 0.01);
-    assert!(spacing([0.25, 0.7]) > 2.0 * spacing([0.25, 0.0]));
+    assert!(spacing([0.25, 0.55]) > 2.0 * spacing([0.25, 0.0]));
 }

@@ -83,7 +83,7 @@ impl Shared {
                 continue;
             };
 
-            self.rate.lock().note_begun(memory.sequences * length, world.since(*due_at), world.now());
+            self.rate.lock().note_begun(world.since(*due_at), world.now());
             self.note_begun(if memory.sequences < plan.sequences { Limit::Memory } else { *limit });
             due = None;
             let (trainer, exchange) = (self.clone(), exchange.clone());

@@ -32,6 +32,7 @@ struct Step<'a> {
     /// For its calls forward.
     client: Client,
     hardware: Hardware,
+    tokens: usize,
     /// An estimate for each of its jobs of arithmetic.
     job_flops: f64,
     /// Its jobs' processor time.
@@ -156,6 +157,7 @@ impl<'a> Step<'a> {
             trainer,
             client,
             hardware: Hardware::default(),
+            tokens: batch.tokens(),
             job_flops,
             cpu_time: Duration::ZERO,
             clock_time: Duration::ZERO,
@@ -406,7 +408,7 @@ impl<'a> Step<'a> {
         )
         .await;
         self.end_phase(if op == Op::Forward { "forward_rounds" } else { "backward_rounds" });
-        self.trainer.rate.lock().note_round(op == Op::Forward, round.most_took);
+        self.trainer.rate.lock().note_round(op == Op::Forward, round.most_took, self.tokens);
         world.meter().observe("round_s", round.took.as_secs_f64());
         if op == Op::Forward {
             world.meter().observe("round_missed_share", round.missed_share.into());
