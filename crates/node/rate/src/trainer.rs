@@ -28,8 +28,8 @@ const WIRE_OVERHEAD: f64 = 1.13;
 const STEPS_COMPUTING_PER_CORE: f64 = 0.3;
 /// One larger step is cheaper than many small ones in flight, so this many small ones overlap.
 const SMALL_STEPS_IN_FLIGHT: f64 = 2.0;
-/// The guess at a round's time until one has been measured: a little over the worst planned round trip.
-const ROUND_AT_FIRST: Duration = Duration::from_millis(1100);
+/// A little over the worst planned round trip. It is also the guess at a round's time until one has been measured.
+const ROUND_TIME: Duration = Duration::from_millis(1100);
 
 /// One direction of the node's link, as it has lately been used.
 #[derive(Clone, Copy, Debug)]
@@ -66,7 +66,7 @@ pub enum Limit {
     OwnProcessor,
     /// As many steps are in flight as it has room for.
     Memory,
-    /// Its steps are small or its first, and each waits for round trips.
+    /// It has as many steps in flight as it may, and each waits for its rounds.
     Overlap,
     Hosts(HostLimit),
 }
@@ -270,11 +270,13 @@ impl TrainerRate {
         let processor =
             (cpu_time.as_secs_f64() / cores).max(computing / (STEPS_COMPUTING_PER_CORE * cores.max(2.0)));
 
-        let rounds: Duration = self.usual_rounds.iter().map(|usual| usual.unwrap_or(ROUND_AT_FIRST)).sum();
+        let rounds: Duration = self.usual_rounds.iter().map(|usual| usual.unwrap_or(ROUND_TIME)).sum();
+        // A window, as in TCP: enough steps in flight to fill the link if no round had to queue. Longer rounds then lower the rate.
+        let unqueued = (2 * self.sizes.rounds) as f64 * ROUND_TIME.as_secs_f64() + sending[0].max(sending[1]);
+        let window = if size.is_small { SMALL_STEPS_IN_FLIGHT } else { (unqueued / up.max(down)).max(1.0) };
         // Slow start: only steps that have ended show what one costs, and each lets one more overlap.
         let most = if size.is_growing { 1.0 } else { (self.steps_finished + 1) as f64 };
-        let in_flight = if size.is_small { most.min(SMALL_STEPS_IN_FLIGHT) } else { most };
-        let overlap = rounds.as_secs_f64() * self.sizes.rounds as f64 / in_flight;
+        let overlap = rounds.as_secs_f64() * self.sizes.rounds as f64 / window.min(most);
 
         let longer = |one: (f64, Limit), other: (f64, Limit)| if other.0 > one.0 { other } else { one };
         let own = [(processor, Limit::OwnProcessor), (overlap, Limit::Overlap)]
