@@ -261,7 +261,9 @@ impl TrainerRate {
         let sending = [0, 1].map(|way| tokens * self.bytes_per_token(way) / resources.link[way].bytes_per_s);
         let [up, down] = [0, 1].map(|way| {
             let assured = LINK_SHARE_ASSURED.min(sending[way] / rarest);
-            sending[way] / (LINK_AIMS[way] - self.link[way].others).max(assured)
+            // It gives way at once, and takes up room slowly.
+            let others = self.link[way].others.max(resources.link[way].others);
+            sending[way] / (LINK_AIMS[way] - others).max(assured)
         });
 
         let cpu_time = self.cpu_time_per_token * size.tokens as u32;
