@@ -73,11 +73,34 @@ Members under 15 Mbps had 19 experts each (18 in the real run), dropped 13% at t
 
 - **Starved rows.** A hollow node's own thread is busier than a real one's, and starves three times as many rows. We guess at the development build, whose real cost counts in full, and at the
   wake-ups of a slowed clock. A release build was not tried. A crowded machine clearly adds to it: slowing the clock gave a tenth more tokens.
-- **Experts' deltas were too large,** 870 to 910 KB against 777, since a miniature's header was multiplied by 704 with the rest. The header is now taken off first.
-- **Calls had 10.1 rows against 9.5.** The share of a gate's variance that a sequence has in common went from 0.22 to 0.17.
+- **Saves took 5 to 15% more bytes a second.** A miniature's header was multiplied by 704 with the rest of an expert's delta, and an estimate of it is now taken off first. The deltas were 870 to 910 KB against 777,
+  but that proves little: a first save is the largest, and the real run was three times as long.
+- **Calls had 10.1 rows against 9.5.** The share of a gate's variance that a sequence has in common went from 0.22 to 0.17, which gives 9.7.
 
 The last two were mended after these runs, and **the comparison was not repeated.**
 
 **Wrong guesses.** We expected a hollow node to use 0.15 to 0.2 cores and 250 MB. It uses 0.3 to 0.45 and 500 MB. The profile is flat: ordered maps, the allocator and QUIC, as in a real node.
 Under 5% of the memory is zeros. Having the allocator return memory at once took the median of eight nodes from 370 to 289 MB, on a shared machine, and 25 ms did nothing. So the lab sets that.
 
+## Its first use
+
+The new [rate control](../docs/internals/rate.md), roles and pushes together, shortly before they were merged, ran for 360 s on the same machines, slowed twice. The run is void: one machine of 15 had 2.4% of its packets late.
+
+| | 1.0.0-rc.4, hollow | the new code, hollow |
+| --- | --- | --- |
+| useful tokens/s a member, 120-240 s; 240-360 s | 53; 41 | 92; 84 |
+| a step at 240-360 s: median; p99, s | 22; 59 | 16; 54 to 63 |
+| forward rounds, with any wait for late hosts, s | 18 | 12 |
+| bytes that were applied rows, % | 19 | 31 |
+| the worst host's rows learned from, over the run, % | 82 | **50** |
+
+Saves had not reached their steady rate. Trainers under 15 Mbps took 3.2 s over a round and lost 9% of their forward rows to timeouts, where those over 30 Mbps took 1.3 s and lost under 1%.
+Nearly half of the latter's steps were limited by their own processors.
+
+## One machine
+
+That new code also ran on one machine of 32 cores and 64 GB, slowed four times, but **only for 115 of the swarm's seconds,** in the last 20 of which it trained. No packet was late, every promise held,
+and the 200 nodes took 22 GB of memory and 260 MB of disk. But the processor was 77% busy before the rate had settled, so the lab now chooses five times. The whole scenario has not been run on one machine.
+Its memory there is only argued: 200 nodes of 490 MB, less a quarter, fit in 128 GB and not in 64.
+
+The clusters took 102 core-hours.

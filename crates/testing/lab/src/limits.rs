@@ -8,8 +8,8 @@ pub const LATE: Duration = Duration::from_millis(100);
 /// More late or overrun packets than this void a run, since they could then decide a p99.
 pub const LATE_SHARE_MAX: f64 = 0.01;
 
-/// What a hollow node really uses at full speed, with as much again to spare so that its packets are on time.
-pub const HOLLOW_NODE_CORES: f64 = 0.6;
+/// A hollow node really uses about 0.5 at full speed. The rest is to spare, so that its packets are on time.
+pub const HOLLOW_NODE_CORES: f64 = 0.8;
 
 /// The time between a process's heartbeats while the swarm forms.
 pub const FORMING_HEARTBEAT: Duration = Duration::from_secs(1);
