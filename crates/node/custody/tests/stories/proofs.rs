@@ -228,7 +228,17 @@ fn a_save_that_was_passed_over_is_still_kept_and_reported_after_a_census() {
         swarm.wait(150).await;
         let custody = &swarm.life(holders[0]).custody;
         assert!(custody.status().abandoned.iter().any(|copy| (copy.part, copy.version) == (part, lost)));
-        assert!(swarm.machine(holders[0]).run(custody.hand_over()).await.unwrap().needs_folder);
+
+        // Three others have the same copy, and would let it go if it chanced to ask them all.
+        swarm.kill(&holders[3..]);
+        swarm.wait(30).await;
+        swarm.save_all(90).await;
+        assert_eq!(disks_with(&swarm, part, lost).await.len(), 3);
+        let needs_folder = async |node| {
+            swarm.machine(node).run(swarm.life(node).custody.hand_over()).await.unwrap().needs_folder
+        };
+        let other = swarm.up().into_iter().rfind(|node| !holders.contains(node)).unwrap();
+        assert_eq!((needs_folder(other).await, needs_folder(holders[0]).await), (false, true));
     });
 }
 
