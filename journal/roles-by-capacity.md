@@ -1,7 +1,7 @@
 # Roles by capacity
 
 **Decision.** A node with large experts tests its link for 8 s when it starts. The first placement is then in proportion to the link that training leaves, up to what the processor can serve. A member with
-under 0.4 of the usual share only trains, and copies go to downlinks that calls can't use ([the rules](../docs/internals/placement.md)). By itself this took the stand-in from 93 to 109 useful tokens/s a node.
+about half of the usual share or less only trains, and copies go to downlinks that calls can't use ([the rules](../docs/internals/placement.md)). By itself this took the stand-in from 93 to 109 useful tokens/s a node.
 It replaces [shares that were equal among home links](work-follows-capacity.md).
 
 ## The problem
@@ -25,7 +25,8 @@ hosting is the role with most arithmetic for each byte, and should be as even as
 - **Shards** take no processor, so they follow the link alone, and use what the wide hosts' cores leave of it.
 - **Copies** only arrive. Links' two directions differ by chance, and the mean member has 830 KB/s more down than its narrower direction lets calls use. Saves are 500.
 
-The cut at 0.4 is a judgement. Under it a host would have two experts in each council, and cost every trainer as many messages as one that has seven.
+The cut is a judgement. **Every run below had it at 0.4,** which is 13 Mbps. The worst hosts were then narrow members with a few experts, whose own training overflowed their downlinks in bursts.
+So for experts it is now 0.55, which is 15 Mbps. About 150 then host, and the widest have 7% more. That was not measured.
 
 ## Knowing the links first
 

@@ -6,9 +6,11 @@ use serde::{Deserialize, Serialize};
 
 /// The most that a member gets, however fast it is or claims to be.
 pub const SHARE_MAX: f32 = 3.0;
-/// A member whose share would be less hosts nothing, and only trains. Every trainer would spend a message a round on its
-/// few parts, and their answers would be the late ones. For `loom` on home links it is about 13 Mbps.
-const SHARE_HOSTED_MIN: f32 = 0.4;
+/// A member whose share would be less hosts no experts. The bursts of its own training would overflow its link, and make
+/// their answers late. For `loom` on home links it is about 15 Mbps.
+const EXPERTS_SHARE_MIN: f32 = 0.55;
+/// The same for shards, whose pulls can wait for such a burst.
+const SHARDS_SHARE_MIN: f32 = 0.4;
 /// The factor on such a share. It then brings parts only if nobody else has room.
 const AS_LAST_RESORT: f32 = 1e-3;
 /// 4.4 Mbps. On a slower link even one expert's answers wait too long behind the member's own training. The pacer's
@@ -145,7 +147,7 @@ impl Shares {
     }
 
     pub fn hosts(self, role: Role) -> bool {
-        self.get(role) >= SHARE_HOSTED_MIN
+        self.get(role) >= if role == Role::Experts { EXPERTS_SHARE_MIN } else { SHARDS_SHARE_MIN }
     }
 
     /// The share by which it is given experts, or shards.

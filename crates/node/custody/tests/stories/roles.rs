@@ -6,9 +6,9 @@ use hivemesh_testbed::{Testbed, run};
 use crate::swarm::{Swarm, seconds};
 
 const EXPERTS: u32 = 24;
-/// Up and down. The first leads, and a leader may not give itself over an eighth at once.
+/// Up and down.
 const MBPS: [(f64, f64); 8] = [
-    (20.0, 20.0),
+    (40.0, 40.0),
     (40.0, 40.0),
     (8.0, 40.0),
     (30.0, 50.0),
@@ -35,7 +35,7 @@ fn parts_of(swarm: &Swarm, node: usize) -> Vec<PartId> {
 }
 
 #[test]
-fn links_are_measured_before_the_first_placement_so_the_narrow_get_nothing_and_nothing_moves() {
+fn links_are_measured_before_the_first_placement_so_the_narrow_get_nothing_to_give_up() {
     for seed in 1..=3 {
         run(seed, async |bed| {
             let swarm = placed(bed).await;
@@ -43,7 +43,12 @@ fn links_are_measured_before_the_first_placement_so_the_narrow_get_nothing_and_n
             let counts = Vec::from_iter((0..MBPS.len()).map(|node| parts_of(&swarm, node).len()));
             let has_none = Vec::from_iter((0..MBPS.len()).filter(|&node| counts[node] == 0));
             assert_eq!(has_none, [2, 5], "{counts:?}");
-            assert_eq!(swarm.epochs(), EXPERTS as usize);
+            // A leader may give itself only an eighth at once, and gets the rest of its share afterwards.
+            let leader = swarm.voters()[0];
+            assert_eq!(
+                swarm.epochs(),
+                EXPERTS as usize + counts[leader].saturating_sub(EXPERTS as usize / 8)
+            );
         });
     }
 }

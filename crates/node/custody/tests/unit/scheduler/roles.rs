@@ -51,8 +51,8 @@ fn the_narrowest_only_train_and_no_host_has_more_experts_than_its_cores_can_serv
     let (experts, shards) = (harness.counts(false), harness.counts(true));
     let experts_of =
         |low, high| Harness::mean(&experts, &links, |up, down| (low..high).contains(&up.min(down)));
-    let by_link = [experts_of(0.0, 12.5), experts_of(14.0, 19.0), experts_of(22.0, 50.0)];
-    assert!(by_link[0] == 0.0 && (3.0..5.0).contains(&by_link[1]) && by_link[2] > 6.0, "{by_link:?}");
+    let by_link = [experts_of(0.0, 15.0), experts_of(16.0, 19.0), experts_of(22.0, 50.0)];
+    assert!(by_link[0] == 0.0 && (4.0..6.0).contains(&by_link[1]) && by_link[2] > 6.0, "{by_link:?}");
     assert!(experts.iter().all(|&count| count <= 8), "the mean is 5.1: {experts:?}");
     assert_eq!(Harness::mean(&shards, &links, |up, down| up < 12.5 || down < 11.0), 0.0);
     assert_eq!((harness.totals(), harness.moves()), ([410, 112], 0));
