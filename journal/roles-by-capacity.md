@@ -44,7 +44,8 @@ In the stand-in the first placement came at 17.5 s, and not at 14.0. Among 15 ne
 | 4; 8 | 0.53 | 0.95 | 1.21 |
 | 4; 6 | 0.64 | 0.95 | 1.26 |
 
-Wider links are found less well, and one of 49 Mbps was taken for 17. It then hosts less than it could, until the difference has lasted.
+Wider links are found less well, and one of 49 Mbps was taken for 17. It then hosts less than it could, until the difference has lasted. Where processors set no bound, that once left a member of 40 Mbps with no experts,
+in a story of eight. A test that goes on while its estimates rise might mend that, and would delay the start.
 
 **What went wrong on the way.**
 

@@ -24,7 +24,8 @@ async fn placed(bed: Testbed) -> Swarm {
     for (node, (up, down)) in MBPS.into_iter().enumerate() {
         swarm.grow(1).await;
         swarm.machine(node).set_mbps(up, down);
-        *swarm.life(node).host.processor_bytes_per_s.lock() = u64::MAX;
+        // Then a member hosts from about 14 Mbps, much as in `loom`.
+        *swarm.life(node).host.processor_bytes_per_s.lock() = 2_500_000;
     }
     swarm.serve_all(60).await;
     swarm
