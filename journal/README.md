@@ -14,6 +14,7 @@ the commit that has it. An entry describes the code of its time; [the guides](..
 5. [No timer gives up a save](waiting-for-holders.md): our worst bug, which 130,000 simulator seeds had missed.
 6. [Lost packets](tail-loss.md): one parity packet against a 3 s deadline.
 7. [Training the whole `loom`](the-whole-loom.md): 12B weights on 200 nodes, at a third of the rate that we forecast.
+8. [Where the time goes](where-the-time-goes.md): at full size machines mostly wait, and a quarter of the bytes teach.
 
 ## How to read an entry
 
@@ -28,6 +29,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 | the lab, or "real processes" | one process for each node, behind emulated home links; a run is *void* if the lab itself fell behind |
 | the outside check | a black-box test that shares no code with the lab |
 | the stand-in | the simulator with a toy that is padded to `loom`'s bytes and job times |
+| the hollow model | the lab with all of `loom`'s peers, messages and bytes, whose arithmetic is only charged |
 | the forecast | a model of the code's rules in Python, which the stand-in replaced |
 
 | [scenario](../scenarios) | is |
@@ -40,6 +42,11 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 ## Learning
 
 - [Few, late steps](few-late-steps.md): the head's rate, and deltas that go where the loss is most sensitive.
+- [Keeping the residual](keeping-the-residual.md): one version a turnaround, and deltas that lead.
+- [The quick study](the-quick-study.md): what each of the swarm's taxes costs, and the designs that lost.
+- [Groups of experts](groups-of-experts.md): two groups of 16, their bits, score and balance.
+- [Sharing the bytes](sharing-the-bytes.md): rows, pushes and deltas, and relays that sum pushes.
+- [Drawing sequences evenly](drawing-evenly.md): whole contexts or a ring, and what fixed cuts cost a small model.
 - [First weights that can copy](first-weights.md): a large gain that is off by default, because they aren't random.
 - [The first optimizer](optimizer.md): SOAP, and learning rates given per round trip of a gradient.
 - [Muon on whitened inputs](whitened-muon.md): what replaced SOAP, and a bias that oscillated.
@@ -60,6 +67,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Training over slow links
 
+- [One rate](one-rate.md): hosts say what they can take, and nobody waits for a late one.
+- [Messages for groups](messages-for-groups.md): a design for packets that stand alone, and what will bind next.
 - [Where a step's time goes](a-shorter-step.md): from 25 s to 16.
 - [Sharing a node's cores](sharing-the-cores.md): a lane for each kind of arithmetic.
 - [What compression costs](what-to-compress.md): activations at 1 to 4 bits, and gradients at a low rank.
@@ -78,6 +87,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 ## Raft and ownership
 
 - [Work follows capacity](work-follows-capacity.md): measured shares, in place of hosts that passed their experts round.
+- [Roles by capacity](roles-by-capacity.md): links are tested before the first placement, and the narrowest only train.
+- [Heirs are holders](heirs-are-holders.md): a failover moves no checkpoint.
 - [Owners that are only cut off](healed-partitions.md): none is deposed unless an heir could take over.
 - [Deposing an owner, and confirming its heir](deposing-and-confirming.md): a roll call first, and no second mark.
 - [Ordinary absences](ordinary-absences.md): nights, mass departures and leaders on thin links.
@@ -130,6 +141,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Transport](transport.md): one engine over QUIC's state machines, for thousands of idle connections.
 - [The engine's layers](engine-layers.md): splitting one large object, with the same replay before and after.
 - [The pacer](pacer.md): finding the rate of a link that nobody tells us about.
+- [Estimates that rose past the link](estimates-past-the-link.md): a peer's queue was taken for a new route.
 - [Lost packets](tail-loss.md): parity, at a round trip of one second.
 - [NAT](nat.md): hole punching and relays with no server.
 - [Flows](flows.md): keeping within a small router's NAT table.
@@ -149,6 +161,10 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 ## Volunteers, organisers and researchers
 
 - [Planning a run](planning-a-run.md): a roofline, and a comparison with one graphics card.
+- [Streaming a dataset](streaming-a-dataset.md): even drawing with no index, and fetching at most twice.
+- [Growing a run](growing-a-run.md): how experts are copied onto a larger grid.
+- [Upgrading early](upgrading-early.md): a folder that is left as it is until the swarm follows.
+- [Stopping together](stopping-together.md): why `leave` waited for a minute.
 - [Stopping a diverged run](stopping-a-diverged-run.md): with no vote, and past one liar.
 - [Exports for stock programs](stock-exports.md): `transformers` with no remote code, and GGUF.
 - [Generating](generating.md): a cache, and experts that are mapped.
@@ -200,6 +216,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Benchmarks
 
+- [Where the time goes](where-the-time-goes.md): the whole `loom` of 1.0.0-rc.4, on 200 and on 4,000 members.
+- [The hollow loom](the-hollow-loom.md): 200 real peers without the arithmetic, and how far to trust them.
 - [What the fixes of 1.0.0-rc.4 cost](cost-of-rc4.md): short runs of `home` and `full-size` reach a loss 5 and 10% later.
 - [A quarter of the `loom`](a-quarter-of-the-loom.md): ten real runs, from 2.31 bits per byte in ten minutes to 1.98.
 - [The whole `loom` again](the-whole-loom-again.md): 2.15 times as soon, at well under half the predicted rate.
@@ -643,3 +661,19 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A closed console on Windows cost a node its unsaved steps](bug-windows-console.md)
 - [A lying leader can choose its council's witnesses](bug-witnesses-of-a-liars-choice.md)
 - [Beside a nearly full holder, some parts were never saved](bug-refused-parts-never-had-a-turn.md)
+
+### Of 1.0.0-rc.4
+
+- [A model card claimed tokens that its weights never saw](bug-a-card-claimed-later-tokens.md)
+- [An outage left a false point on the curve](bug-a-false-point-after-a-suspension.md)
+- [A full fine-tune barred graphics cards](bug-a-fine-tune-barred-cards.md)
+- [A VPN that came up cut a node off](bug-a-vpn-took-the-route.md)
+- [A wrong invite blocked the right one](bug-a-wrong-invite-blocked-the-right-one.md)
+- [Three pauses of 4 s cost a fifth of the credit](bug-credit-lost-to-lagging-counts.md)
+- [`order finish` raised the rate during the warm-up](bug-finish-during-the-warm-up.md)
+- [`plan` disagreed with `init`, and forecast less for more volunteers](bug-plan-disagreed-with-init.md)
+- [Each restart trained on the same text while the mirror was away](bug-restarts-repeated-text.md)
+- [Stale shards, missing shards and repeats went untold, and a full disk undid `init`](bug-shards-and-repeats-untold.md)
+- [Five small wrong answers to volunteers](bug-small-wrong-words.md)
+- [The board called sound members too slow](bug-sound-members-called-too-slow.md)
+- [A paused run had a speed, and a resumed one almost none](bug-speeds-around-a-pause.md)
