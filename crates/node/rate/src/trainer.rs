@@ -106,6 +106,7 @@ pub struct TrainerRate {
     /// The tokens that [`LinkAccount::own_bytes`] were for.
     tokens_sent: f64,
     steps_begun: u64,
+    /// Since it last began to train.
     steps_finished: u64,
     /// Those that rows have lately gone to, with the number of steps begun by then.
     hosts: BTreeMap<PeerId, u64>,
@@ -173,12 +174,10 @@ impl TrainerRate {
         }
     }
 
-    /// Training is to begin, or to go on after a pause. So may all others', and then hosting takes half of the link. The
-    /// first step is due after this `share` of the spacing, so that they don't all come at once.
+    /// Training is to begin, or to go on after a pause, and so may all others'. The first step is due after this `share`
+    /// of the spacing, so that they don't all come at once.
     pub fn resume(&mut self, share: f64, now: Instant) {
-        for (account, aim) in self.link.iter_mut().zip(LINK_AIMS) {
-            account.others = account.others.max(aim / 2.0);
-        }
+        self.steps_finished = 0;
         (self.progress, self.counted_at, self.last_step) = (1.0 - share, now, None);
     }
 
@@ -263,6 +262,9 @@ impl TrainerRate {
             let assured = LINK_SHARE_ASSURED.min(sending[way] / rarest);
             // It gives way at once, and takes up room slowly.
             let others = self.link[way].others.max(resources.link[way].others);
+            // At a run's start the trunk's deltas are yet to come, and so is hosting, which may take half.
+            let to_come = LINK_AIMS[way] / 2.0 + self.delta_bytes_per_s / resources.link[way].bytes_per_s;
+            let others = if self.steps_finished == 0 { others.max(to_come) } else { others };
             sending[way] / (LINK_AIMS[way] - others).max(assured)
         });
 
