@@ -21,7 +21,8 @@ pub struct WorkAsked {
 impl Host {
     pub(crate) fn note_pace(&self, caller: PeerId, message: &Forward) {
         if let Some(pace) = message.pace {
-            self.rate.lock().note_pace(self.net.member_behind(caller), pace, self.world.now());
+            let has_rows = message.items.iter().any(|item| item.input.rows().is_some());
+            self.rate.lock().note_pace(self.net.member_behind(caller), pace, has_rows, self.world.now());
         }
     }
 

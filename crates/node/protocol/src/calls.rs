@@ -75,7 +75,7 @@ pub struct TrainerPace {
 pub struct Allowance {
     pub tokens_per_s: f32,
     pub limit: HostLimit,
-    /// What half of the trainers want, and at least four of them. It is zero where there are fewer.
+    /// What the fastest quarter of the trainers want, and at least four of them. It is zero where there are fewer.
     pub usual_tokens_per_s: f32,
 }
 

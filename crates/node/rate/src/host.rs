@@ -10,10 +10,10 @@ use hivemesh_ids::PeerId;
 use hivemesh_model::ModelSpec;
 use hivemesh_protocol::calls::{Allowance, HostLimit, TrainerPace};
 
-use crate::{LINK_AIMS, LOAD_TIME, average_in};
+use crate::{LINK_AIMS, LOAD_TIME, SPACING_MAX, average_in};
 
-/// A trainer calls or greets each host at least every 20 s, so one that is silent for this long has stopped.
-const SILENCE_MAX: Duration = Duration::from_secs(45);
+/// A member that has sent no rows for this long has stopped training.
+const SILENCE_MAX: Duration = SPACING_MAX.saturating_add(LOAD_TIME);
 /// Of the cores that hosting may use. The rest is for optimizers and saves.
 const PROCESSOR_AIM: f64 = 0.85;
 /// Twice Open Loom's volunteers.
@@ -33,6 +33,7 @@ pub struct HostUse {
 
 #[derive(Default)]
 pub struct HostRate {
+    /// Each with the time of its last rows.
     trainers: BTreeMap<PeerId, (TrainerPace, Instant)>,
     /// Moving averages over the same time: the trainers' rates in all, and the use that came of them.
     swarm_tokens_per_s: f64,
@@ -41,9 +42,14 @@ pub struct HostRate {
 }
 
 impl HostRate {
-    pub fn note_pace(&mut self, member: PeerId, pace: TrainerPace, now: Instant) {
-        let has_room = self.trainers.len() < TRAINERS_MAX || self.trainers.contains_key(&member);
-        if has_room && [pace.made, pace.wanted].iter().all(|&rate| rate.is_normal() && rate > 0.0) {
+    /// Only a message that `has_rows` makes its member a trainer, or those who never train could set the median.
+    pub fn note_pace(&mut self, member: PeerId, pace: TrainerPace, has_rows: bool, now: Instant) {
+        if ![pace.made, pace.wanted].iter().all(|&rate| rate.is_normal() && rate > 0.0) {
+            return;
+        }
+        if let Some(known) = self.trainers.get_mut(&member) {
+            *known = (pace, if has_rows { now } else { known.1 });
+        } else if has_rows && self.trainers.len() < TRAINERS_MAX {
             self.trainers.insert(member, (pace, now));
         }
     }
@@ -74,7 +80,7 @@ impl HostRate {
         let share = fair_share(&wanted, self.swarm_tokens_per_s / link.max(processor));
         let bound = INFLUENCE_USED * influence_bound(&wanted);
         let (rate, limit) = if share < bound { (share, limit) } else { (bound, HostLimit::Influence) };
-        let usual = wanted.iter().rev().nth(((wanted.len() - 1) / 2).max(TRAINERS_FOR_MEDIAN_MIN));
+        let usual = wanted.iter().rev().nth((wanted.len() / 4).max(TRAINERS_FOR_MEDIAN_MIN));
         let usual_tokens_per_s = usual.copied().unwrap_or(0.0) as f32;
         self.allowance = Some(Allowance { tokens_per_s: rate as f32, limit, usual_tokens_per_s });
     }
@@ -107,4 +113,35 @@ fn fair_share(sorted_wants: &[f64], mut room: f64) -> f64 {
 #[test]
 fn those_who_want_less_than_the_level_leave_the_rest_to_the_others() {
     assert_eq!([24.0, 90.0, 500.0].map(|room| fair_share(&[10.0, 50.0, 90.0], room)), [8.0, 40.0, 440.0]);
+}
+
+#[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+mod tests {
+    use super::*;
+
+    /// Four trainers make 100 tokens a second and want 1,000. So many other members send no rows, and say that they want nothing.
+    fn allowance(used: HostUse, idlers: u8) -> (u32, HostLimit) {
+        let (mut host, now) = (HostRate::default(), Instant::now());
+        for member in 0..4 + idlers {
+            let (made, wanted) = if member < 4 { (100.0, 1000.0) } else { (1e-9, 1e-9) };
+            host.note_pace(PeerId([member; 32]), TrainerPace { made, wanted }, member < 4, now);
+        }
+        host.review(used, Duration::from_secs(1), now);
+        host.allowance().map(|it| (it.tokens_per_s.round() as u32, it.limit)).unwrap()
+    }
+
+    #[test]
+    fn a_host_that_is_twice_too_full_allows_half_and_says_what_is_full() {
+        assert_eq!(allowance(HostUse { link: [0.5; 2], processor: 1.7 }, 0), (50, HostLimit::Processor));
+        assert_eq!(allowance(HostUse { link: [0.5, 1.4], processor: 0.5 }, 0), (50, HostLimit::Link));
+    }
+
+    #[test]
+    fn members_that_send_no_rows_have_no_say() {
+        assert_eq!(
+            [0, 20].map(|idlers| allowance(HostUse::default(), idlers)),
+            [(2400, HostLimit::Influence); 2]
+        );
+    }
 }

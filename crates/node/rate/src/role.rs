@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
-/// A change of role must have been due for this long, since a trainer that comes back fetches the whole trunk.
-const CHANGES_AFTER: Duration = Duration::from_secs(300);
+/// A member stops once that has been due for so much longer than not. A dip in its link is over sooner.
+const STOPS_AFTER: Duration = Duration::from_secs(60);
+/// Coming back takes longer, since it then fetches the whole trunk.
+const RETURNS_AFTER: Duration = Duration::from_secs(600);
 /// A member stops at half of the usual rate. It comes back if it could do this much better than it must to stay.
 const MARGIN: f64 = 1.5;
 
@@ -15,7 +17,7 @@ const MARGIN: f64 = 1.5;
 pub struct Worth {
     /// The bytes of its own training, over those of the trunk's deltas.
     pub of_deltas: f64,
-    /// Its rate, over that of the usual trainer. It is infinite where few train.
+    /// Its rate, over that of the usual fast trainer. It is infinite where few train.
     pub of_usual: f64,
 }
 
@@ -29,8 +31,13 @@ impl Role {
     /// Returns whether the member only hosts.
     pub fn review(&mut self, Worth { of_deltas, of_usual }: Worth, elapsed: Duration) -> bool {
         let is_poor = of_deltas.max(2.0 * of_usual) < if self.only_hosts { MARGIN } else { 1.0 };
-        self.due_for = if is_poor == self.only_hosts { Duration::ZERO } else { self.due_for + elapsed };
-        if self.due_for >= CHANGES_AFTER || of_usual.is_infinite() {
+        self.due_for = if is_poor == self.only_hosts {
+            self.due_for.saturating_sub(elapsed)
+        } else {
+            self.due_for + elapsed
+        };
+        if self.due_for >= if self.only_hosts { RETURNS_AFTER } else { STOPS_AFTER } || of_usual.is_infinite()
+        {
             *self = Self { only_hosts: is_poor, due_for: Duration::ZERO };
         }
         self.only_hosts
@@ -43,7 +50,7 @@ fn a_role_changes_slowly_and_not_back_for_a_small_gain_but_at_once_when_few_trai
     let mut after = |(seconds, of_deltas, of_usual)| {
         (0..seconds).fold(false, |_, _| role.review(Worth { of_deltas, of_usual }, Duration::from_secs(1)))
     };
-    let story = [(299, 0.9, 0.1), (1, 0.9, 0.1), (900, 1.2, 0.1), (300, 2.0, 0.1), (300, 0.1, 0.1)];
+    let story = [(59, 0.9, 0.1), (1, 0.9, 0.1), (900, 1.2, 0.1), (600, 2.0, 0.1), (60, 0.1, 0.1)];
     assert_eq!(story.map(&mut after), [false, true, true, false, true]);
     assert!(!after((1, 0.1, f64::INFINITY)));
 }

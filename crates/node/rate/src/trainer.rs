@@ -123,6 +123,7 @@ pub struct TrainerRate {
     progress: f64,
     counted_at: Instant,
     last_step: Option<LastStep>,
+    only_hosts: bool,
     /// How long steps have lately had to wait after they were due, for memory or the processor.
     usual_delay: Duration,
 }
@@ -170,6 +171,7 @@ impl TrainerRate {
             progress: 1.0,
             counted_at: now,
             last_step: None,
+            only_hosts: false,
             usual_delay: Duration::ZERO,
         }
     }
@@ -177,7 +179,7 @@ impl TrainerRate {
     /// Training is to begin, or to go on after a pause, and so may all others'. The first step is due after this `share`
     /// of the spacing, so that they don't all come at once.
     pub fn resume(&mut self, share: f64, now: Instant) {
-        self.steps_finished = 0;
+        (self.only_hosts, self.steps_finished) = (false, 0);
         (self.progress, self.counted_at, self.last_step) = (1.0 - share, now, None);
     }
 
@@ -188,8 +190,13 @@ impl TrainerRate {
         elapsed: Duration,
         allowed_by: impl Fn(PeerId) -> Option<Allowance>,
     ) {
-        for (account, direction) in self.link.iter_mut().zip(resources.link) {
+        for ((account, direction), aim) in self.link.iter_mut().zip(resources.link).zip(LINK_AIMS) {
             average_in(&mut account.others, direction.others, elapsed, LOAD_TIME);
+            if self.steps_finished == 0 {
+                // At a run's start the trunk's deltas are yet to come, and so is hosting, which may take half.
+                account.others =
+                    account.others.max(aim / 2.0 + self.delta_bytes_per_s / direction.bytes_per_s);
+            }
             if self.last_step.is_some() {
                 account.own_bytes += direction.own_bytes_per_s * elapsed.as_secs_f64();
             }
@@ -222,7 +229,7 @@ impl TrainerRate {
 
     /// Its steps no longer wait for anything, and what the node now sends is not theirs.
     pub fn note_only_hosting(&mut self) {
-        (self.last_step, self.usual_delay) = (None, Duration::ZERO);
+        (self.only_hosts, self.last_step, self.usual_delay) = (true, None, Duration::ZERO);
     }
 
     /// A round has rows for these.
@@ -260,11 +267,7 @@ impl TrainerRate {
         let sending = [0, 1].map(|way| tokens * self.bytes_per_token(way) / resources.link[way].bytes_per_s);
         let [up, down] = [0, 1].map(|way| {
             let assured = LINK_SHARE_ASSURED.min(sending[way] / rarest);
-            // It gives way at once, and takes up room slowly.
-            let others = self.link[way].others.max(resources.link[way].others);
-            // At a run's start the trunk's deltas are yet to come, and so is hosting, which may take half.
-            let to_come = LINK_AIMS[way] / 2.0 + self.delta_bytes_per_s / resources.link[way].bytes_per_s;
-            let others = if self.steps_finished == 0 { others.max(to_come) } else { others };
+            let others = self.others(way, resources.link[way]);
             sending[way] / (LINK_AIMS[way] - others).max(assured)
         });
 
@@ -318,9 +321,27 @@ impl TrainerRate {
 
     pub fn worth(&self, plan: &Plan) -> Worth {
         let wanted = self.wanted(plan);
+        // Until a step has ended, that is a guess.
+        let is_known = self.steps_finished > 0;
         Worth {
-            of_deltas: wanted * self.bytes_per_token(0) / self.delta_bytes_per_s,
+            of_deltas: if is_known {
+                wanted * self.bytes_per_token(0) / self.delta_bytes_per_s
+            } else {
+                f64::INFINITY
+            },
             of_usual: wanted / f64::from(self.usual_tokens_per_s),
+        }
+    }
+
+    /// The share of a direction that training must leave.
+    fn others(&self, way: usize, direction: Direction) -> f64 {
+        let (mean, is_down) = (self.link[way].others, way == 1);
+        match is_down {
+            // It would have the deltas to take in again.
+            true if self.only_hosts => mean + self.delta_bytes_per_s / direction.bytes_per_s,
+            // What overflows a downlink is lost, so training gives way at once.
+            true => mean.max(direction.others),
+            false => mean,
         }
     }
 

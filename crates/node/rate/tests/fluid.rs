@@ -137,12 +137,18 @@ impl Run {
                 }
                 // Rounds tell it, or else keepalives.
                 if (second + index).is_multiple_of(if member.tokens[second] > 0.0 { 2 } else { 20 }) {
-                    paces.push((id(index), kind.false_pace.unwrap_or(trainer.pace(&plan, now))));
+                    paces.push((
+                        id(index),
+                        member.tokens[second] > 0.0,
+                        kind.false_pace.unwrap_or(trainer.pace(&plan, now)),
+                    ));
                 }
             }
         }
         for &host in &hosts {
-            paces.iter().for_each(|&(member, pace)| self.0[host].host.note_pace(member, pace, now));
+            paces.iter().for_each(|&(member, has_rows, pace)| {
+                self.0[host].host.note_pace(member, pace, has_rows, now)
+            });
         }
     }
 
@@ -221,6 +227,14 @@ fn a_member_with_little_to_spare_only_hosts_unless_few_others_train() {
         Run::new(kinds.concat(), 700).rate(0..1, 350..700)
     };
     assert!(narrow_rate(20) == 0.0 && narrow_rate(3) > 0.0);
+}
+
+/// They would otherwise be the median trainers, and hold the rest to a few times their rate.
+#[test]
+fn where_most_members_have_nothing_to_spare_they_only_host_and_stay_so() {
+    let run = Run::new([vec![member(12.0, 1.0, 0); 120], vec![member(30.0, 1.0, 0); 80]].concat(), 1000);
+    assert_eq!(run.rate(0..120, 200..1000), 0.0);
+    assert!(run.rate(120..200, 200..1000) > 80.0 * 90.0, "{}", run.rate(120..200, 200..1000));
 }
 
 #[test]

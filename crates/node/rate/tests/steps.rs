@@ -84,6 +84,16 @@ fn a_faster_link_gets_a_larger_step_unless_the_processor_is_slow() {
 }
 
 #[test]
+fn full_size_steps_overlap_within_the_links_share() {
+    let mut trainer = trainer(&ModelSpec::loom().with_layers(2));
+    (0..30).for_each(|_| trainer.note_finished(&cost(1024, Duration::from_millis(40))));
+    let plan = trainer.plan(resources(20.0, 1.0, 16));
+    assert_eq!((plan.sequences, plan.limit), (1, Limit::OwnLink));
+    let bytes_per_s = (1024 * 4 * (192 + 128)) as f64 / plan.spacing.as_secs_f64();
+    assert!(plan.link_share <= 0.8501 && bytes_per_s <= plan.link_share * 20.0 * MBPS, "{plan:?}");
+}
+
+#[test]
 fn each_direction_of_the_link_has_a_budget_of_its_own() {
     let spacing = |others: [f64; 2]| {
         let (mut trainer, mut resources) = (trainer(&ModelSpec::loom()), resources(20.0, 1.0, 200));

@@ -47,7 +47,9 @@ impl Shared {
                 continue;
             }
             if std::mem::take(&mut was_paused) {
-                self.rate.lock().resume(rng.random(), world.now());
+                let (resources, mut rate) = (self.resources(), self.rate.lock());
+                rate.resume(rng.random(), world.now());
+                rate.review(resources, Duration::ZERO, |host| self.client.allowance(host));
             }
             let plan = self.plan();
             let left = self.rate.lock().time_to_step(&plan, world.now());
