@@ -97,10 +97,14 @@ The new [rate control](../docs/internals/rate.md), roles and pushes together, sh
 Saves had not reached their steady rate. Trainers under 15 Mbps took 3.2 s over a round and lost 9% of their forward rows to timeouts, where those over 30 Mbps took 1.3 s and lost under 1%.
 Nearly half of the latter's steps were limited by their own processors.
 
+With a slow start, a window on steps in flight and more room on the downlink, it ran again for 360 s, at real speed on 32 machines. That run is void too: six machines had 1.5 to 4% of
+their packets late. A step took 13 s at the median and 20.5 at p99, and the narrowest trainers' rounds 1.6 s. But the rate fell from 79 to 61 tokens/s, the bound on influence
+limited up to 39% of steps, and the worst host learned from 65% of its rows. The two runs don't say how much of the fall is the code's and how much the machines'.
+
 ## One machine
 
 That new code also ran on one machine of 32 cores and 64 GB, slowed four times, but **only for 115 of the swarm's seconds,** in the last 20 of which it trained. No packet was late, every promise held,
 and the 200 nodes took 22 GB of memory and 260 MB of disk. But the processor was 77% busy before the rate had settled, so the lab now chooses five times. The whole scenario has not been run on one machine.
 Its memory there is only argued: 200 nodes of 490 MB, less a quarter, fit in 128 GB and not in 64.
 
-The clusters took 102 core-hours.
+The clusters took 138 core-hours.
