@@ -50,7 +50,8 @@ pub struct Sample {
 }
 
 pub trait Streamer: Send + Sync + 'static {
-    fn open(&self, files: StreamFiles) -> Arc<dyn Stream>;
+    /// A run that `reaches_the_internet` must not be able to name this computer's own networks as its source.
+    fn open(&self, files: StreamFiles, reaches_the_internet: bool) -> Arc<dyn Stream>;
 }
 
 #[async_trait]

@@ -189,6 +189,13 @@ impl Net {
         self.read(|transport| transport.peers.connected())
     }
 
+    /// Whether packets go to or come from an address outside this computer's own networks. No peer's word decides that.
+    pub fn reaches_the_internet(&self) -> bool {
+        self.read(|transport| {
+            transport.connections.values().any(|one| crate::is_public(one.route().next_hop().ip()))
+        })
+    }
+
     /// How many connections exist, finished handshakes or not.
     pub fn connections(&self) -> usize {
         self.read(|transport| transport.connections.count())

@@ -198,7 +198,8 @@ impl StoreInner {
 
     async fn open_stream(&self, manifest: &Manifest) -> Option<Arc<dyn Stream>> {
         let streamer = self.streamer.lock().clone()?;
-        Some(streamer.open(StreamFiles::of(manifest, |digest| self.read_or_fetch(digest)).await?))
+        let files = StreamFiles::of(manifest, |digest| self.read_or_fetch(digest)).await?;
+        Some(streamer.open(files, self.net.reaches_the_internet()))
     }
 
     async fn fetch_forever(&self, manifest: &Manifest) {

@@ -16,7 +16,7 @@ struct Numbers {
 }
 
 impl Streamer for Numbers {
-    fn open(&self, files: StreamFiles) -> Arc<dyn Stream> {
+    fn open(&self, files: StreamFiles, _: bool) -> Arc<dyn Stream> {
         assert_eq!((&files.list[..], &files.held_out[..]), (&[7; 600_000][..], &b"held out"[..]));
         Arc::new(self.clone())
     }

@@ -237,3 +237,13 @@ fn a_peer_that_leaves_is_told_from_one_that_crashes_until_it_returns() {
         assert!(!node.net.has_left(peers[0].net.id()));
     });
 }
+
+#[test]
+fn a_node_reaches_the_internet_once_it_has_a_peer_at_a_public_address() {
+    run(1, |bed| async move {
+        let (a, b) = pair(&bed);
+        assert!(!a.net.reaches_the_internet());
+        a.call(&b).await.unwrap();
+        assert!(a.net.reaches_the_internet() && b.net.reaches_the_internet());
+    });
+}

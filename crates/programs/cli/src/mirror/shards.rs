@@ -60,7 +60,7 @@ impl Client {
     /// Any host but those of the `trusted` URLs must be outside this computer's networks, and use HTTPS.
     pub fn new(hub: Option<HubDataset>, trusted: &[String], is_patient: bool) -> Self {
         let endpoint = endpoint();
-        let token = std::env::var("HF_TOKEN").ok().filter(|token| !token.trim().is_empty());
+        let token = std::env::var("HF_TOKEN").ok().filter(|token| hub.is_some() && !token.trim().is_empty());
         Self {
             agent: agent::for_mirror(trusted.first().unwrap_or(&endpoint), trusted),
             hub,

@@ -35,9 +35,10 @@ struct FromTheWeb {
 }
 
 impl Streamer for FromTheWeb {
-    fn open(&self, files: StreamFiles) -> Arc<dyn Stream> {
-        let files = Mutex::new(Some(files));
-        Arc::new(WebStream(Arc::new(Reader { is_at_home: self.is_at_home, files, opened: OnceLock::new() })))
+    fn open(&self, files: StreamFiles, reaches_the_internet: bool) -> Arc<dyn Stream> {
+        // Anybody can rewrite an invite's addresses, and a node also finds its swarm by others.
+        let (is_at_home, files) = (self.is_at_home && !reaches_the_internet, Mutex::new(Some(files)));
+        Arc::new(WebStream(Arc::new(Reader { is_at_home, files, opened: OnceLock::new() })))
     }
 }
 
