@@ -323,7 +323,10 @@ impl Home {
     /// a node can be started as it is. That is returned. The volunteer's choices and the month's traffic stay.
     pub fn begin_anew(&self) -> Result<Option<PathBuf>> {
         let (settings, mut earlier) = (self.settings()?, None);
-        if self.has_taken_part(&settings) {
+        // The settings may have the only copy of a personal invite.
+        if self.has_taken_part(&settings)
+            || settings.invite().is_some_and(|invite| invite.personal().is_some())
+        {
             let mut names = (1..).map(|number| self.dir.join(format!("earlier-{number}")));
             let dir =
                 earlier.insert(names.find(|dir| dir.symlink_metadata().is_err()).context("no name is free")?);

@@ -37,7 +37,9 @@ impl Volunteer {
         let is_same_run = fresh.organiser() == own.organiser();
         let is_same_founding = founding.zip(fresh.founding()).is_none_or(|(own, other)| own == other);
         let is_same_member = fresh.personal().is_none_or(|key| key.identity().id() == self.id);
-        if !(is_same_run && is_same_founding && is_same_member) && self.state.lock().may_change_invite() {
+        // Changing sides between two foundings of one run is refused below, as `join` refuses it.
+        let is_for_another = !is_same_run || (is_same_founding && !is_same_member);
+        if is_for_another && self.state.lock().may_change_invite() {
             self.state.lock().next_invite = Some(fresh);
             return Ok(());
         }

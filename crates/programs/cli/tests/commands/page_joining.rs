@@ -142,4 +142,5 @@ fn an_invite_that_a_friend_is_using_does_not_block_ones_own() {
     let again = workspace.join("terminal", &format!("{} --port 0", invites[2]));
     again.until("it has peers", |status| status["node"]["peers"].as_u64() > Some(0));
     assert_ne!(again.json("status")["id"], friend.json("status")["id"]);
+    assert!(workspace.path("terminal/earlier-1/settings.json").exists(), "the first personal invite is gone");
 }
