@@ -137,6 +137,7 @@ fn the_public_page_has_the_run_with_names_as_text_and_nothing_private() {
         workspace.join("v1", &format!("{invite} --port 0")),
     ];
     workspace.refuses("monitor --html run --dir v0 --once", "must not be published");
+    workspace.refuses("monitor --html . --dir v0 --once", "must not be published");
     fs::create_dir(workspace.path("blog")).unwrap();
     fs::write(workspace.path("blog/index.html"), "mine").unwrap();
     workspace.refuses("monitor --html blog --dir v0 --once", "not a monitor's page");

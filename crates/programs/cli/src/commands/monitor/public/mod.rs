@@ -8,7 +8,7 @@ use std::fmt::{self, Display, Formatter};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use hivemesh_corpus::{Attachment, Manifest};
 use hivemesh_model::ModelSpec;
 use hivemesh_node::{Guest, Progress};
@@ -53,13 +53,14 @@ struct Page {
 
 /// Fails unless the page would replace nothing but an earlier one, and could be published with its folder.
 pub fn check_folder(dir: &Path) -> Result<()> {
-    ensure!(
+    let is_secret = |entry: &walkdir::DirEntry| {
         [organiser_folder::KEY, organiser_folder::INVITE, "node.key"]
             .iter()
-            .all(|name| !dir.join(name).exists()),
-        "{} holds a key or an invite, which must not be published; give --html a folder of its own",
-        dir.display()
-    );
+            .any(|name| entry.file_name() == *name)
+    };
+    if let Some(secret) = walkdir::WalkDir::new(dir).into_iter().flatten().find(is_secret) {
+        bail!("{} must not be published; give --html a folder of its own", secret.path().display());
+    }
     std::fs::create_dir_all(dir).map_err(|error| files::unwritable(dir, error))?;
     match std::fs::read_to_string(dir.join(FILE)) {
         Ok(old) if old.contains(GENERATOR) => Ok(()),
