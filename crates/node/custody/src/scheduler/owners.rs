@@ -194,9 +194,11 @@ impl OwnerPlanner {
         if !have_come {
             self.await_arrivals(members);
         }
-        let are_measured =
-            members.available().all(|(_, report)| report.capacity.link_test != LinkTest::UnderWay);
-        let calm = have_come && are_measured && members.now - members.last_arrival >= quiet;
+        // A test takes seconds, so a member that goes on saying that it is at one holds nothing up.
+        let is_testing =
+            members.available().any(|(_, report)| report.capacity.link_test == LinkTest::UnderWay);
+        let quiets = if is_testing { SPREAD_AFTER_QUIETS } else { 1 };
+        let calm = have_come && members.now - members.last_arrival >= quiet * quiets;
         let spreading = calm || members.now - self.last_spread >= quiet * SPREAD_AFTER_QUIETS;
         let mut intake = INTAKE_MAX.div_ceil(self.layout.councils().into()) * hosts.all.len();
         let mut imports = self.room_for_imports(council_state, members);

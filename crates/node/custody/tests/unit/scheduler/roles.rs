@@ -92,6 +92,14 @@ fn nothing_is_placed_while_links_are_being_tested_unless_that_never_ends() {
 }
 
 #[test]
+fn a_council_settles_though_one_members_test_never_ends() {
+    let mut harness = Harness::gathered(&links(40.0, 50.0));
+    harness.reports.entry(peer(7)).and_modify(|report| report.capacity.link_test = LinkTest::UnderWay);
+    harness.run(2 * MINUTE);
+    assert!(harness.scheduler.owners.is_settled());
+}
+
+#[test]
 fn estimates_that_wander_and_an_election_move_nothing() {
     let (links, mut rng) = (links(10.0, 50.0), StdRng::seed_from_u64(2));
     let mut harness = Harness::gathered(&links);
