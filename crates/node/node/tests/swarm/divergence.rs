@@ -105,16 +105,17 @@ fn a_snapshot_from_a_spike_is_not_the_best_once_the_loss_has_recovered() {
 
 #[test]
 fn the_curve_and_the_best_snapshot_follow_a_rollback_and_its_undoing() {
-    roll_back_and_forth(25);
+    roll_back_and_forth(25, true);
 }
 
 /// See `journal/bug-tests-that-passed-by-luck.md`.
 #[test]
 fn one_lucky_reading_does_not_pin_the_best_once_the_loss_has_levelled_out() {
-    roll_back_and_forth(60);
+    roll_back_and_forth(60, false);
 }
 
-fn roll_back_and_forth(sound_after_s: u64) {
+/// Unless the model `is_still_learning` at the sound snapshot, it may level out above where it was then.
+fn roll_back_and_forth(sound_after_s: u64, is_still_learning: bool) {
     run(2, |bed| async move {
         let untiered = |run| RunFile {
             snapshots: Retention { tiers: Vec::new(), keep_ordered_s: 400 },
@@ -151,9 +152,22 @@ fn roll_back_and_forth(sound_after_s: u64) {
         }
         bed.sleep(seconds(60)).await;
         let list = machine.run(guest.archive.snapshots()).await.unwrap().unwrap();
-        assert!(
-            list.get(ruined).is_some() && machine.run(guest.best_until_s()).await.unwrap() > Some(ruined.0)
-        );
+        assert!(list.get(ruined).is_some());
+        let losses = |is_later: bool| {
+            let curve = swarm.progress().curve.into_iter();
+            Vec::from_iter(
+                curve
+                    .filter(|point| (point.unix_s > sound.0) == is_later)
+                    .filter_map(|point| point.bits_per_token),
+            )
+        };
+        let mut earlier = losses(false);
+        earlier.sort_by(f32::total_cmp);
+        // The lowest may be luck. Two readings in a row that are as low as the next are not.
+        let is_as_good_again = losses(true).windows(2).any(|two| two[0].max(two[1]) <= earlier[1]);
+        if is_still_learning || is_as_good_again {
+            assert!(machine.run(guest.best_until_s()).await.unwrap() > Some(ruined.0));
+        }
         assert_eq!(machine.run(guest.best_snapshots(&list)).await.unwrap(), [Some(sound); 2]);
     });
 }
