@@ -133,6 +133,7 @@ fn full_size_checkpoints_are_saved_in_time_with_a_modest_share_of_a_slow_uplink(
         swarm.settle(60).await;
         // Until now they have been testing their links.
         let before = Vec::from_iter(swarm.nodes.iter().map(|node| node.machine.sent_bytes()));
+        assert!(before.iter().all(|&bytes| bytes < 10 * 1_250_000), "the start took {before:?}");
         swarm.train(true);
         for _ in 0..200 {
             swarm.wait(1).await;

@@ -81,10 +81,23 @@ fn deltas_make_up_for_their_lag_and_do_not_overshoot() {
 /// With only the furthest weights moving, on the same allowance, the lag is 3.1%.
 #[test]
 fn a_shard_that_drifts_steadily_is_followed_closely_on_a_kilobyte_a_step() {
+    assert_followed_within(0.02, false);
+}
+
+/// As a host has it. Weights that aim ahead are meant to lie a little way from the master weights.
+#[test]
+fn a_shard_that_drifts_steadily_is_followed_closely_by_deltas_that_lead() {
+    assert_followed_within(0.025, true);
+}
+
+fn assert_followed_within(lag_max: f32, leads: bool) {
     let (spec, mut rng) = (Arc::new(ModelSpec { vocab: 256, ..ModelSpec::loom().with_layers(1) }), rng(4));
     let part = spec.shard_parts().nth(6).unwrap();
     let (mut owner, drift) = (TrainablePart::initial(&spec, part), noise(&mut rng, spec.shard_len(part)));
     owner.limit_deltas(1000.0);
+    if leads {
+        owner.aim_ahead();
+    }
     let (mut copy, mut bytes) = (owner.quantized().clone(), 0);
     for _ in 0..80 {
         owner.add_gradient(&moved(&drift, 4.0, &noise(&mut rng, spec.shard_len(part))), 10_000);
@@ -94,7 +107,7 @@ fn a_shard_that_drifts_steadily_is_followed_closely_on_a_kilobyte_a_step() {
         bytes += delta.wire_bytes();
     }
     assert!(copy == *owner.quantized());
-    assert!(owner.lag() < 0.02 && bytes < 82_000, "{} in {bytes} bytes", owner.lag());
+    assert!(owner.lag() < lag_max && bytes < 82_000, "{} in {bytes} bytes", owner.lag());
 }
 
 /// Deltas that go by plain distance leave shares of 0.92 and 0.125.

@@ -67,7 +67,7 @@ fn a_run_ends_at_its_length_without_its_founder_and_can_be_extended_and_rolled_b
         );
         assert!(swarm.members.iter().all(|member| member.node.progress().curve == ended.curve));
         assert!(
-            ended.latest().unwrap().bits_per_byte.unwrap() < first_loss && ended.rate == 0.05,
+            ended.latest().unwrap().bits_per_byte.unwrap() < 0.56 * first_loss && ended.rate == 0.05,
             "{ended:?}"
         );
 
