@@ -138,6 +138,11 @@ impl Custody {
         self.0.preferences.lock().parts_max = parts;
     }
 
+    /// A node with a small cap on its traffic doesn't test its link.
+    pub fn set_monthly_bytes(&self, bytes: Option<u64>) {
+        self.0.preferences.lock().monthly_bytes = bytes;
+    }
+
     /// The memory that parts may take. Any beyond it are handed over, or wait on disk if no other node has room.
     pub fn set_room(&self, bytes: Option<u64>) {
         self.0.preferences.lock().room_bytes = bytes;

@@ -90,6 +90,8 @@ pub struct Allowance {
     pub back_off: BackOff,
     /// Entries in the router's table.
     pub flows: Option<usize>,
+    /// The cap on a month's traffic. Whoever runs the node keeps to it, and the node only spares what it can.
+    pub monthly_bytes: Option<u64>,
 }
 
 impl Allowance {

@@ -352,6 +352,7 @@ impl Node {
         host.set_cpu_share(hosting_cores);
         custody.set_disk_limit(allowance.saves_disk_bytes(corpus.is_some()));
         net.world().memory().set_limit(room.budget_bytes);
+        custody.set_monthly_bytes(allowance.monthly_bytes);
         custody.set_room(Some(room.parts_bytes));
         self.enable_trainer();
         if let Some(corpus) = corpus {

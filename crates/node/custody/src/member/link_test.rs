@@ -24,12 +24,16 @@ const TEST_TIME: Duration = Duration::from_secs(8);
 const SAMPLED_EVERY: Duration = Duration::from_secs(1);
 /// For each partner and direction. With seven partners that is 42 MB, about what 50 Mbps carry in that time.
 const FILLERS_MAX: u32 = 3;
+/// A node with a cap starts every day, and under this one its tests would take over a twentieth of its traffic.
+const MONTHLY_BYTES_MIN: u64 = 50_000_000_000;
 
 impl Member {
     /// Begins the test, the first time that there are enough partners for one slow one not to decide it.
     pub(super) fn test_link(&self, partners: &[PeerId]) {
+        let is_capped = self.preferences.lock().monthly_bytes.is_some_and(|bytes| bytes < MONTHLY_BYTES_MIN);
         let mut state = self.link_test.lock();
         if *state != LinkTest::NotBegun
+            || is_capped
             || !self.context.layout.has_large_experts()
             || partners.len() < COPIES_MIN
         {

@@ -55,6 +55,7 @@ pub struct Preferences {
     pub is_leaving: bool,
     pub parts_max: Option<u32>,
     pub room_bytes: Option<u64>,
+    pub monthly_bytes: Option<u64>,
     /// The organiser has ordered the run to start.
     pub is_start_ordered: bool,
     /// How many councils to serve, once one of them has said.
@@ -70,6 +71,7 @@ impl Member {
             owner: PartOwner::new(context.clone(), memberships.clone()),
             holder: CopyHolder::new(context.clone(), memberships.clone(), snapshots),
             preferences: Mutex::new(Preferences {
+                monthly_bytes: None,
                 is_leaving: false,
                 parts_max: context.config.parts_max,
                 room_bytes: context.config.room_bytes,

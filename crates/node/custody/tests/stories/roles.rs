@@ -71,3 +71,18 @@ fn a_dead_hosts_experts_run_on_their_holders_within_15_s() {
         assert!(orphans.iter().all(|(part, holders)| holders.contains(&swarm.owner(*part))), "{orphans:?}");
     });
 }
+
+#[test]
+fn a_newcomer_with_a_small_monthly_cap_spends_none_of_it_on_testing_its_link() {
+    run(1, async |bed| {
+        let mut swarm = placed(bed).await;
+        for (cap, tests) in [(1_000_000_000, false), (500_000_000_000, true)] {
+            swarm.grow(1).await;
+            let node = swarm.nodes.len() - 1;
+            swarm.life(node).custody.set_monthly_bytes(Some(cap));
+            swarm.wait(30).await;
+            let sent = swarm.machine(node).sent_bytes();
+            assert_eq!(sent > 2_000_000, tests, "it sent {sent} bytes");
+        }
+    });
+}

@@ -100,6 +100,7 @@ impl Limits {
             disk_bytes: self.disk_mb.map(|mb| (mb * 1e6) as u64),
             memory_bytes: Some(self.memory_bytes()),
             flows: self.flows.map(|flows| flows as usize),
+            monthly_bytes: self.monthly_gb.map(|gb| (gb * 1e9) as u64),
             ..Allowance::default()
         }
     }
