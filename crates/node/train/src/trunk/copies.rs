@@ -20,6 +20,8 @@ pub struct ShardCopy {
     /// The owner knows no delta from these weights, and would not send the whole.
     pub needs_whole: bool,
     pub updated: Instant,
+    /// When its owner last sent other weights than it had.
+    pub changed: Instant,
     /// When it was last pulled, whatever came of that.
     pub asked: Instant,
     /// When it was first and last wanted in vain, since its owner last answered.
@@ -87,6 +89,7 @@ impl ShardCopy {
             spare_ticket: None,
             needs_whole: false,
             updated: now,
+            changed: now,
             asked: now,
             missed: None,
         }
@@ -203,6 +206,9 @@ impl ShardCopy {
     pub fn take_answer(&mut self, answer: Answer<Quantized>, now: Instant) -> (Arc<Quantized>, Ticket) {
         let weights = Arc::new(answer.output);
         if !matches!(self.provenance, Provenance::Owner(version) if version > answer.version) {
+            if self.held.fingerprint != answer.weights {
+                self.changed = now;
+            }
             let held = CachedShard { weights: weights.clone(), fingerprint: answer.weights };
             (self.held, self.provenance, self.spare_ticket) = (held, Provenance::Owner(answer.version), None);
             (self.needs_whole, self.is_in_doubt, self.updated, self.asked) = (false, false, now, now);

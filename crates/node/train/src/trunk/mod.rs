@@ -34,6 +34,10 @@ use crate::round;
 use crate::{Instalments, SavedParts};
 
 const REFRESH_AFTER: Duration = Duration::from_secs(12);
+/// A multiple of the deltas' own rate. It must gain on them, and twice their rate is half of the narrowest downlink.
+const REFRESH_RATE: f64 = 1.3;
+/// An owner publishes about once a turnaround, which is seldom longer than this.
+const VERSION_TIME_MAX: Duration = Duration::from_secs(20);
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
 
 /// A ticket is spent once, so a push is safe to send again.
@@ -189,7 +193,8 @@ impl TrunkExchange {
                 }
             }
             due.sort();
-            let (mut room, mut pulls) = (2.0 * delta_bytes_per_s() * REFRESH_EVERY.as_secs_f64(), Vec::new());
+            let (mut room, mut pulls) =
+                (REFRESH_RATE * delta_bytes_per_s() * REFRESH_EVERY.as_secs_f64(), Vec::new());
             for (_, part) in due {
                 if room > 0.0 {
                     let pull = self.pull_of(part, now);
@@ -217,8 +222,10 @@ impl TrunkExchange {
     fn pull_of(&self, part: PartId, now: Instant) -> ShardPull {
         let (shard, mut copy) = (&self.shards[&part], self.shards[&part].copy.lock());
         copy.asked = now;
-        let deltas =
-            delta_bytes_per_s() * shard.share * now.saturating_duration_since(copy.updated).as_secs_f64();
+        // A delta is for all the time since the last, however many pulls have found nothing new meanwhile.
+        let since = |time| now.saturating_duration_since(time);
+        let time = since(copy.changed).min(since(copy.updated) + VERSION_TIME_MAX);
+        let deltas = delta_bytes_per_s() * shard.share * time.as_secs_f64();
         let expected_bytes =
             shard.whole_bytes().min(if is_sent_whole(shard.len) { usize::MAX } else { deltas as usize });
         ShardPull { part, held: Some(copy.held.clone()), expected_bytes }
