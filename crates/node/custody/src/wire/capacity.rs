@@ -95,7 +95,12 @@ impl Capacity {
         let bytes_per_s = match role {
             Role::Experts if self.is_surely_slow() => spare(up.min(down)) * AS_LAST_RESORT,
             // Calls and their saves take about as much of either direction.
-            Role::Experts => spare(up.min(down)).min(self.processor_bytes_per_s as f32),
+            Role::Experts => {
+                // Where training needs most of a link, its bursts make answers late, even if others lack the cores.
+                let is_crowded = self.link_bytes_per_s() < 2 * self.training_bytes_per_s;
+                spare(up.min(down)).min(self.processor_bytes_per_s as f32)
+                    / if is_crowded { 2.0 } else { 1.0 }
+            }
             Role::Shards => spare(up).min(spare(down) * PULLED_PER_PUSHED),
             // Copies only arrive, so they go where the downlink is wider than calls can use.
             Role::Copies => (down - up.min(down) / 2.0).min(up / FETCHED_PER_STORED),
