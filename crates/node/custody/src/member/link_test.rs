@@ -29,8 +29,8 @@ const MONTHLY_BYTES_MIN: u64 = 50_000_000_000;
 
 impl Member {
     /// Begins the test, the first time that there are enough partners for one slow one not to decide it.
-    pub(super) fn test_link(&self, partners: &[PeerId]) {
-        let is_capped = self.preferences.lock().monthly_bytes.is_some_and(|bytes| bytes < MONTHLY_BYTES_MIN);
+    pub(super) fn test_link(&self, partners: &[PeerId], monthly_bytes: Option<u64>) {
+        let is_capped = monthly_bytes.is_some_and(|bytes| bytes < MONTHLY_BYTES_MIN);
         let mut state = self.link_test.lock();
         if *state != LinkTest::NotBegun
             || is_capped

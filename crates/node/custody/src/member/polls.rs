@@ -103,7 +103,7 @@ impl Member {
             .chain(holders)
             .filter(|&&peer| peer != context.id())
             .for_each(|&peer| context.directory.net.warm(peer));
-        self.test_link(&assignment.partners);
+        self.test_link(&assignment.partners, preferences.monthly_bytes);
         membership.set_assignment(rank, revision, assignment);
     }
 }
