@@ -236,8 +236,7 @@ fn experts_on_a_narrow_downlink_learn_from_three_quarters_of_their_rows() {
 
 /// See `journal/a-shorter-step.md`.
 #[test]
-#[should_panic(expected = "a shard went without a trainer's gradients")]
-fn known_bug_each_trainers_gradients_keep_reaching_every_shard_beside_a_narrow_downlink() {
+fn each_trainers_gradients_keep_reaching_every_shard_beside_a_narrow_downlink() {
     let gap_s = figures(&run_as_measured(&with_a_narrow_downlink("train_s=130"))).trunk_gap_s.max.unwrap();
     assert!(gap_s < 75.0, "a shard went without a trainer's gradients for {gap_s} s");
 }
