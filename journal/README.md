@@ -205,6 +205,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [A day of churn](a-day-of-churn.md): ten councils through a night with half the swarm off, and whether anything grows.
 - [Two hours of churn](two-hours-of-churn.md): the same question on real processes.
 - [Following the guides](following-the-guides.md): what a new user met.
+- [A second reading](second-reading-of-roles-and-rates.md) and [an outside check](outside-check-of-roles-and-rates.md) of roles and rates.
 - [The outside check of 1.0.0-rc.3](outside-check-of-rc3.md)
 - [Two thousand seeds of 1.0.0-rc.3](two-thousand-seeds-of-rc3.md): each failure, and its cause.
 
@@ -216,6 +217,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Benchmarks
 
+- [The whole `loom` with roles](the-loom-with-roles.md): shorter steps, and a loss that falls no sooner yet.
 - [Where the time goes](where-the-time-goes.md): the whole `loom` of 1.0.0-rc.4, on 200 and on 4,000 members.
 - [The hollow loom](the-hollow-loom.md): 200 real peers without the arithmetic, and how far to trust them.
 - [What the fixes of 1.0.0-rc.4 cost](cost-of-rc4.md): short runs of `home` and `full-size` reach a loss 5 and 10% later.

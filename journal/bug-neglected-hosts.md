@@ -43,6 +43,6 @@ The worst host seemed to learn from three fifths of its rows. A trace of every c
 - **A slow host's first minute** (`known_bug_a_slow_hosts_experts_learn_from_their_rows_from_the_start`). Hosts of 0.5 Mbps now [find their speed](bug-rows-learned-counted-discarded-rows.md#slow-trainers-trained-in-fits), and the others are sent three to seven times as many rows in that minute, on three seeds of four.
   But the slow hosts' own experts learned from 40 to 88%. Most of the rest are gradients that were refused while those experts were handed over, which takes seconds on such a link. In the worst case two trainers had waited for the host in vain, and then went without it.
   A trainer could ask the heir for a new ticket and send the gradient again. That needs the call's input to be kept, and the heir to count the staleness across the handover. It was not built.
-- **A shard without one trainer's gradients** (`known_bug_each_trainers_gradients_keep_reaching_every_shard_beside_a_narrow_downlink`). The narrow link is full of others' calls, so its own trainer has the least share, 8%.
+- **A shard without one trainer's gradients** (`each_trainers_gradients_keep_reaching_every_shard_beside_a_narrow_downlink`, which passes since [one rate](one-rate.md)). The narrow link is full of others' calls, so its own trainer has the least share, 8%.
   By our arithmetic that is a step in three minutes, and more would take its experts' rows.
   A trace bore that out: it took two steps in 130 s, and the second had tickets for only half of the shards. Capping the spacing of steps at 45 s left the longest gap at 127 s, and so did waiting for every pull as well. We kept neither.

@@ -101,6 +101,6 @@ Among the 200, parts changed owner 620 times in 14 minutes with six crashes. Tha
 | A leader may give itself only its quota at once, and gets the rest just after | 8 moves in the stand-in of 13, before anything had learned | unchanged. Among 200 its share is far under the quota. |
 | Owners are shunned on trainers' complaints after a slow start | that earlier trace | unchanged, and counted as `shunned` |
 
-`no_part_moves_in_a_calm_run_on_home_links` was a known bug, and now passes on its three seeds. The control of the rate changed at the same time.
+`no_part_moves_in_a_calm_run_on_home_links` passed on its three seeds for a while. Later changes to [the rate](one-rate.md) made one fail again, so it stays a known bug.
 
 A late host now loses experts once its excess adds up to 15 s of its rows, and not 30, since a move to a holder costs less and no step waits for it. That figure is argued, not measured.

@@ -19,7 +19,7 @@ No judge or scenario became weaker, and no passing test became a known bug. The 
 | `a_shard_that_drifts_steadily…` | It was unchanged, but ran without the lead that hosts use. With the lead it lies 2.3% away, and its limit is 2%. | A second test has the lead, with a limit of 2.5%. |
 | `shards_follow_a_small_difference…` | It asserted that experts stay, and now asserts that they move. | That is meant. Promise P88 was rewritten. |
 | `full_size_checkpoints_are_saved_in_time…` | Bytes from before training no longer counted. | They have a bound of their own. |
-| `one_lucky_reading_does_not_pin_the_best…` | Its premise was wrong. But its main assertion now has a condition that its seed doesn't meet, and the new unit test steadies the readings itself. | **Open.** No test seems to fail if the node stops steadying them. |
+| `one_lucky_reading_does_not_pin_the_best…` | Its premise was wrong. But its main assertion now has a condition that its seed doesn't meet, and the new unit test steadies the readings itself. | The node and the unit test now call one function. |
 | The stories of `roles.rs`, which are new | Their processors were later capped, which makes all their hosts alike. The older stories' hosts are alike too. | **Open.** Unequal shares among hosts are left to the scheduler's unit tests and the simulator. |
 
 The forecast's test of a hundred nodes is as strict, and now compares like models. But a constant was fitted again, so neither it nor the test of 200 checks the forecast independently.
@@ -37,5 +37,5 @@ It found no way to lose a save or stored data, and none by which held-out text i
 | `HF_TOKEN` was sent for a plain list of URLs on the Hub. | Fixed. |
 | The page let a new node change to another founding of its run, which `join` refuses. | Fixed. |
 | A folder that began anew could lose its only copy of a personal invite. | Fixed, with a test. |
-| A member's `training_bytes_per_s` is doubled unchecked. That panics a leader that was built with overflow checks. A release has none. | **Open.** |
+| A member's `training_bytes_per_s` is doubled unchecked. That panics a leader that was built with overflow checks. A release has none. | Fixed. |
 | A member with a small monthly cap never tests its link. Once five others have, their large copies pass it over, even if they all share a site. | **Open.** |

@@ -97,7 +97,7 @@ impl Capacity {
             // Calls and their saves take about as much of either direction.
             Role::Experts => {
                 // Where training needs most of a link, its bursts make answers late, even if others lack the cores.
-                let is_crowded = self.link_bytes_per_s() < 2 * self.training_bytes_per_s;
+                let is_crowded = self.link_bytes_per_s() / 2 < self.training_bytes_per_s;
                 spare(up.min(down)).min(self.processor_bytes_per_s as f32)
                     / if is_crowded { 2.0 } else { 1.0 }
             }

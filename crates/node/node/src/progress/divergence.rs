@@ -130,11 +130,10 @@ mod tests {
     #[test]
     fn one_lucky_reading_does_not_pin_the_best_but_two_good_ones_do() {
         let best_until = |losses: &[f32]| {
-            let readings = Curve::of_two(losses, |_| {}).0.readings_for_best(1);
-            readings.map(|readings| best_until_s(&super::super::spikes::without_lucky_lows(readings)))
+            Curve::of_two(losses, |_| {}).0.steadied_for_best(1).map(|readings| best_until_s(&readings))
         };
-        assert_eq!(best_until(&[1.6, 1.0, 0.92, 0.9, 0.69, 0.91, 0.92, 0.9, 0.91]), [Some(9); 2]);
-        assert_eq!(best_until(&[1.6, 1.0, 0.92, 0.9, 0.69, 0.7, 0.92, 0.9, 0.91]), [Some(6); 2]);
+        assert_eq!(best_until(&[1.6, 1.0, 0.9, 0.9, 0.69, 0.91, 0.92, 0.9, 0.91]), [Some(9); 2]);
+        assert_eq!(best_until(&[1.6, 1.0, 0.9, 0.9, 0.69, 0.7, 0.92, 0.9, 0.91]), [Some(6); 2]);
     }
 
     #[test]

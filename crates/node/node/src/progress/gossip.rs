@@ -201,7 +201,7 @@ impl ScoreGossip {
 
     /// By scores that two members agree on, and by any.
     pub(super) fn readings_for_best(&self) -> [Vec<divergence::Reading>; 2] {
-        self.scores.lock().readings_for_best(self.validation.every_s).map(super::spikes::without_lucky_lows)
+        self.scores.lock().steadied_for_best(self.validation.every_s)
     }
 
     /// Leaves out the models that two members agree were far worse than an earlier one.

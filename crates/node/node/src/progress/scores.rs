@@ -343,6 +343,11 @@ impl Scores {
         [2, 1].map(|witnesses| self.readings_by(every_s, witnesses, None, None, &[]))
     }
 
+    /// The same, with no lucky reading left to pin the best.
+    pub fn steadied_for_best(&self, every_s: u64) -> [Vec<Reading>; 2] {
+        self.readings_for_best(every_s).map(super::spikes::without_lucky_lows)
+    }
+
     /// Each bound rests on so many `witnesses`, unless `own` has scored alone.
     fn readings_by(
         &self,

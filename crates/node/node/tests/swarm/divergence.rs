@@ -164,8 +164,8 @@ fn roll_back_and_forth(sound_after_s: u64, is_still_learning: bool) {
         let mut earlier = losses(false);
         earlier.sort_by(f32::total_cmp);
         // The lowest may be luck. Two readings in a row that are as low as the next are not.
-        let is_as_good_again = losses(true).windows(2).any(|two| two[0].max(two[1]) <= earlier[1]);
-        if is_still_learning || is_as_good_again {
+        let is_as_good_again = || losses(true).windows(2).any(|two| two[0].max(two[1]) <= earlier[1]);
+        if is_still_learning || is_as_good_again() {
             assert!(machine.run(guest.best_until_s()).await.unwrap() > Some(ruined.0));
         }
         assert_eq!(machine.run(guest.best_snapshots(&list)).await.unwrap(), [Some(sound); 2]);

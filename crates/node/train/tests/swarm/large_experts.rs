@@ -24,9 +24,10 @@ async fn stop_with_large_experts(bed: &Testbed, swarm: &Swarm, large: u32) -> Ve
     trainer.set_running(false);
     let make_loud = async |part| {
         for _ in 0..600 {
-            let answer = member.client.forward(PartId(part), &varied_rows()).await.unwrap();
+            // Home links lose a few calls in thousands.
+            let Ok(answer) = member.client.forward(PartId(part), &varied_rows()).await else { continue };
             let louder = Vec::from_iter(answer.output.iter().map(|y| -1e-3 * y.signum()));
-            member.client.backward(&answer.ticket, &louder).await.unwrap();
+            let _ = member.client.backward(&answer.ticket, &louder).await;
         }
     };
     member.run(join_all((0..large).map(make_loud))).await;
