@@ -293,6 +293,9 @@ fn on_a_slow_link_repair_goes_ahead_of_ordinary_saves() {
         let own = Vec::from_iter(swarm.parts().filter(|&other| other.0 < 80 && swarm.owner(other) == owner));
         swarm.life(owner).host.makes_deltas.store(false, Relaxed);
         swarm.machine(owner).set_mbps(5.0, 50.0);
+        // It holds copies for those that will die, and would otherwise inherit their parts and have to repair those too.
+        let custody = &swarm.life(owner).custody;
+        custody.set_parts_max(Some(custody.status().owned.len() as _));
         let before = swarm.saved(part);
         swarm.until("a slow round has begun", 900, |swarm| swarm.saved(part) > before).await;
 
