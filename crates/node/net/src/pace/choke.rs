@@ -21,7 +21,7 @@ pub struct Choke {
     limit: Option<f64>,
     bucket: LeakyBucket,
     /// Any other peer is choked only while the uplink is seen to be clear. What this node sends of its own accord has
-    /// to show it a slow uplink.
+    /// to show it a slow uplink. So this lapses once all replies have arrived and the losses have ended.
     pub has_had_long_reply: bool,
     lost_most: bool,
     good_seconds: u32,
@@ -121,6 +121,7 @@ impl Choke {
     pub fn tick(&mut self, acked: f64, lost: f64, is_ack_due: bool, is_uplink_clear: bool) {
         self.was_prompt = false;
         self.seconds_without_loss = if lost > 0.0 { 0 } else { self.seconds_without_loss.saturating_add(1) };
+        self.has_had_long_reply &= is_ack_due || self.is_on() || self.seconds_without_loss < SECONDS_TO_LIFT;
         // An outage shows as one bad second, when it ends. A second without news says nothing, and nor does one
         // in which only a ping got through.
         let has_news = lost > 0.0 || acked > QUIC_PACKET_BYTES as f64 / 2.0;
