@@ -217,7 +217,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Benchmarks
 
-- [The whole `loom` with roles](the-loom-with-roles.md): shorter steps, and a loss that falls no sooner yet.
+- [The whole `loom` with roles](the-loom-with-roles.md): a steadier rate, a worse worst host, and a loss that falls no sooner.
 - [Where the time goes](where-the-time-goes.md): the whole `loom` of 1.0.0-rc.4, on 200 and on 4,000 members.
 - [The hollow loom](the-hollow-loom.md): 200 real peers without the arithmetic, and how far to trust them.
 - [What the fixes of 1.0.0-rc.4 cost](cost-of-rc4.md): short runs of `home` and `full-size` reach a loss 5 and 10% later.
@@ -669,6 +669,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A model card claimed tokens that its weights never saw](bug-a-card-claimed-later-tokens.md)
 - [An outage left a false point on the curve](bug-a-false-point-after-a-suspension.md)
 - [A full fine-tune barred graphics cards](bug-a-fine-tune-barred-cards.md)
+- [An old reply hid a collapse of the uplink](bug-an-old-reply-hid-a-collapse.md)
 - [A VPN that came up cut a node off](bug-a-vpn-took-the-route.md)
 - [A wrong invite blocked the right one](bug-a-wrong-invite-blocked-the-right-one.md)
 - [Three pauses of 4 s cost a fifth of the credit](bug-credit-lost-to-lagging-counts.md)
