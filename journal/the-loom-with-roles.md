@@ -85,3 +85,8 @@ Each ran once. The second and third rows differ by 9% in tokens for no reason th
 - **The second was half right.** The rate now holds through the crash and the snapshot, but at 52 to 57, and not 80 to 95.
 - **The third was wrong.** Arithmetic is the largest part of a step. The hollow model charges the faster machines' times, so it could not have shown that.
 - **The fourth was wrong too.** On like machines the new code is no sooner than rc.4. The lead makes no difference that one run can see. A version at every step does look worse.
+
+## A question that those runs raised
+
+5. The worst host's figure covers the whole run. Is it a host that lost its experts after a bad first minute, on few rows, or do some hosts miss over a quarter all along?
+   A quarter with each host's rows by the minute can tell. *Our guess:* the former, and under 1% of all rows go to hosts that are below three quarters.
