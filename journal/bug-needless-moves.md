@@ -68,7 +68,7 @@ had only 0.3% of its calls end as `moved`, against 1.5 to 1.9% here. So this is 
 
 ## Still open: shards move among hundreds
 
-`known_bug_no_part_moves_in_a_calm_run_on_home_links`. The leader's log of two seeds shows two causes, both for shards.
+`no_part_moves_in_a_calm_run_on_home_links` failed until [roles by capacity](roles-by-capacity.md). The leader's log of two seeds shows two causes, both for shards.
 
 - One member's share of shards fell to a fortieth, and was back at a half 30 s later. It lost four shards and got three back.
 - On the other seed the swarm took 131 s to form. No shard had been saved for two minutes, so any two trainers' complaints were believed, and a quarter of the members were shunned.

@@ -85,7 +85,7 @@ The rule used to end after 800 steps, which no benchmark reached. In a small stu
 
 - **A lone slow host that nobody can relieve** learns from about 70% of its rows (`known_bug_a_lone_slow_hosts_experts_learn_from_their_rows_though_nobody_has_room_for_them`).
   This is very likely a regression: rc.4 waited for such a host, though we didn't run this test on it. Heeding it would let any one host stop the swarm.
-- Among 320 members, one seed of three has a live owner taken for dead (`no_part_moves_in_a_calm_run_on_home_links`). It had flooded its own downlink, which it rated at 3.6 times the truth.
+- Among 320 members, one seed of three had a live owner taken for dead (`no_part_moves_in_a_calm_run_on_home_links`). It had flooded its own downlink, which it rated at 3.6 times the truth.
   Giving such narrow members no shards either only made another owner seem dead, so we left that out.
 - A round among near hosts waits 1.15 s for a dead one, where it waited 0.3.
 - `a_large_expert_shrinks_while_steps_compute_it_from_an_old_save` needs about as long as its limit of 900 s. It failed on one seed of three in each of two builds.

@@ -101,6 +101,6 @@ Among the 200, parts changed owner 620 times in 14 minutes with six crashes. Tha
 | A leader may give itself only its quota at once, and gets the rest just after | 8 moves in the stand-in of 13, before anything had learned | unchanged. Among 200 its share is far under the quota. |
 | Owners are shunned on trainers' complaints after a slow start | that earlier trace | unchanged, and counted as `shunned` |
 
-`no_part_moves_in_a_calm_run_on_home_links` passed on its three seeds for a while. Later changes to [the rate](one-rate.md) made one fail again, so it stays a known bug.
+`no_part_moves_in_a_calm_run_on_home_links` was a known bug, and passes on its three seeds. One of them failed again after later changes to [the rate](one-rate.md), until [a fix of the pacer](bug-an-old-reply-hid-a-collapse.md). That may be luck, and [real swarms](the-loom-with-roles.md) still move many experts.
 
 A late host now loses experts once its excess adds up to 15 s of its rows, and not 30, since a move to a holder costs less and no step waits for it. That figure is argued, not measured.

@@ -254,8 +254,7 @@ fn every_host_among_hundreds_learns_from_three_quarters_of_its_rows() {
 }
 
 #[test]
-#[should_panic(expected = "parts have moved")]
-fn known_bug_no_part_moves_in_a_calm_run_on_home_links() {
+fn no_part_moves_in_a_calm_run_on_home_links() {
     for seed in ["seed=2", "seed=3", "seed=4"] {
         let outcome = run_as_measured(&[&HUNDREDS[..], &[seed]].concat());
         assert_eq!(figures(&outcome).calls.get("moved").unwrap_or(&0), &0, "parts have moved");
