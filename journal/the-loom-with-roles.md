@@ -71,7 +71,7 @@ Each ran once. The second and third rows differ by 9% in tokens for no reason th
 ## What stands in the way
 
 1. **The worst host learns from far fewer of its rows than in rc.4.** That weakens a promise, and comes first. No step waits for a late host now, and moving its experts has not made up for that.
-   We don't know how much of the figure is rows that were cut off, refused as busy, or refused in a handover.
+   [A further run](#a-question-that-those-runs-raised) shows which hosts that is.
 2. **Experts don't stay put.** They moved 2,890 times for late answers and 1,706 times to even the load, where all rc.4's parts moved 620 times in its first 900 s.
    Members under 15 Mbps ended with 13 experts each, though they were to have none. Lateness that all hosts share probably moves experts in circles.
 3. **The processor binds before the link.** Half of the steps were spaced by it, and hosts refused calls before their allowances fell. A call still has only nine rows.
@@ -90,3 +90,16 @@ Each ran once. The second and third rows differ by 9% in tokens for no reason th
 
 5. The worst host's figure covers the whole run. Is it a host that lost its experts after a bad first minute, on few rows, or do some hosts miss over a quarter all along?
    A quarter with each host's rows by the minute can tell. *Our guess:* the former, and under 1% of all rows go to hosts that are below three quarters.
+
+**The guess held, in one quarter** of `3c0e3cf8` on still older machines, read from its ledgers after 450 s. Of 33 hosts, one was below three quarters. It learned from 31% of its rows,
+refused many calls as busy, and had lost all its experts within 160 s. It got 0.5% of all rows. The next worst learned from 78%.
+
+| seconds | 0 to 80 | to 160 | to 240 | to 320 | to 400 | to 450 |
+| --- | --- | --- | --- | --- | --- | --- |
+| rows learned over rows sent, in all | 61% | 89% | 91% | 91% | 86% | 88% |
+| hosts below three quarters | 32 | 6 | 1 | 0 | 0 | 0 |
+| experts moved for late answers | 43 | 42 | 20 | 15 | 32 | 26 |
+
+The first column also counts the steps that were still in flight as lost, which is about a quarter of it.
+**So the lowest figure is a bad start, but every host does learn from less than it did.** The median host had 84%, where rc.4's *worst* had 92%, and moves for lateness never stop.
+The whole `loom` was not read in this way.
