@@ -45,7 +45,8 @@ By the study's factors, 1.40 for twice the tokens and 1.30 for half the turnarou
 | `hot`, calm, 16 nodes: tokens/s; saved bits a byte at 40 s | 13,348; 2.514 | 14,183; 2.521 | no later |
 
 When the nine were off, each survivor made 4,170 useful tokens/s, against 3,077 before, where rc.4's made a twentieth. That is from the third row's code.
-`home` and `full-size` were not run. The rules take 1106 lines and 44 constants, where rc.4's took 1,161 and 63, with the rounds and the step's size and without tests.
+`home` ran once each, in turn, for 80 s with its crash (`3c0e3cf8`, seed 48271). It made 86,184 tokens/s against rc.4's 78,821, and reached 2.15 bits a byte after 58 s against 60.
+Its worst host learned from 64% of its rows, against 94%. `full-size` was not run. The rules take 1106 lines and 44 constants, where rc.4's took 1,161 and 63, with the rounds and the step's size and without tests.
 
 **On 200 hollow peers,** in two runs of 360 s that were both void for late packets, and so can't be compared closely:
 
