@@ -9,6 +9,9 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// A token with this bit is read but is no target, as a user's words in a chat are.
+    pub const UNLEARNED: u32 = 1 << 31;
+
     /// `length` is usually the model's context, and may be less. Tokens after the last whole
     /// sequence are dropped.
     ///
@@ -33,11 +36,19 @@ impl Batch {
         self.sequences() * self.length
     }
 
-    pub(crate) fn inputs(&self) -> impl Iterator<Item = u32> {
-        self.tokens.chunks(self.length + 1).flat_map(|sequence| &sequence[..self.length]).copied()
+    /// How many of those count in its loss.
+    pub fn learned(&self) -> usize {
+        self.targets().filter(|&target| target != u32::MAX).count()
     }
 
+    pub(crate) fn inputs(&self) -> impl Iterator<Item = u32> {
+        let inputs = self.tokens.chunks(self.length + 1).flat_map(|sequence| &sequence[..self.length]);
+        inputs.map(|token| token & !Self::UNLEARNED)
+    }
+
+    /// `u32::MAX` where there is none.
     pub(crate) fn targets(&self) -> impl Iterator<Item = u32> {
-        self.tokens.chunks(self.length + 1).flat_map(|sequence| &sequence[1..]).copied()
+        let targets = self.tokens.chunks(self.length + 1).flat_map(|sequence| &sequence[1..]);
+        targets.map(|&token| if token & Self::UNLEARNED == 0 { token } else { u32::MAX })
     }
 }

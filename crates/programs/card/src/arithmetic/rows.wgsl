@@ -193,12 +193,19 @@ fn softmax(lane: u32, start: u32, end: u32) -> f32 {
     return largest + log(sum);
 }
 
-// `words` is the targets. Only the lane that has the target's column touches it.
+// `words` is the targets. Only the lane that has the target's column touches it. A row with no target becomes zeros.
 fn cross_entropy(row: u32, lane: u32, start: u32, end: u32) {
     let has_target = lane == words[row] % LANES;
-    let logit = out[start + words[row]];
+    let logit = out[start + min(words[row], args.columns - 1)];
     let log_sum = softmax(lane, start, end);
-    if has_target {
+    if words[row] >= args.columns {
+        for (var i = start + lane; i < end; i += LANES) {
+            out[i] = 0;
+        }
+        if has_target {
+            second_out[row] = 0;
+        }
+    } else if has_target {
         out[start + words[row]] -= 1;
         second_out[row] = log_sum - logit;
     }
