@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use crate::kernels::matrix::{root_mean_square, view};
+use crate::kernels::matrix::{dot, root_mean_square, view};
 use crate::kernels::offload::{self, ExpertJob};
 use crate::kernels::product::{Group, Operand, Precision};
 use crate::kernels::simd::with_simd;
@@ -61,6 +61,14 @@ impl ModelSpec {
     /// What an expert with these saved `weights` answers to `rows`.
     pub fn expert_output(&self, weights: &Quantized, rows: &[f32]) -> Vec<f32> {
         Expert::stored(self, weights).forward(rows)
+    }
+
+    /// `dy · y` for each row of a backward call to one expert, from the call's input and that input's gradient.
+    ///
+    /// An expert is homogeneous of degree two, so by Euler's theorem it is half of `dx · x`.
+    pub fn output_dots(&self, x: &[f32], dx: &[f32]) -> Vec<f32> {
+        let rows = x.chunks(self.expert_width).zip(dx.chunks(self.expert_width));
+        rows.map(|(x, dx)| dot(x, dx) / 2.0).collect()
     }
 }
 
@@ -184,7 +192,7 @@ mod tests {
     use hivemesh_ids::PartId;
 
     use super::*;
-    use crate::kernels::matrix::{add_scaled, dot};
+    use crate::kernels::matrix::add_scaled;
 
     fn assert_near(mut values: Vec<f32>, expected: &[f32]) {
         add_scaled(&mut values, -1.0, expected);
@@ -221,6 +229,8 @@ mod tests {
         let (expert, mut factors) = (Expert::stored(&spec, &stored), GradientFactors::default());
         assert_near(expert.forward(&x), &y);
         assert_near(expert.backward(&x, &dy, &[&[0.5; ROWS][..], &[1e-24]].concat(), &mut factors), &dx);
+        let dots = Vec::from_iter(y.chunks(width).zip(dy.chunks(width)).map(|(y, dy)| dot(y, dy)));
+        assert_near(spec.output_dots(&x, &dx), &dots);
         let mut sum = vec![0.0; gradient.len()];
         factors.add_to(&mut sum, &spec);
         assert_near(sum, &gradient);
