@@ -11,7 +11,7 @@
 //! 5. **Checkpoint.** Custody polls each part's version, and takes [`Host::take_checkpoint`] when a save is due. The
 //!    gradient is safe from a crash once that save is committed, which `docs/internals/custody.md` follows from here.
 //!
-//! A push to a shard takes the same path as a backward call to an expert.
+//! A push to a shard comes by `shard_calls.rs`, and joins this path at the optimizer's step.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -21,8 +21,7 @@ use hivemesh_custody::PartState;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Bits;
-use hivemesh_protocol::STALENESS_MAX;
-use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, BackwardReply, Payload, Refusal};
+use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, BackwardReply, Refusal};
 use hivemesh_world::history::Op;
 use hivemesh_world::{Lane, Offence, Suspicion, Work};
 use tokio::sync::OwnedMutexGuard;
@@ -84,6 +83,9 @@ impl Host {
         cost: CallCost,
     ) -> Result<Accepted, Refusal> {
         let part = self.part(item.part).ok_or(Refusal::Moved)?;
+        if !self.spec.is_expert(part.id) {
+            return Err(Refusal::Invalid);
+        }
         let (gap, rows) = self.batching(&part, Op::Backward, cost);
         let run = |state, calls| self.backward_batch(&part, state, calls);
         let call = QueuedBackward { caller, item, reply_bits };
@@ -138,8 +140,7 @@ impl Host {
         checks.into_iter().map(accept).collect()
     }
 
-    /// Promise 4: a ticket can be spent once, and only while its gradient is fresh enough. That goes for all
-    /// that a push carries of earlier ones.
+    /// Promise 4: a ticket can be spent once, and only while its gradient is fresh enough.
     fn spend_ticket(
         &self,
         part: &Part,
@@ -154,16 +155,7 @@ impl Host {
             self.world.meter().count("refusals", "host_step_full", 1);
             return Err(Refusal::Busy);
         }
-        let (member, staleness) = (self.net.member_behind(caller), state.staleness(item.version));
-        if matches!((&staleness, &item.gradient), (Err(Refusal::Stale), Payload::Shard(push)) if push.tokens > 0)
-        {
-            state.note_stale_push(member, self.world.now());
-        }
-        let staleness = staleness?;
-        if matches!(&item.gradient, Payload::Shard(push) if staleness + u64::from(push.residual_age) > STALENESS_MAX)
-        {
-            return Err(Refusal::Stale);
-        }
+        let (member, staleness) = (self.net.member_behind(caller), state.staleness(item.version)?);
         if self.refuses_gradients.load(Ordering::Relaxed) || part.summary.lock().is_succeeding {
             return Err(Refusal::Busy);
         }
@@ -182,7 +174,7 @@ impl Host {
         })
     }
 
-    fn report_reversing(&self, suspect: PeerId, part: PartId) {
+    pub(crate) fn report_reversing(&self, suspect: PeerId, part: PartId) {
         let evidence = format!(
             "Its recent gradients for {} pointed against the other trainers', who agreed with one another.",
             self.spec.part_name(part)

@@ -25,6 +25,7 @@ mod part_host;
 mod programs;
 mod reported_tokens;
 mod serve;
+mod shard_calls;
 mod staleness;
 mod succession;
 mod tickets;

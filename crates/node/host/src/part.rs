@@ -1,18 +1,17 @@
 //! One part, for one epoch.
 
 mod cadence;
+mod expert;
+mod shard;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hivemesh_custody::PartState;
 use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
-use hivemesh_model::{Bits, Quantized, RowGradients, ShardDelta, SizeMark, StepTiming, TrainablePart};
+use hivemesh_model::{SizeMark, StepTiming, TrainablePart};
 use hivemesh_protocol::STALENESS_MAX;
-use hivemesh_protocol::calls::{
-    Accepted, BackwardItem, ForwardInput, InputGradient, OutputBody, Payload, Refusal,
-};
-use hivemesh_protocol::programs::StartMark;
+use hivemesh_protocol::calls::{Accepted, Refusal};
 use hivemesh_trust::OwnershipCertificate;
 use hivemesh_world::history::Event;
 use hivemesh_world::{Reservation, World};
@@ -20,13 +19,13 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
 
 use self::cadence::Cadence;
+pub use self::expert::{Accumulated, CheckedGradient, ForwardResult, QueuedBackward, QueuedForward};
 use crate::admission::USAGE_HALF_LIFE;
 use crate::batcher::Batcher;
 use crate::delta_log::DeltaLog;
-use crate::earlier_weights::{EarlierWeights, ProgramsHold};
+use crate::earlier_weights::EarlierWeights;
 use crate::programs::ProposedStart;
 use crate::staleness::RecentStaleness;
-use crate::tickets::TicketRecord;
 use crate::turnaround::Turnaround;
 use crate::waypoints::Waypoints;
 
@@ -55,46 +54,6 @@ pub struct Part {
     /// For a shard that is too large to send whole at every pull. Saves read it without waiting for `state`.
     pub log: Option<Arc<Mutex<DeltaLog>>>,
     _memory: Reservation,
-}
-
-pub struct QueuedForward {
-    pub input: ForwardInput,
-    pub reply_bits: Bits,
-    pub is_program: bool,
-}
-
-/// A forward call's result, and the weights that it came from.
-pub struct ForwardResult {
-    pub version: Version,
-    pub weights: Fingerprint,
-    pub body: OutputBody,
-    pub for_program: Option<ProgramsHold>,
-    pub input: ForwardInput,
-}
-
-pub struct QueuedBackward {
-    pub caller: PeerId,
-    pub item: BackwardItem,
-    pub reply_bits: Bits,
-}
-
-/// A gradient whose ticket has been spent.
-pub struct CheckedGradient {
-    pub member: PeerId,
-    pub number: u64,
-    pub ticket: TicketRecord,
-    pub payload: Payload,
-    pub reply_bits: Bits,
-    pub staleness: u64,
-}
-
-/// The result of accumulating one gradient.
-pub struct Accumulated {
-    pub input_gradient: InputGradient,
-    /// The rows that were not zero.
-    pub visits: u64,
-    /// As many of those as were within their member's allowance.
-    pub learned: f64,
 }
 
 pub struct PartSummary {
@@ -210,11 +169,6 @@ impl Part {
         self.state.clone().lock_owned().await
     }
 
-    /// The size of the deltas since `held`, if there are any.
-    pub fn delta_bytes(&self, held: Fingerprint) -> Option<usize> {
-        Some(self.log.as_ref()?.lock().since(held)?.map(ShardDelta::wire_bytes).sum())
-    }
-
     pub fn is_serving(&self, now: Instant) -> bool {
         self.is_leased(now) && !self.summary.lock().closed
     }
@@ -286,13 +240,7 @@ impl Part {
         state.version = parent.next();
         state.weights = state.trainable.fingerprint();
         let interval = world.since(std::mem::replace(&mut state.cadence.published_at, world.now()));
-        if let Some(log) = &self.log {
-            world.meter().observe("shard_version_s", interval.as_secs_f64());
-            let delta = state.trainable.take_delta();
-            world.meter().count("delta_bytes", "steps_of_shards", delta.wire_bytes() as u64);
-            log.lock().push(delta, state.weights);
-            world.meter().observe("trunk_lag_percent", 100.0 * f64::from(state.trainable.lag()));
-        }
+        state.log_delta(interval, world);
 
         if state.size_mark.as_mut().is_some_and(|mark| mark.has_doubled(&state.trainable)) {
             let checkpoint = state.checkpoint();
@@ -311,72 +259,7 @@ impl Part {
     }
 }
 
-impl CheckedGradient {
-    /// `None` for a shard's gradient, and for rows that don't match the forward call's.
-    fn rows(&self, width: usize) -> Option<RowGradients> {
-        let (x, dy) =
-            (self.ticket.input.rows()?.dequantize(width).ok()?, self.payload.rows()?.dequantize(width).ok()?);
-        let answer_bits = self.payload.rows()?.bits().min(self.reply_bits);
-        (x.len() == dy.len()).then_some(RowGradients { member: self.member, x, dy, answer_bits })
-    }
-}
-
 impl TrainingState {
-    /// Sets the rate of a shard's deltas, from the number of members who train on it, and has them lead.
-    pub fn limit_deltas(&mut self, rate_for: impl FnOnce(usize) -> Option<f64>) {
-        rate_for(self.turnaround.members()).into_iter().for_each(|rate| self.trainable.limit_deltas(rate));
-        self.trainable.aim_ahead();
-    }
-
-    /// For each call, an expert's output, or what its caller lacks of a shard's weights.
-    pub fn forward(
-        &mut self,
-        calls: Vec<QueuedForward>,
-        width: usize,
-        now: Instant,
-    ) -> Vec<Result<ForwardResult, Refusal>> {
-        let dequantize = |call: &QueuedForward| {
-            let rows = call.input.rows()?;
-            Some((rows.bits().min(call.reply_bits), rows.dequantize(width).ok()?))
-        };
-        let inputs = Vec::from_iter(calls.iter().map(dequantize));
-        let mut outputs = self
-            .trainable
-            .forward_batch(inputs.iter().flatten().map(|(bits, x)| (*bits, &x[..])))
-            .into_iter();
-
-        let (version, weights) = (self.version, self.weights);
-        let answer = |(QueuedForward { input, is_program, .. }, dequantized): (
-            QueuedForward,
-            Option<(_, Vec<f32>)>,
-        )| {
-            let body = match &input {
-                ForwardInput::Pull { held } => self.pull(*held, now)?,
-                ForwardInput::Rows(_) => {
-                    let (bits, _) = dequantized.ok_or(Refusal::Invalid)?;
-                    let output = outputs.next().ok_or(Refusal::Invalid)?;
-                    OutputBody::Whole(Quantized::new(&output, width, bits))
-                }
-            };
-            let for_program = is_program.then(|| ProgramsHold(Some(self.earlier_weights.hold(version))));
-            Ok(ForwardResult { version, weights, body, for_program, input })
-        };
-        calls.into_iter().zip(inputs).map(answer).collect()
-    }
-
-    fn pull(&mut self, held: Option<Fingerprint>, now: Instant) -> Result<OutputBody, Refusal> {
-        if let (Some(held), Some(log)) = (held, &self.log) {
-            let mut log = log.lock();
-            if let Some(deltas) = log.since(held) {
-                return Ok(OutputBody::Deltas(deltas.cloned().collect()));
-            }
-            if !log.take_whole(held, now) {
-                return Err(Refusal::Rationed);
-            }
-        }
-        Ok(OutputBody::Whole(self.trainable.quantized().clone()))
-    }
-
     /// How far the part has moved since `forward`, if a gradient from there may still be applied.
     pub fn staleness(&self, forward: Version) -> Result<u64, Refusal> {
         if !self.version.same_epoch(forward) {
@@ -387,73 +270,6 @@ impl TrainingState {
             Some(staleness) if staleness > STALENESS_MAX => Err(Refusal::Stale),
             Some(staleness) => Ok(staleness),
         }
-    }
-
-    /// Adds gradients to those of the next step, and computes the gradients of experts' inputs.
-    pub fn accumulate(
-        &mut self,
-        gradients: &[CheckedGradient],
-        width: usize,
-        now: Instant,
-    ) -> Vec<Result<Accumulated, Refusal>> {
-        let rows = Vec::from_iter(gradients.iter().map(|gradient| {
-            let rows = gradient.rows(width);
-            let earlier_dx = rows.as_ref().and_then(|rows| self.earlier_input_gradient(gradient, rows));
-            Ok((rows, earlier_dx.transpose()?))
-        }));
-        let mut input_gradients = self
-            .trainable
-            .backward_batch_with_shares(rows.iter().flatten().flat_map(|(rows, _)| rows))
-            .into_iter();
-
-        let take = |(gradient, rows): (&CheckedGradient, Result<_, Refusal>)| {
-            let (rows, earlier_dx): (_, Option<_>) = rows?;
-            let (accumulated, is_nonzero) = match (&gradient.ticket.input, &gradient.payload, rows) {
-                (ForwardInput::Pull { .. }, Payload::Shard(shard), _) => {
-                    let values =
-                        shard.decompress(self.trainable.quantized().width()).map_err(|_| Refusal::Invalid)?;
-                    self.trainable.add_gradient_from(gradient.member, &values, shard.tokens);
-                    (
-                        Accumulated { input_gradient: InputGradient::Push, visits: 0, learned: 0.0 },
-                        shard.tokens > 0,
-                    )
-                }
-                (_, _, Some(RowGradients { dy, answer_bits, .. })) => {
-                    let visits = dy.chunks(width).filter(|row| row.iter().any(|&value| value != 0.0)).count();
-                    let (dx, share) = input_gradients.next().ok_or(Refusal::Invalid)?;
-                    let input_gradient =
-                        InputGradient::Rows(Quantized::new(&earlier_dx.unwrap_or(dx), width, answer_bits));
-                    let learned = visits as f64 * f64::from(share);
-                    (Accumulated { input_gradient, visits: visits as u64, learned }, visits > 0)
-                }
-                _ => return Err(Refusal::Invalid),
-            };
-            let steps_late = self.cadence.steps_since(gradient.ticket.issued, gradient.staleness);
-            if is_nonzero {
-                let took = now.saturating_duration_since(gradient.ticket.issued);
-                self.turnaround.note_gradient(gradient.member, took, now);
-                self.recent_staleness.note(gradient.member, steps_late);
-            }
-            self.pending.push((gradient.ticket.call, gradient.ticket.version));
-            self.unapplied.push(steps_late);
-            self.pending_visits += accumulated.visits;
-            Ok(accumulated)
-        };
-        gradients.iter().zip(rows).map(take).collect()
-    }
-
-    /// A program's is of the weights that gave its output. `None` if the present ones will do, as for a node's trainer.
-    fn earlier_input_gradient(
-        &self,
-        gradient: &CheckedGradient,
-        rows: &RowGradients,
-    ) -> Option<Result<Vec<f32>, Refusal>> {
-        let kept = gradient.ticket.for_program.as_ref()?.0.as_ref().filter(|_| gradient.staleness > 0)?;
-        Some(kept.read(|weights| self.trainable.input_gradient_at(weights, rows)).ok_or(Refusal::Expired))
-    }
-
-    pub fn settled_start(&self) -> Option<StartMark> {
-        Some(StartMark(self.trainable.bias())).filter(|mark| mark.is_valid())
     }
 
     pub fn is_reversing(&self, member: PeerId) -> bool {
@@ -472,11 +288,6 @@ impl TrainingState {
 
     pub fn is_full(&self) -> bool {
         self.unapplied.len() >= PENDING_GRADIENTS_MAX
-    }
-
-    /// A push that is stale took at least this long. If most members' are, the part must step more slowly.
-    pub fn note_stale_push(&mut self, member: PeerId, now: Instant) {
-        self.turnaround.note_delay(member, self.version_interval() * STALENESS_MAX as u32, now);
     }
 
     /// Steps are paced by the turnaround, since stepping faster would only make everyone's gradients staler.

@@ -4,17 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::offload::offering;
 use hivemesh_model::{Bits, Quantized};
 use hivemesh_net::Class;
 use hivemesh_protocol::calls::{
-    Backward, CALL_BYTES_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, Push, Refusal,
-    WereTaken,
+    Backward, CALL_BYTES_MAX, CertificatesRefused, Forward, ForwardItem, Refusal, WereTaken,
 };
 use hivemesh_protocol::programs::{AgreeOnStart, AskRollbacks, ProgramForward};
-use hivemesh_protocol::provenance::{Pull, Served};
 use hivemesh_world::Lane;
 use hivemesh_world::history::{Event, Op};
 use parking_lot::Mutex;
@@ -22,7 +19,6 @@ use tokio::sync::OwnedMutexGuard;
 
 use crate::Host;
 use crate::admission::Estimate;
-use crate::batcher::BATCH_ROWS_MAX;
 use crate::cpu::{AdmittedWork, CpuScheduler};
 use crate::part::{Part, TrainingState};
 use crate::tickets::TicketTable;
@@ -37,10 +33,10 @@ const BATCH_GAP_MAX: Duration = Duration::from_millis(40);
 /// What one item asks of the processor and of the uplink.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct CallCost {
-    flops: f64,
-    reply_bytes: usize,
+    pub flops: f64,
+    pub reply_bytes: usize,
     /// Zero for a shard.
-    rows: usize,
+    pub rows: usize,
 }
 
 /// Runs a message's calls, several at once where the node has the cores, or refuses them all if it was not admitted.
@@ -69,64 +65,40 @@ impl Host {
         serve!(ProgramForward, |host, from, message| host.forward(from, message.0, true));
         serve!(AgreeOnStart, |host, _from, message| host.agree_on_start(message));
         serve!(AskRollbacks, |host, _from, message| async { host.rollbacks_of(message) });
-        serve!(Pull, |host, from, message| async {
-            let parts = message.parts();
-            let reply = host.forward(from, message.0, false).await;
-            let signature = Served::sign(host.net.identity(), &parts, &reply);
-            (reply, signature)
-        });
         serve!(Backward, |host, from, message| host.backward(from, message));
-        serve!(Push, |host, from, message| host.backward(from, message.0));
         serve!(WereTaken, |host, _from, message| async {
             message.0.into_iter().map(|ticket| host.refuse_void(ticket)).collect()
         });
         serve!(CertificatesRefused, |host, _from, message| async { host.note_refusals(&message.0) });
+        self.listen_for_shards();
     }
 
-    /// The least time between two of the part's batches, and how much of one a call fills. A shard's calls share
-    /// no work, so each goes alone.
+    /// The least time between two of the part's batches, and how much of one a call fills.
     pub(crate) fn batching(&self, part: &Part, op: Op, cost: CallCost) -> (Duration, usize) {
-        if !self.spec.is_expert(part.id) {
-            return (Duration::ZERO, BATCH_ROWS_MAX);
-        }
         let reading = self.cpu.time_for(Lane::Calls, self.flops(part, op, 0));
         (reading.div_f32(READING_SHARE_MAX).min(BATCH_GAP_MAX), cost.rows)
     }
 
     pub(crate) fn forward_cost(&self, item: &ForwardItem, reply_bits: Bits) -> CallCost {
-        let whole = self.cost(item.part, Op::Forward, item.input.rows(), reply_bits);
-        let ForwardInput::Pull { held: Some(held) } = item.input else { return whole };
-        let deltas = self.part(item.part).and_then(|part| part.delta_bytes(held));
-        deltas.map_or(whole, |reply_bytes| CallCost { flops: reply_bytes as f64, reply_bytes, rows: 0 })
+        self.cost(item.part, Op::Forward, item.input.rows(), reply_bits)
     }
 
     pub(crate) fn cost(&self, part: PartId, op: Op, rows: Option<&Quantized>, reply_bits: Bits) -> CallCost {
-        let Some(part) = self.part(part) else { return CallCost::default() };
-        match (self.spec.is_expert(part.id), rows) {
-            (true, Some(rows)) => {
-                let (width, bits) = (self.spec.expert_width, rows.bits().min(reply_bits));
-                let rows = rows.rows(width);
-                CallCost {
-                    flops: self.flops(&part, op, rows),
-                    reply_bytes: Quantized::bytes_for(rows, width, bits),
-                    rows,
-                }
-            }
-            (true, None) => CallCost::default(),
-            (false, _) => {
-                let reply_bytes = if op == Op::Forward { scaled(part.len) } else { 0 };
-                CallCost { flops: self.flops(&part, op, 0), reply_bytes, rows: 0 }
-            }
+        let Some((part, rows)) = self.part(part).zip(rows) else { return CallCost::default() };
+        let (width, bits) = (self.spec.expert_width, rows.bits().min(reply_bits));
+        let rows = rows.rows(width);
+        CallCost {
+            flops: self.flops(&part, op, rows),
+            reply_bytes: Quantized::bytes_for(rows, width, bits),
+            rows,
         }
     }
 
     pub(crate) fn flops(&self, part: &Part, op: Op, rows: usize) -> f64 {
         // An expert's backward call repeats the first half of forward, then does twice forward's work.
-        let per_weight = match (self.spec.is_expert(part.id), op) {
-            (true, Op::Forward) => 2 * (rows + READING_ROWS),
-            (true, Op::Backward) => 5 * (rows + READING_ROWS),
-            (false, Op::Forward) => 1,
-            (false, Op::Backward) => 48,
+        let per_weight = match op {
+            Op::Forward => 2 * (rows + READING_ROWS),
+            Op::Backward => 5 * (rows + READING_ROWS),
         };
         (per_weight * part.len) as f64
     }
