@@ -16,6 +16,7 @@ mod nat;
 mod pacing;
 mod priorities;
 mod restarts;
+mod rounds;
 mod routes;
 mod sleep;
 mod strangers;
