@@ -18,6 +18,8 @@ use crate::{Digest, Piece};
 const FORMAT: Format<Manifest> = Format::new("manifest", 3).reading_older(from_version_1);
 /// It is a kind of its own, so that a release which can't stream refuses it, and other manifests keep their bytes.
 const STREAMED_FORMAT: Format<(Manifest, Streamed)> = Format::new("streamed manifest", 1);
+/// The same goes for one with a chat template, or with held-out text for a source that was added.
+const EXTENDED_FORMAT: Format<(Manifest, Extras)> = Format::new("extended manifest", 1);
 pub(crate) const INDEX: Format<Vec<Digest>> = Format::new("index", 1);
 /// Each source costs a trainer a working set.
 pub const SOURCES_MAX: usize = 16;
@@ -37,6 +39,17 @@ pub struct Manifest {
     pub end_of_text: Option<u32>,
     /// Where each source's share of the held-out text ends, in bytes. Empty if that text is not from the sources.
     pub held_out_ends: Vec<u32>,
+    #[serde(skip)]
+    chat_template: Range<usize>,
+}
+
+/// The fields that a file has after the manifest.
+#[derive(Serialize, Deserialize)]
+struct Extras {
+    streamed: Option<Streamed>,
+    chat_template: Range<usize>,
+    /// Each one's `is_of_chats` and `held_out`.
+    sources: Vec<(bool, [Range<usize>; 2])>,
 }
 
 fn from_version_1(_: u16, body: &[u8]) -> Option<Manifest> {
@@ -51,6 +64,7 @@ fn from_version_1(_: u16, body: &[u8]) -> Option<Manifest> {
         sources,
         end_of_text: None,
         held_out_ends: Vec::new(),
+        chat_template: 0..0,
     })
 }
 
@@ -73,6 +87,11 @@ pub enum Attachment {
     HeldOutTokens,
     /// The `contributors.json` of the export that the run started from.
     EarlierContributors,
+    /// Jinja. Unlike those above, it may first come with text that is added.
+    ChatTemplate,
+    /// The end of the source at this place, if that was added to a running swarm. It has a curve of its own, and no part in the run's.
+    AddedHeldOutText(usize),
+    AddedHeldOutTokens(usize),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,6 +103,12 @@ pub struct Source {
     /// Only the first source's. A file has it after the manifest.
     #[serde(skip)]
     streamed: Option<Streamed>,
+    /// Its tokens are then four bytes each, and may have [`Token::UNLEARNED`](crate::Token::UNLEARNED).
+    #[serde(skip)]
+    pub is_of_chats: bool,
+    /// The pieces of [`Attachment::AddedHeldOutText`], and of its tokens.
+    #[serde(skip)]
+    held_out: [Range<usize>; 2],
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,14 +148,16 @@ impl Manifest {
             sources,
             end_of_text: None,
             held_out_ends: Vec::new(),
+            chat_template: 0..0,
         }
     }
 
     /// Deals up to [`VOLUME_BYTES`] of tokens into chunks, and returns the pieces that are to be stored.
     pub fn add_volume(&mut self, source: usize, tokens: &[u8], storage: VolumeStorage) -> Vec<Piece> {
         let replicated = storage == VolumeStorage::Replicated;
-        let passage_bytes = PASSAGE_TOKENS * usize::from(self.token_bytes);
-        let count = self.chunks_in((tokens.len() / usize::from(self.token_bytes)) as u32);
+        let width = self.token_bytes_of(source);
+        let (passage_bytes, count) =
+            (PASSAGE_TOKENS * width, self.chunks_in(source, (tokens.len() / width) as u32));
         let chunks = (0..count)
             .map(|chunk| Vec::from_iter(tokens.chunks(passage_bytes).skip(chunk).step_by(count)).concat());
         let path = if replicated { Digest::file_name } else { Digest::nested_name };
@@ -141,22 +168,68 @@ impl Manifest {
             pieces.push(Piece::new(INDEX.encode(&pieces.iter().map(|chunk| chunk.digest).collect()), path));
             Chunks::Mirrored(pieces[count].digest)
         };
-        let tokens = (tokens.len() / usize::from(self.token_bytes)) as u32;
+        let tokens = (tokens.len() / width) as u32;
         self.sources[source].volumes.push(Volume { tokens, chunks });
         pieces
     }
 
     /// How many chunks a volume of this many tokens has.
-    pub(crate) fn chunks_in(&self, tokens: u32) -> usize {
-        let bytes = tokens as usize * usize::from(self.token_bytes);
+    pub(crate) fn chunks_in(&self, source: usize, tokens: u32) -> usize {
+        let bytes = tokens as usize * self.token_bytes_of(source);
         bytes.div_ceil(if bytes < VOLUME_BYTES { CHUNK_BYTES_MIN } else { PIECE_BYTES_MAX })
     }
 
     /// Returns the pieces that are to be stored.
     pub fn attach(&mut self, attachment: Attachment, file: &[u8]) -> Vec<Piece> {
         let pieces = slices(file);
-        self.attachments[attachment as usize] = self.list(&pieces);
+        let listed = self.list(&pieces);
+        *match attachment {
+            Attachment::Tokenizer => &mut self.attachments[0],
+            Attachment::HeldOutText => &mut self.attachments[1],
+            Attachment::HeldOutTokens => &mut self.attachments[2],
+            Attachment::EarlierContributors => &mut self.attachments[3],
+            Attachment::ChatTemplate => &mut self.chat_template,
+            Attachment::AddedHeldOutText(source) => &mut self.sources[source].held_out[0],
+            Attachment::AddedHeldOutTokens(source) => &mut self.sources[source].held_out[1],
+        } = listed;
         pieces
+    }
+
+    fn place_of(&self, attachment: Attachment) -> Range<usize> {
+        let added = |source: usize, file: usize| {
+            self.sources.get(source).map_or(0..0, |one| one.held_out[file].clone())
+        };
+        match attachment {
+            Attachment::Tokenizer => self.attachments[0].clone(),
+            Attachment::HeldOutText => self.attachments[1].clone(),
+            Attachment::HeldOutTokens => self.attachments[2].clone(),
+            Attachment::EarlierContributors => self.attachments[3].clone(),
+            Attachment::ChatTemplate => self.chat_template.clone(),
+            Attachment::AddedHeldOutText(source) => added(source, 0),
+            Attachment::AddedHeldOutTokens(source) => added(source, 1),
+        }
+    }
+
+    pub fn has(&self, attachment: Attachment) -> bool {
+        !self.place_of(attachment).is_empty()
+    }
+
+    /// For a manifest that was made from `base`, and has been through serde since.
+    pub fn take_extras_of(&mut self, base: &Self) {
+        self.set_extras(base.extras());
+    }
+
+    fn extras(&self) -> Extras {
+        let sources =
+            self.sources.iter().map(|source| (source.is_of_chats, source.held_out.clone())).collect();
+        Extras { streamed: self.streamed().cloned(), chat_template: self.chat_template.clone(), sources }
+    }
+
+    fn set_extras(&mut self, Extras { mut streamed, chat_template, sources }: Extras) {
+        self.chat_template = chat_template;
+        for (source, (is_of_chats, held_out)) in self.sources.iter_mut().zip(sources) {
+            (source.streamed, source.is_of_chats, source.held_out) = (streamed.take(), is_of_chats, held_out);
+        }
     }
 
     /// Makes the first source a streamed one, with this `list` of shards. Returns the pieces that are to be stored.
@@ -180,7 +253,10 @@ impl Manifest {
 
     /// The manifest as a piece, whose digest names the corpus.
     pub fn encode(&self) -> Result<Piece, TooLarge> {
+        let is_extended = self.has(Attachment::ChatTemplate)
+            || self.sources.iter().any(|source| source.is_of_chats || !source.held_out[0].is_empty());
         let file = match self.streamed() {
+            _ if is_extended => EXTENDED_FORMAT.encode(&(self.clone(), self.extras())),
             Some(streamed) => STREAMED_FORMAT.encode(&(self.clone(), streamed.clone())),
             None => FORMAT.encode(self),
         };
@@ -199,15 +275,24 @@ impl Manifest {
                 manifest.sources.first_mut().ok_or(Unreadable::Damaged)?.streamed = Some(streamed);
                 manifest
             }
-            Err(Unreadable::Damaged) => FORMAT.decode(file)?,
+            Err(Unreadable::Damaged) => match EXTENDED_FORMAT.decode(file) {
+                Ok((mut manifest, extras)) => {
+                    manifest.set_extras(extras);
+                    manifest
+                }
+                Err(Unreadable::Damaged) => FORMAT.decode(file)?,
+                Err(why) => return Err(why),
+            },
             Err(why) => return Err(why),
         };
         let is_listed = |range: &Range<usize>| manifest.pieces.get(range.clone()).is_some();
-        let is_valid = |source: &Source| source.weight.is_finite() && source.replicated().all(is_listed);
+        let is_valid = |source: &Source| {
+            source.weight.is_finite() && source.replicated().chain(&source.held_out).all(is_listed)
+        };
         let is_valid = (1..=4).contains(&manifest.token_bytes)
             && (1..=PIECE_BYTES_MAX).contains(&(manifest.piece_bytes as usize))
             && manifest.pieces.len() <= PIECES_MAX
-            && manifest.attachments.iter().all(is_listed)
+            && manifest.attachments.iter().chain([&manifest.chat_template]).all(is_listed)
             && manifest.streamed().is_none_or(|streamed| is_listed(&streamed.list))
             && manifest.sources.len() <= SOURCES_MAX
             && manifest.held_out_ends.len() <= manifest.sources.len()
@@ -221,7 +306,7 @@ impl Manifest {
         attachment: Attachment,
         fetch: impl Fn(Digest) -> F,
     ) -> Option<Vec<u8>> {
-        self.join(self.attachments[attachment as usize].clone(), fetch).await
+        self.join(self.place_of(attachment), fetch).await
     }
 
     pub(crate) async fn join<F: Future<Output = Option<Bytes>>>(
@@ -237,7 +322,7 @@ impl Manifest {
     }
 
     pub(crate) fn pieces_of_attachment(&self, attachment: Attachment) -> &[Digest] {
-        &self.pieces[self.attachments[attachment as usize].clone()]
+        &self.pieces[self.place_of(attachment)]
     }
 
     /// Whether two of its sources are made of the same pieces.
@@ -269,6 +354,10 @@ impl Manifest {
         self.token_bytes.into()
     }
 
+    pub fn token_bytes_of(&self, source: usize) -> usize {
+        if self.sources.get(source).is_some_and(|source| source.is_of_chats) { 4 } else { self.token_bytes() }
+    }
+
     pub fn tokens(&self) -> u64 {
         self.sources.iter().map(Source::tokens).sum()
     }
@@ -283,7 +372,14 @@ impl Source {
     pub const NAME_CHARS_MAX: usize = 40;
 
     pub fn new(name: String, weight: f64) -> Self {
-        Self { name, weight, volumes: Vec::new(), streamed: None }
+        Self {
+            name,
+            weight,
+            volumes: Vec::new(),
+            streamed: None,
+            is_of_chats: false,
+            held_out: Default::default(),
+        }
     }
 
     /// Its count of tokens is then an estimate.

@@ -61,6 +61,13 @@ pub struct Token {
 impl Token {
     pub const FORMAT: Format<Vec<Self>> = Format::new("tokens", 1);
 
+    /// An id with this bit is read but not learned. Only a chat's have it, which are stored in four bytes for that.
+    pub const UNLEARNED: u32 = 1 << 31;
+
+    pub fn is_learned(id: u32) -> bool {
+        id & Self::UNLEARNED == 0
+    }
+
     /// One token a byte.
     pub fn of_bytes(text: &[u8]) -> Vec<Self> {
         text.iter().map(|&byte| Self { id: byte.into(), bytes: 1 }).collect()

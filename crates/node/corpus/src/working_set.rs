@@ -7,7 +7,7 @@ use rand::Rng as _;
 use rand::distr::weighted::WeightedIndex;
 
 use crate::limits::FRESH_PER_DRAWN;
-use crate::{Digest, Tokens, sequence};
+use crate::{Digest, Token, Tokens, sequence};
 
 /// The chunks in memory, from which sequences are drawn.
 const WORKING_CHUNKS_MIN: usize = 4;
@@ -15,6 +15,9 @@ const WORKING_CHUNKS_MAX: usize = 16;
 
 /// Places that are this far apart, round and round a chunk, stay as far from each other as can be.
 const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
+
+/// A sequence that is all prompt teaches nothing, so another is drawn, up to so many.
+const CHAT_DRAWS_MAX: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct WorkingSet {
@@ -59,6 +62,12 @@ impl WorkingSet {
         self.credit = self.credit.saturating_sub(length as u64);
         Some(sequence::draw(&chunk.tokens, place, length, end_of_text))
     }
+
+    pub fn draw_chat(&mut self, rng: &mut Rng, length: usize, end_of_text: Option<u32>) -> Option<Vec<u32>> {
+        let mut draw = || self.draw(rng, length, end_of_text.map(|id| id | Token::UNLEARNED));
+        let teaches = |sequence: &Vec<u32>| sequence.iter().skip(1).any(|&id| Token::is_learned(id));
+        (1..CHAT_DRAWS_MAX).map_while(|_| draw()).find(teaches).or_else(draw)
+    }
 }
 
 #[cfg(test)]
@@ -81,6 +90,16 @@ mod tests {
         assert_eq!(tokens.len(), 200 * 1025);
         assert!(tokens.chunks(1025).all(|run| run[0] == run[1024] && (1000..1003).contains(&run[0])));
         assert!(set.needs_chunk());
+    }
+
+    #[test]
+    fn a_sequence_of_chats_has_some_answer_and_no_end_of_text_is_learned_that_they_lack() {
+        let (mut set, mut rng) = (WorkingSet::default(), Rng::seed_from_u64(1));
+        let ids = (0..PASSAGE_TOKENS).map(|at| if at % 200 < 20 { 7 } else { 8 | Token::UNLEARNED });
+        set.admit(Digest::of(b""), Tokens::pack(&Vec::from_iter(ids), 4));
+        let drawn = Vec::from_iter((0..1000).flat_map(|_| set.draw_chat(&mut rng, 33, Some(3))));
+        assert!(drawn.len() == 1000 && drawn.iter().all(|one| one[1..].contains(&7) && !one.contains(&3)));
+        assert!(drawn.concat().contains(&(3 | Token::UNLEARNED)));
     }
 
     #[test]

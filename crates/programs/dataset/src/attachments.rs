@@ -5,11 +5,12 @@ use std::path::Path;
 use hivemesh_corpus::{Attachment, Digest, Manifest};
 
 use crate::staging::Staging;
-use crate::{DatasetError, Tokenizer};
+use crate::{ChatTemplate, DatasetError, Tokenizer};
 
 /// Stages what that run's exports will need of the earlier one, and returns the manifest's name.
 pub fn build_attachments(
     tokenizer: &Tokenizer,
+    chat_template: Option<&ChatTemplate>,
     end_of_text: Option<u32>,
     earlier_contributors: &[u8],
     staging: &Path,
@@ -18,6 +19,8 @@ pub fn build_attachments(
     staging.clear()?;
     staging.store(&manifest.attach(Attachment::Tokenizer, tokenizer.json()))?;
     staging.store(&manifest.attach(Attachment::EarlierContributors, earlier_contributors))?;
+    let template = chat_template.map_or("", ChatTemplate::source);
+    staging.store(&manifest.attach(Attachment::ChatTemplate, template.as_bytes()))?;
     manifest.end_of_text = end_of_text;
     let piece = manifest.encode()?;
     let digest = piece.digest;

@@ -74,6 +74,16 @@ pub enum Problem {
     NoColumn { wanted: String, found: Vec<String> },
     #[error("the column {0:?} doesn't hold text; name another with --column")]
     ColumnNotText(String),
+    #[error(
+        "the column {0:?} holds chats, which need a template; give --data a --chat-template, or a --tokenizer whose folder has one"
+    )]
+    NoTemplate(String),
+    #[error("this is not a chat, which is a list of messages that each have a \"role\" and a \"content\"")]
+    NotChat,
+    #[error("no \"assistant\" answers in this chat, so it has nothing to learn")]
+    NoAnswer,
+    #[error("the chat template fails on this chat ({0})")]
+    Template(String),
     #[error("several columns are named {0:?}; rename all but one")]
     SameColumns(String),
     #[error("this is not text; {KINDS}")]

@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use crate::DatasetError;
 use crate::error::Problem;
 use crate::location::Location;
 use crate::read::read;
+use crate::{ChatTemplate, DatasetError};
 
 /// What Hugging Face keeps beside a dataset's rows.
 const METADATA: [&str; 5] =
@@ -36,6 +37,8 @@ pub(crate) struct DataFile {
     pub marks_documents: bool,
     /// Prose is then given byte for byte, with no end after it.
     pub is_verbatim: bool,
+    /// Without one, a chat is a bad row.
+    pub chat_template: Option<Arc<ChatTemplate>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,6 +79,7 @@ impl DataFile {
             must_be_table: false,
             marks_documents: false,
             is_verbatim: false,
+            chat_template: None,
         }
     }
 

@@ -1,9 +1,12 @@
 //! Keeps held-out text from being trained on, wherever a source repeats it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use hivemesh_corpus::Digest;
+
 use crate::END_OF_TEXT;
+use crate::chat::{self, LEARNED, READ};
 use crate::excerpt::Excerpt;
 
 /// About a dozen words, which seldom come twice by chance. Every shared passage of this length is found.
@@ -25,6 +28,7 @@ pub(crate) struct HeldOut {
     /// Where each block begins, and how many times the text has it, by its hash.
     blocks: BTreeMap<u64, (usize, u8)>,
     filter: Vec<u64>,
+    chats: BTreeSet<Digest>,
 }
 
 /// The start and the rolling hash of every window of a block's length.
@@ -62,6 +66,7 @@ fn with_plain_breaks(text: &[u8]) -> (Vec<u8>, Vec<usize>) {
 
 impl HeldOut {
     pub fn new(text: &[u8]) -> Self {
+        let chats = chat::documents(text).filter(|one| chat::is_chat(one)).map(Digest::of).collect();
         let (text, _) = with_plain_breaks(text);
         let mut blocks: BTreeMap<_, _> =
             windows(&text).step_by(BLOCK_EVERY_BYTES).map(|(at, hash)| (hash, (at, 0_u8))).collect();
@@ -71,11 +76,18 @@ impl HeldOut {
             blocks.entry(hash).and_modify(|(_, times)| *times = times.saturating_add(1));
         }
         blocks.retain(|_, &mut (_, times)| times <= TIMES_MAX);
-        Self { text, blocks, filter }
+        Self { text, blocks, filter, chats }
     }
 
     /// The chunk without the passages that it shares with the held-out text.
     pub fn remove_from(&self, excerpt: &Excerpt) -> Vec<u8> {
+        if chat::has_chats(excerpt.text()) {
+            let clean = |one| match chat::is_chat(one) {
+                true => self.without_answers(one),
+                false => self.remove_from(&Excerpt::new(&[], one, &[])),
+            };
+            return Vec::from_iter(chat::documents(excerpt.text()).map(clean)).concat();
+        }
         let Excerpt { with_margins: text, own } = excerpt;
         let (mut kept, mut done) = (Vec::with_capacity(own.len()), own.start);
         for passage in self.passages_in(text) {
@@ -87,6 +99,28 @@ impl HeldOut {
             done = end;
         }
         kept.extend(&text[done..own.end]);
+        kept
+    }
+
+    /// A chat with a hole would teach a broken format. So one that is held out is left out, and in any other, a
+    /// passage that it shares is read but not learned.
+    fn without_answers(&self, chat: &[u8]) -> Vec<u8> {
+        let mut kept = Vec::new();
+        if self.chats.contains(&Digest::of(chat)) {
+            return kept;
+        }
+        for (stretch, is_learned) in chat::stretches(&String::from_utf8_lossy(chat)) {
+            let (stretch, mut done) = (stretch.as_bytes(), 0);
+            let mark = if is_learned { LEARNED } else { "" }.as_bytes();
+            kept.extend([READ.as_bytes(), mark].concat());
+            for passage in if is_learned { self.passages_in(stretch) } else { Vec::new() } {
+                let start = passage.start.max(done);
+                kept.extend([&stretch[done..start], READ.as_bytes(), &stretch[start..passage.end]].concat());
+                done = passage.end;
+                kept.extend(if done < stretch.len() { mark } else { &[] });
+            }
+            kept.extend(&stretch[done..]);
+        }
         kept
     }
 

@@ -6,6 +6,7 @@
 mod attachments;
 mod build;
 mod card;
+mod chat;
 mod cut;
 mod error;
 mod excerpt;
@@ -24,9 +25,10 @@ mod whole;
 
 pub use attachments::build_attachments;
 pub use build::{BuildJob, BuildProgress, Built, Input, SourceReport, build, put_aside, resumable_tokens};
+pub use chat::{ChatTemplate, TemplateError, learned_bytes};
 pub use error::DatasetError;
 pub use read::{Skipped, TEXT_COLUMN};
 pub use remote::{FetchError, HubDataset, Listing, Sampler, Shard, ShardList, StreamJob, Web, pin};
 pub use staging::{discard, has_news, publish};
 pub use tokenizer::{END_OF_TEXT, TOKENIZER_FILE, Tokenized, Tokenizer, TokenizerError};
-pub use whole::{load_text, read_list, read_text};
+pub use whole::{load_text, read_chats, read_list, read_text};

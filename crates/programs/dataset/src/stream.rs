@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::excerpt::Excerpt;
 use crate::files::DataFile;
 use crate::read::{Chunk, Skipped, read};
-use crate::{DatasetError, END_OF_TEXT};
+use crate::{DatasetError, END_OF_TEXT, chat};
 
 /// Tables are read this many at once, a chunk from each in turn, since one thread can't unpack them as fast
 /// as many can encode. It doesn't depend on the machine, so neither does the corpus.
@@ -101,7 +101,7 @@ impl TextStream {
     }
 
     /// Holds out the last 2%, or the most allowed. It begins at a document's start if that leaves at least half of
-    /// it.
+    /// it, and always at a chat's.
     fn split_end(&mut self) -> Option<(Cursor, Vec<Excerpt>)> {
         let before = self.delayed.front()?.0.clone();
         let mut excerpts = Vec::from_iter(self.delayed.drain(..).map(|(_, excerpt)| excerpt));
@@ -111,7 +111,9 @@ impl TextStream {
         let leeway = &text[start..start + wanted / 2];
         let document = leeway.iter().position(|&byte| byte == END_OF_TEXT).map(|end| end + 1);
         let letter = leeway.iter().position(|&byte| byte & 0xc0 != 0x80);
-        self.held_out = text.split_off(start + document.or(letter).unwrap_or(0));
+        let cut = start + document.or(letter).unwrap_or(0);
+        let whole = memchr::memrchr(END_OF_TEXT, &text[..cut]).map_or(0, |end| end + 1);
+        self.held_out = text.split_off(if chat::is_chat(&text[whole..]) && wanted > 0 { whole } else { cut });
         let mut left = text.len();
         for excerpt in &mut excerpts {
             excerpt.end_after(left);

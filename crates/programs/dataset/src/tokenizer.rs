@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 use tokenizers::{DecodeOptions, EncodeOptions};
 
 use crate::cut::{Segment, segments};
-use crate::html;
 use crate::read::decoded;
+use crate::{chat, html};
 
 pub const TOKENIZER_FILE: &str = "tokenizer.json";
 
@@ -33,6 +33,8 @@ pub struct Learned {
     end_of_text: Option<u32>,
     /// It would take HTML's `</s>` for a special token.
     marks_closing_tag: bool,
+    /// The tokens that are not made by its model.
+    added: Vec<u32>,
     vocab: usize,
     json: Vec<u8>,
 }
@@ -80,13 +82,14 @@ impl Tokenizer {
         let file: Value = serde_json::from_slice(&json)?;
         let vocab = file["model"]["vocab"].as_object().into_iter().flat_map(|vocab| vocab.values());
         let added = file["added_tokens"].as_array().into_iter().flatten().map(|token| &token["id"]);
-        if let Some(id) = vocab.chain(added).filter_map(Value::as_u64).find(|&id| id >= ID_MAX) {
+        if let Some(id) = vocab.chain(added.clone()).filter_map(Value::as_u64).find(|&id| id >= ID_MAX) {
             return Err(format!("it has a token with the id {id}, which no model has room for").into());
         }
         let inner = tokenizers::from_bytes(&json)?;
         Ok(Self::Learned(Box::new(Learned {
             end_of_text: choose_end_of_text(&file, &inner),
             marks_closing_tag: special_tokens(&file).any(|name| name == html::CLOSING_TAG),
+            added: added.filter_map(Value::as_u64).map(|id| id as u32).collect(),
             vocab: inner.get_vocab(true).map(|(_, id)| id).max().unwrap_or(0) as usize + 1,
             inner,
             json,
@@ -179,6 +182,10 @@ impl Tokenizer {
         }
     }
 
+    pub(crate) fn is_added(&self, id: u32) -> bool {
+        matches!(self, Self::Learned(learned) if learned.added.contains(&id))
+    }
+
     pub(crate) fn token_bytes(&self) -> usize {
         Tokens::width_for(self.vocab())
     }
@@ -191,12 +198,26 @@ impl Tokenizer {
         Ok(Tokenized { train, held_out: self.measure(&text.held_out)? })
     }
 
+    /// A chat's tokens that are not learned have [`Token::UNLEARNED`].
     pub fn encode(&self, text: &[u8]) -> Result<Vec<u32>, TokenizerError> {
         self.encode_after(&[], text)
     }
 
+    /// One document in one call, as `transformers` takes a rendered chat.
+    pub(crate) fn encode_whole(&self, document: &str) -> Result<Vec<u32>, TokenizerError> {
+        let Self::Learned(learned) = self else { return Ok(document.bytes().map(u32::from).collect()) };
+        let text = document.strip_suffix(char::from(END_OF_TEXT));
+        let mut ids = learned.encode(text.unwrap_or(document))?;
+        ids.extend(learned.end_of_text.filter(|_| text.is_some()));
+        Ok(ids)
+    }
+
     /// For a text that goes on from `earlier`, which is encoded by itself.
     pub(crate) fn encode_after(&self, earlier: &[u8], text: &[u8]) -> Result<Vec<u32>, TokenizerError> {
+        if chat::has_chats(text) {
+            let encode = |one| if chat::is_chat(one) { chat::encode(self, one) } else { self.encode(one) };
+            return Ok(chat::documents(text).map(encode).collect::<Result<Vec<_>, _>>()?.concat());
+        }
         let Self::Learned(learned) = self else { return Ok(text.iter().map(|&byte| byte.into()).collect()) };
         let mut tokens = Vec::with_capacity(text.len() / 3);
         for Segment { before, text, ends_document } in learned.segments(text) {
@@ -209,24 +230,34 @@ impl Tokenizer {
     /// The tokens, each with its share of the text's bytes, in proportion to its length when decoded alone. That is
     /// exact for ASCII in a byte-level tokenizer, and the sum always is.
     pub fn measure(&self, text: &[u8]) -> Result<Vec<Token>, TokenizerError> {
+        if chat::has_chats(text) {
+            let measure = |one| if chat::is_chat(one) { chat::measure(self, one) } else { self.measure(one) };
+            return Ok(chat::documents(text).map(measure).collect::<Result<Vec<_>, _>>()?.concat());
+        }
         let Self::Learned(learned) = self else { return Ok(Token::of_bytes(text)) };
         let mut tokens = Vec::new();
         for Segment { before, text: segment, ends_document } in learned.segments(text) {
-            let ids = learned.encode_after(before, segment)?;
-            let lengths = ids.iter().map(|&id| Ok(self.decode(&[id])?.len().max(1)));
-            let lengths = lengths.collect::<Result<Vec<_>, TokenizerError>>()?;
-            let (total, mut before) = (lengths.iter().sum::<usize>(), 0);
-            for (id, length) in ids.into_iter().zip(lengths) {
-                let bytes = (before + length) * segment.len() / total - before * segment.len() / total;
-                tokens.push(Token { id, bytes: bytes as u32 });
-                before += length;
-            }
+            tokens.extend(self.sharing(segment.len(), learned.encode_after(before, segment)?)?);
             tokens.extend(learned.end_of_text.filter(|_| ends_document).map(|id| Token { id, bytes: 1 }));
         }
         Ok(tokens)
     }
 
+    /// The tokens of a text of so many `bytes`, each with its share of them.
+    pub(crate) fn sharing(&self, bytes: usize, ids: Vec<u32>) -> Result<Vec<Token>, TokenizerError> {
+        let lengths = ids.iter().map(|&id| Ok(self.decode(&[id])?.len().max(1)));
+        let lengths = lengths.collect::<Result<Vec<_>, TokenizerError>>()?;
+        let (total, mut before) = (lengths.iter().sum::<usize>(), 0);
+        let with_share = |(id, length)| {
+            let share = (before + length) * bytes / total - before * bytes / total;
+            before += length;
+            Token { id, bytes: share as u32 }
+        };
+        Ok(ids.into_iter().zip(lengths).map(with_share).collect())
+    }
+
     pub fn decode(&self, tokens: &[u32]) -> Result<String, TokenizerError> {
+        let tokens = &Vec::from_iter(tokens.iter().map(|token| token & !Token::UNLEARNED));
         match self {
             Self::Bytes => {
                 let bytes: Vec<u8> = tokens.iter().filter_map(|&token| u8::try_from(token).ok()).collect();

@@ -3,14 +3,15 @@
 //! `eval` and the lab take text files byte for byte, end to end, so that a score is of exactly those bytes.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::thread;
 
 use hivemesh_corpus::Text;
 
-use crate::DatasetError;
 use crate::files::{self, DataFile};
 use crate::read::{Skipped, read};
 use crate::stream::{Cursor, TextStream};
+use crate::{ChatTemplate, DatasetError};
 
 /// Its held-out 2% is then a few of `tiny`'s contexts.
 pub(crate) const TEXT_BYTES_MIN: u64 = 10_000;
@@ -40,7 +41,16 @@ pub fn load_text(data: &Path, held_out: Option<&Path>, column: &str) -> Result<T
 
 /// Text to score.
 pub fn read_text(path: &Path, column: &str) -> Result<Vec<u8>, DatasetError> {
-    unless_empty(path, join(path, verbatim(files::list_held_out(path, column)?), usize::MAX)?)
+    read_chats(path, column, None)
+}
+
+/// The same, of which any may be chats.
+pub fn read_chats(
+    path: &Path,
+    column: &str,
+    template: Option<&Arc<ChatTemplate>>,
+) -> Result<Vec<u8>, DatasetError> {
+    unless_empty(path, join(path, verbatim(files::list_held_out(path, column)?), template, usize::MAX)?)
 }
 
 /// A small text file that somebody has written by hand.
@@ -50,9 +60,14 @@ pub fn read_list(path: &Path) -> Result<String, DatasetError> {
 }
 
 /// Text to score for a corpus, in which every document has an end.
-pub(crate) fn read_documents(path: &Path, column: &str, bytes_max: usize) -> Result<Vec<u8>, DatasetError> {
+pub(crate) fn read_documents(
+    path: &Path,
+    column: &str,
+    template: Option<&Arc<ChatTemplate>>,
+    bytes_max: usize,
+) -> Result<Vec<u8>, DatasetError> {
     let files = files::list_held_out(path, column)?.into_iter();
-    join(path, files.map(|file| DataFile { marks_documents: true, ..file }).collect(), bytes_max)
+    join(path, files.map(|file| DataFile { marks_documents: true, ..file }).collect(), template, bytes_max)
 }
 
 fn verbatim(files: Vec<DataFile>) -> Vec<DataFile> {
@@ -63,10 +78,15 @@ fn unless_empty(path: &Path, text: Vec<u8>) -> Result<Vec<u8>, DatasetError> {
     if text.is_empty() { Err(DatasetError::Empty(path.into())) } else { Ok(text) }
 }
 
-fn join(path: &Path, files: Vec<DataFile>, bytes_max: usize) -> Result<Vec<u8>, DatasetError> {
+fn join(
+    path: &Path,
+    files: Vec<DataFile>,
+    template: Option<&Arc<ChatTemplate>>,
+    bytes_max: usize,
+) -> Result<Vec<u8>, DatasetError> {
     let (mut text, mut skipped) = (Vec::new(), Skipped::default());
     for file in files {
-        read(&file, &mut |chunk| {
+        read(&DataFile { chat_template: template.cloned(), ..file }, &mut |chunk| {
             skipped.add(chunk.skipped);
             text.extend(chunk.text);
             text.len() <= bytes_max

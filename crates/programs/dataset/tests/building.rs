@@ -14,6 +14,7 @@ use serde_json::json;
 /// Builds `book.txt` without `held.txt`, and gives the number of tokens that are left.
 fn tokens_of(folder: &Path, tokenizer: &Tokenizer) -> u64 {
     let job = BuildJob {
+        chat_template: None,
         inputs: &[Input { path: folder.join("book.txt"), weight: None }],
         column: "text",
         tokenizer,
@@ -183,6 +184,7 @@ fn a_failure_to_write_or_to_read_keeps_the_finished_volumes_and_a_fault_in_the_d
     fs::write(path("book.txt"), String::from_iter((0..VOLUME_BYTES / 32 + 1000).map(line))).unwrap();
     let attempt = |meanwhile: &(dyn Fn() + Sync)| -> Result<Built, DatasetError> {
         let job = BuildJob {
+            chat_template: None,
             inputs: &["book.txt", "more.txt"].map(|name| Input { path: path(name), weight: None }),
             column: "text",
             tokenizer: &Tokenizer::Bytes,

@@ -80,6 +80,7 @@ impl Fixture {
 
     fn build(&self, path: &Path, column: &str) -> Result<Built, DatasetError> {
         let job = BuildJob {
+            chat_template: None,
             inputs: &[Input { path: path.into(), weight: None }],
             column,
             tokenizer: &Tokenizer::Bytes,
@@ -191,6 +192,7 @@ fn held_out_text_is_left_out_of_every_source_that_repeats_it() {
         format!("{train}{}{train}", &valid[valid.find("700 is").unwrap()..]).as_bytes(),
     );
     let job = BuildJob {
+        chat_template: None,
         inputs: &[Input { path: folder, weight: None }],
         column: "text",
         tokenizer: &Tokenizer::Bytes,
@@ -230,6 +232,7 @@ fn a_short_passage_of_the_held_out_text_is_left_out_too() {
     let fixture = Fixture::new();
     let path = fixture.put("train.txt", format!("{train}{}{train}", passages.join("|")).as_bytes());
     let job = BuildJob {
+        chat_template: None,
         inputs: &[Input { path, weight: None }],
         column: "text",
         tokenizer: &Tokenizer::Bytes,
@@ -260,6 +263,7 @@ fn a_sources_held_out_end_is_left_out_of_an_earlier_source() {
     let (fixture, end) = (Fixture::new(), &second[second.len() - 400..]);
     let texts = [("first.txt", &format!("{end}{first}")), ("second.txt", &second)];
     let job = BuildJob {
+        chat_template: None,
         inputs: &texts.map(|(name, text)| Input { path: fixture.put(name, text.as_bytes()), weight: None }),
         column: "text",
         tokenizer: &Tokenizer::Bytes,

@@ -100,6 +100,7 @@ fn numbers_in(text: &[u8], are_whole: bool) -> Vec<usize> {
 fn pinned(server: &Server, more: Option<Shard>) -> Result<Pinned, DatasetError> {
     let staging = tempfile::tempdir().unwrap();
     let job = StreamJob {
+        chat_template: None,
         column: "text",
         tokenizer: &Tokenizer::Bytes,
         held_out: None,

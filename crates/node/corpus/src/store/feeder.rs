@@ -62,6 +62,9 @@ impl Mixture {
         for _ in 0..sequences {
             tokens.extend(match rng.sample(&sources) {
                 source if is_streamed(source) => self.streamed.draw(rng)?,
+                source if manifest.sources[source].is_of_chats => {
+                    self.sets[source].draw_chat(rng, length, manifest.end_of_text)?
+                }
                 source => self.sets[source].draw(rng, length, manifest.end_of_text)?,
             });
         }
@@ -77,7 +80,7 @@ impl StoreInner {
             for source in 0..corpus.manifest.sources.len() {
                 let needs_chunk = self.mixture.lock().set(source).needs_chunk();
                 if needs_chunk && let Some((digest, bytes)) = self.next_chunk(corpus, source).await {
-                    let tokens = Tokens::new(bytes, corpus.manifest.token_bytes.into());
+                    let tokens = Tokens::new(bytes, corpus.manifest.token_bytes_of(source));
                     self.mixture.lock().set(source).admit(digest, tokens);
                     has_fed = true;
                 }
@@ -91,7 +94,8 @@ impl StoreInner {
     /// Any of the source's chunks is as likely as another, as long as they can all be had.
     async fn next_chunk(&self, corpus: &Corpus, source: usize) -> Option<(Digest, Bytes)> {
         let listed = &corpus.manifest.sources[source];
-        let mirrored: usize = listed.mirrored().map(|(_, tokens)| corpus.manifest.chunks_in(tokens)).sum();
+        let mirrored: usize =
+            listed.mirrored().map(|(_, tokens)| corpus.manifest.chunks_in(source, tokens)).sum();
         let all = mirrored + listed.replicated().map(|chunks| chunks.len()).sum::<usize>();
         let is_mirrored = self.net.world().rng().random_range(0..all.max(1) as u64) < mirrored as u64;
         if is_mirrored && let Some(chunk) = self.next_mirrored(&corpus.manifest, source).await {

@@ -318,6 +318,15 @@ impl CorpusStore {
         self.inner.corpus().map(|corpus| corpus.manifest.held_out_ends.clone()).unwrap_or_default()
     }
 
+    /// For each source, what names its [`Attachment::AddedHeldOutTokens`], if it has any.
+    pub fn added_held_out(&self) -> Vec<Option<Digest>> {
+        let Some(corpus) = self.inner.corpus() else { return Vec::new() };
+        let first = |source| {
+            corpus.manifest.pieces_of_attachment(Attachment::AddedHeldOutTokens(source)).first().copied()
+        };
+        (0..corpus.manifest.sources.len()).map(first).collect()
+    }
+
     pub fn status(&self) -> CorpusStatus {
         let inner = &self.inner;
         let Some(corpus) = inner.corpus() else {

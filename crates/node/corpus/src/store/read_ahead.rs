@@ -177,7 +177,7 @@ impl StoreInner {
         if chunks.lock().iter().any(|stored| stored.is_used) {
             self.read_ahead.shrink_to(count - 1).await;
         }
-        let tokens = chunk.len() as u64 / u64::from(manifest.token_bytes);
+        let tokens = chunk.len() as u64 / manifest.token_bytes_of(source) as u64;
         let is_written = cache.write(name.index, index).await && cache.write(name.chunk, chunk).await;
         is_written.then(|| chunks.lock().push(StoredChunk { source, name, tokens, is_used: false }))
     }
@@ -246,7 +246,7 @@ impl StoreInner {
 
     fn choose_volume(&self, manifest: &Manifest, source: usize) -> Option<Digest> {
         let volumes: Vec<_> = manifest.sources.get(source)?.mirrored().collect();
-        let chunks = |&(_, tokens): &(Digest, u32)| manifest.chunks_in(tokens);
+        let chunks = |&(_, tokens): &(Digest, u32)| manifest.chunks_in(source, tokens);
         Some(volumes.choose_weighted(&mut self.net.world().rng(), chunks).ok()?.0)
     }
 

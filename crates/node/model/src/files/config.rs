@@ -26,6 +26,8 @@ type NamedVersions = BTreeMap<String, (u32, u32, u64)>;
 pub struct Vocabulary {
     /// The token that ended each document in training, at which generating stops.
     pub end_of_text: Option<u32>,
+    /// The one that ends an assistant's turn, at which it stops too.
+    pub end_of_turn: Option<u32>,
     /// Its tokens are known not to be bytes, so it is of no use without its tokenizer.
     pub needs_tokenizer: bool,
 }
@@ -36,6 +38,9 @@ pub fn config_json(spec: &ModelSpec, float_type: FloatType, vocabulary: Vocabula
     config["format"] = json!(FORMAT);
     config["dtype"] = json!(if float_type == FloatType::F32 { "float32" } else { "bfloat16" });
     config["eos_token_id"] = json!(vocabulary.end_of_text);
+    if let Some(id) = vocabulary.end_of_turn {
+        config["end_of_turn_id"] = json!(id);
+    }
     if !has_cache(spec) {
         config["use_cache"] = json!(false);
     }
@@ -63,8 +68,12 @@ fn own_json(spec: &ModelSpec) -> Value {
 }
 
 /// Without this file `transformers` would sample by the gate's `top_k`.
-pub fn generation_config_json(spec: &ModelSpec, end_of_text: Option<u32>) -> Value {
-    json!({ "use_cache": has_cache(spec), "eos_token_id": end_of_text, "pad_token_id": end_of_text })
+pub fn generation_config_json(
+    spec: &ModelSpec,
+    Vocabulary { end_of_text, end_of_turn, .. }: Vocabulary,
+) -> Value {
+    let ends = end_of_turn.map_or(json!(end_of_text), |turn| json!([end_of_text.unwrap_or(turn), turn]));
+    json!({ "use_cache": has_cache(spec), "eos_token_id": ends, "pad_token_id": end_of_text })
 }
 
 /// Whether this is a file of settings for sampling or for the tokenizer, that someone has made their own.
@@ -73,7 +82,7 @@ pub fn has_users_settings(dir: &Path, name: &str, ours: &[u8]) -> bool {
     let was_edited = |old: &Map<String, Value>| {
         name == GENERATION_CONFIG
             && read_config(dir).is_ok_and(|(spec, vocabulary)| {
-                let exported = generation_config_json(&spec, vocabulary.end_of_text);
+                let exported = generation_config_json(&spec, vocabulary);
                 // Disk format 3 asks every model for a cache.
                 old.iter().any(|(key, value)| *value != exported[key] && *value != true)
                     || exported.as_object().is_some_and(|exported| exported.len() > old.len())
@@ -104,7 +113,8 @@ pub fn read_config(dir: &Path) -> Result<(ModelSpec, Vocabulary), FileError> {
     // Fine-tuning may make a list of it.
     let end = &config["eos_token_id"];
     let end_of_text = end.as_u64().or(end[0].as_u64()).and_then(|id| id.try_into().ok());
-    Ok((spec, Vocabulary { end_of_text, needs_tokenizer: config["needs_tokenizer"] == true }))
+    let end_of_turn = config["end_of_turn_id"].as_u64().and_then(|id| id.try_into().ok());
+    Ok((spec, Vocabulary { end_of_text, end_of_turn, needs_tokenizer: config["needs_tokenizer"] == true }))
 }
 
 /// `save_pretrained` adds settings of its own, and has another name for `top_k`.

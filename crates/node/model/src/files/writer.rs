@@ -328,7 +328,7 @@ impl ExportWriter {
             (INDEX, self.layout.index_json(hashes).to_string()),
             (
                 config::GENERATION_CONFIG,
-                config::generation_config_json(&self.spec, self.vocabulary.end_of_text).to_string(),
+                config::generation_config_json(&self.spec, self.vocabulary).to_string(),
             ),
             (CONFIG, format!("{:#}", config::config_json(&self.spec, self.float_type, self.vocabulary))),
         ];
@@ -439,8 +439,16 @@ mod tests {
         let spec = std::sync::Arc::new(ModelSpec::tiny_nemotron_h());
         let tokenizer = super::super::byte_tokenizer_json(3);
         let (tokenizer, float_type) = (tokenizer.as_bytes(), FloatType::Q8);
-        let gguf =
-            Gguf { name: "", licence: None, tokenizer, held_out: &[], end_of_text: Some(3), float_type };
+        let gguf = Gguf {
+            name: "",
+            licence: None,
+            tokenizer,
+            held_out: &[],
+            end_of_text: Some(3),
+            chat_template: None,
+            end_of_turn: None,
+            float_type,
+        };
         let at_step = |writer: Result<ExportWriter, _>, step| {
             let mut writer = writer.unwrap();
             let checkpoint = crate::TrainablePart::initial(&spec, PartId(0)).checkpoint();

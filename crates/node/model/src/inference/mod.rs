@@ -57,8 +57,8 @@ impl Inference {
             let passes = group.iter().map(|batch| Pass::forward_only(&self.trunk, batch.clone())).collect();
             let losses = in_parallel(self.run(passes, threads, &answer)?, predicting, |mut pass| pass.loss());
             for (batch, loss) in group.iter().zip(losses) {
-                nats += f64::from(loss) * batch.tokens() as f64;
-                tokens += batch.tokens();
+                nats += f64::from(loss) * batch.learned() as f64;
+                tokens += batch.learned();
             }
         }
         Ok(nats / tokens as f64 / std::f64::consts::LN_2)

@@ -1,11 +1,12 @@
 //! Evaluates the held-out loss through the swarm, in the intervals for which this member is chosen.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hivemesh_corpus::{Attachment, Token};
+use hivemesh_corpus::{Attachment, Digest, Token};
 use hivemesh_model::{Batch, ModelSpec};
 use hivemesh_net::Identity;
 use hivemesh_run::OrderSet;
@@ -26,6 +27,19 @@ const REACH_READ_EVERY: Duration = Duration::from_secs(1);
 
 /// A few round trips. Without their answer a score has only the count.
 const COUNCILS_AWAITED: Duration = Duration::from_secs(8);
+
+/// A few pieces on a home link.
+const ADDED_TOKENS_AWAITED: Duration = Duration::from_secs(8);
+
+const _: () = assert!(Token::UNLEARNED == Batch::UNLEARNED);
+
+#[derive(Default)]
+struct EvalSets {
+    /// For each of the sources that the run began with.
+    first: Vec<Option<EvalSet>>,
+    /// For those that were added, by the names of their held-out tokens.
+    added: BTreeMap<Digest, Option<EvalSet>>,
+}
 
 /// Sequences from all over the held-out text. Every scorer takes the same ones at every turn, so that points
 /// differ by the model alone.
@@ -65,12 +79,15 @@ impl EvalSet {
     }
 
     fn tokens(&self) -> f32 {
-        self.batches.iter().map(Batch::tokens).sum::<usize>() as f32
+        self.batches.iter().map(Batch::learned).sum::<usize>() as f32
     }
 
-    fn of(sequences: Vec<Vec<Token>>, spec: &ModelSpec) -> Option<Self> {
+    fn of(mut sequences: Vec<Vec<Token>>, spec: &ModelSpec) -> Option<Self> {
+        let is_learned = |token: &Token| Token::is_learned(token.id);
+        sequences.retain(|sequence| sequence[1..].iter().any(is_learned));
         let length = sequences.first()?.len() - 1;
-        let predicted: Vec<_> = sequences.iter().flat_map(|sequence| &sequence[1..]).copied().collect();
+        let predicted: Vec<_> =
+            sequences.iter().flat_map(|sequence| &sequence[1..]).copied().filter(is_learned).collect();
         let batch =
             |some: &[Vec<Token>]| Batch::new(some.concat().iter().map(|token| token.id).collect(), length);
         Some(Self {
@@ -110,7 +127,7 @@ pub(crate) struct Evaluator {
 impl Evaluator {
     pub async fn run(self) {
         let (world, every_s) = (self.node.net().world(), self.curve.validation.every_s);
-        let (mut eval_sets, mut tokens_before) = (Vec::new(), None);
+        let (mut eval_sets, mut tokens_before) = (EvalSets::default(), None);
         let archive = self.node.archive();
         let last_rollback = || self.node.orders(OrderSet::snapshot_orders).rollback_number();
         let (started, mut settling) = (world.now(), Settling::new(0, last_rollback()));
@@ -218,9 +235,10 @@ impl Evaluator {
         }
     }
 
-    /// The loss on all of the text, and that on each source's.
-    async fn loss(&self, eval_sets: &mut Vec<Option<EvalSet>>) -> Option<(HeldOutLoss, Vec<Option<f32>>)> {
+    /// The loss on all of the text that the run began with, and that on each source's.
+    async fn loss(&self, sets: &mut EvalSets) -> Option<(HeldOutLoss, Vec<Option<f32>>)> {
         let trainer = self.node.trainer().filter(|_| self.node.wants_to_train())?;
+        let eval_sets = &mut sets.first;
         if eval_sets.is_empty() {
             *eval_sets = self.eval_sets().await?;
         }
@@ -229,7 +247,27 @@ impl Evaluator {
             let Some(set) = set else { continue };
             *bits = Some(trainer.score(&set.batches).await?);
         }
-        pooled(eval_sets, source_bits)
+        let (loss, mut source_bits) = pooled(eval_sets, source_bits)?;
+        let added = self.node.corpus().map(|corpus| corpus.added_held_out()).unwrap_or_default();
+        for (source, &name) in added.iter().enumerate() {
+            let Some(name) = name else { continue };
+            if !sets.added.contains_key(&name) {
+                sets.added.extend(self.added_set(source, added.len()).await.map(|set| (name, set)));
+            }
+            if let Some(Some(set)) = sets.added.get(&name) {
+                source_bits.resize(source, None);
+                source_bits.push(trainer.score(&set.batches).await.map(|bits| bits.min(LOSS_BITS_MAX)));
+            }
+        }
+        Some((loss, source_bits))
+    }
+
+    /// `None` if its tokens can't be had soon. The run's own loss doesn't wait for them.
+    async fn added_set(&self, source: usize, sources: usize) -> Option<Option<EvalSet>> {
+        let (corpus, tokens) = (self.node.corpus()?, self.curve.validation.tokens.div_ceil(sources));
+        let text = || corpus.attachment_in_pieces(Attachment::AddedHeldOutTokens(source));
+        let sets = EvalSet::of_sources(text, &[], tokens, self.node.client().spec());
+        self.node.net().world().within(ADDED_TOKENS_AWAITED, sets).await??.pop()
     }
 
     async fn eval_sets(&self) -> Option<Vec<Option<EvalSet>>> {
@@ -287,6 +325,14 @@ fn a_loss_that_is_not_a_number_is_scored_as_the_worst() {
         let worst = HeldOutLoss { bits_per_token: 999.0, bits_per_byte: 499.5 };
         assert_eq!(pooled(&sets, vec![Some(3.0), Some(bits)]), Some((worst, vec![Some(3.0), Some(999.0)])));
     }
+}
+
+#[test]
+fn only_a_chats_answers_count_in_its_loss() {
+    let [read, learned] = [(1 | Token::UNLEARNED, 9), (2, 3)].map(|(id, bytes)| Token { id, bytes });
+    let set = sets_of(&[read, read, read, read, learned], &[], 4, &with_context(2)).remove(0).unwrap();
+    assert_eq!((set.batches.len(), set.tokens(), set.bytes_per_token), (1, 1.0, 3.0));
+    assert!(sets_of(&[read; 5], &[], 4, &with_context(2))[0].is_none());
 }
 
 #[test]

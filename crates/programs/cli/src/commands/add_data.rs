@@ -1,11 +1,13 @@
 //! `hivemesh order add-data`: more sources for a running swarm.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use hivemesh_corpus::{
     Attachment, Digest, Manifest, MixChange, SOURCES_MAX, Source, TooLarge, is_lacked_by_all,
 };
-use hivemesh_dataset::{BuildJob, Input, Tokenizer};
+use hivemesh_dataset::{BuildJob, ChatTemplate, Input, Tokenizer};
 use hivemesh_node::{Guest, OrderError};
 use hivemesh_run::{Order, RunFile};
 
@@ -37,6 +39,7 @@ struct Current {
     digest: Digest,
     manifest: Manifest,
     tokenizer: Tokenizer,
+    chat_template: Option<ChatTemplate>,
     held_out: Vec<u8>,
 }
 
@@ -44,7 +47,22 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
     // Another would clear this one's pieces away, between the build and the order.
     let _lock = files::try_lock(&folder.dir.join("adding.lock"))?
         .context("another `add-data` is using this folder; wait for it, or stop it")?;
-    let current = visit(folder, target, async |guest| Current::fetch(guest, folder).await)?;
+    let mut current = visit(folder, target, async |guest| Current::fetch(guest, folder).await)?;
+    let given = args
+        .flags
+        .chat_template
+        .as_ref()
+        .map(|path| ChatTemplate::read(path, &current.tokenizer))
+        .transpose()?;
+    ensure!(
+        current
+            .chat_template
+            .as_ref()
+            .zip(given.as_ref())
+            .is_none_or(|(own, given)| own.source() == given.source()),
+        "the run has another chat template, and a model can follow only one; leave out --chat-template"
+    );
+    let chat_template = current.chat_template.take().or(given).map(Arc::new);
     let urls = current.run.data.as_ref().map_or(&[][..], |data| &data.urls);
     let (staging, corpus) = (folder.dir.join(STAGING), folder.dir.join(CORPUS));
     // With no room for more sources, this can still be a repeat that puts lost pieces back.
@@ -54,6 +72,7 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
         inputs: &args.data,
         column: &args.flags.column,
         tokenizer: &current.tokenizer,
+        chat_template: chat_template.as_ref(),
         context: current.run.model.context,
         held_out: None,
         base: Some(&base),
@@ -139,8 +158,16 @@ impl Current {
         let tokenizer =
             Tokenizer::of_corpus(attachment(Attachment::Tokenizer).await.context(LACKING)?, &manifest)
                 .map_err(|error| anyhow!("can't read the run's tokenizer: {error}"))?;
-        let held_out = attachment(Attachment::HeldOutText).await.context(LACKING)?;
-        Ok(Self { run: guest.run.clone(), ordered, digest, manifest, tokenizer, held_out })
+        let mut held_out = attachment(Attachment::HeldOutText).await.context(LACKING)?;
+        for source in 0..manifest.sources.len() {
+            // Text that is lost is scored no more, and must not keep its source from being put back.
+            held_out.extend(attachment(Attachment::AddedHeldOutText(source)).await.unwrap_or_default());
+        }
+        let template = String::from_utf8(attachment(Attachment::ChatTemplate).await.context(LACKING)?)?;
+        let chat_template = (!template.is_empty()).then(|| ChatTemplate::new(template)).transpose();
+        let chat_template =
+            chat_template.map_err(|why| anyhow!("can't read the run's chat template: {why}"))?;
+        Ok(Self { run: guest.run.clone(), ordered, digest, manifest, tokenizer, chat_template, held_out })
     }
 }
 

@@ -3,7 +3,7 @@
 pub mod repeats;
 pub mod stream;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use hivemesh_corpus::Mix;
@@ -17,9 +17,12 @@ const PREVIEW_CHARS: usize = 200;
 
 #[derive(clap::Args)]
 pub struct Flags {
-    /// The column of parquet, Arrow, JSON or CSV that holds the text. A source may name its own: PATH#COLUMN[:WEIGHT]
+    /// The column of parquet, Arrow, JSON or CSV that holds the text, or chats. A source may name its own: PATH#COLUMN[:WEIGHT]
     #[arg(long, default_value = TEXT_COLUMN)]
     pub column: String,
+    /// How chats become text: a Jinja file, or the folder of a model that chats [default: the tokenizer's own]
+    #[arg(long, value_name = "PATH")]
+    pub chat_template: Option<PathBuf>,
     /// If the run has a mirror: how many megabytes of tokens the swarm also keeps copies of
     #[arg(long, value_name = "N", default_value_t = 1000)]
     replicate_mb: u32,
@@ -101,6 +104,9 @@ pub fn explain(built: &Built, mix: Mix, corpus: &Path, urls: &[String]) {
                 println!("    which members fetch from {files}; that count is an estimate, from {documents}")
             }
             false => println!("    from {documents} in {files}, {} of text", words::bytes(report.text_bytes)),
+        }
+        if manifest.sources[index].is_of_chats {
+            println!("    they are chats, of which only the assistant's turns are learned");
         }
         if !report.left_out.is_empty() {
             println!("    left out: {}", words::list(&report.left_out));

@@ -4,11 +4,12 @@ use std::ffi::OsString;
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use clap::builder::PossibleValuesParser;
 use hivemesh_corpus::{Digest, Mix};
-use hivemesh_dataset::{BuildJob, Built, Input, StreamJob, Tokenizer, build_attachments};
+use hivemesh_dataset::{BuildJob, Built, ChatTemplate, Input, StreamJob, Tokenizer, build_attachments};
 use hivemesh_model::ModelSpec;
 use hivemesh_model::files::{Export, FirstSaves};
 use hivemesh_node::Capacity;
@@ -250,6 +251,16 @@ fn read_tokenizer(args: &Args, export: Option<&Export>) -> Result<Option<Tokeniz
     Ok(Some(tokenizer))
 }
 
+/// Text needs none, so a tokenizer whose own can't be used only loses it.
+fn read_chat_template(args: &Args, tokenizer: &Tokenizer) -> Result<Option<Arc<ChatTemplate>>> {
+    if let Some(path) = &args.data_flags.chat_template {
+        return Ok(Some(ChatTemplate::read(path, tokenizer)?.into()));
+    }
+    let Some(path) = args.tokenizer.as_ref().or(args.from.as_ref()) else { return Ok(None) };
+    let template = ChatTemplate::beside(path, tokenizer).inspect_err(|why| eprintln!("Warning: {why}"));
+    Ok(template.ok().flatten().map(Arc::new))
+}
+
 /// Also chooses the preset, if `--volunteers` is to.
 fn draft_run_file(
     args: &mut Args,
@@ -299,7 +310,9 @@ fn build_corpus(
         let end = export.and_then(Export::end_of_text);
         if !contributors.is_empty() || args.tokenizer.is_some() || end.is_some() {
             let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?;
-            let manifest = build_attachments(&tokenizer, end, &contributors, &dir.join(STAGING))?;
+            let template = read_chat_template(args, &tokenizer)?;
+            let manifest =
+                build_attachments(&tokenizer, template.as_deref(), end, &contributors, &dir.join(STAGING))?;
             run.attachments = Some(Data { manifest, vocab: tokenizer.vocab(), urls: Vec::new() });
         }
         return Ok(None);
@@ -307,10 +320,12 @@ fn build_corpus(
     let vocab = tokenizer.vocab();
     let data = |manifest| Some(Data { manifest, vocab, urls: args.url.clone() });
     RunFile { data: data(Digest::of(&[])), ..run.clone() }.validate()?;
+    let template = read_chat_template(args, &tokenizer)?;
     let job = BuildJob {
         inputs: &args.data,
         column: &args.data_flags.column,
         tokenizer: &tokenizer,
+        chat_template: template.as_ref(),
         context: run.model.context,
         held_out: args.held_out.as_deref(),
         base: None,
@@ -324,7 +339,14 @@ fn build_corpus(
         Some(source) => data::stream::pin(
             source,
             invite,
-            &StreamJob { column, tokenizer, held_out, earlier_contributors, staging },
+            &StreamJob {
+                column,
+                tokenizer,
+                chat_template: template.as_deref(),
+                held_out,
+                earlier_contributors,
+                staging,
+            },
         )?,
         None => data::build(&job)?,
     };

@@ -4,19 +4,20 @@ mod pipeline;
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use hivemesh_corpus::limits::VOLUME_BYTES;
 use hivemesh_corpus::{Attachment, Digest, Manifest, Source, Token};
 use hivemesh_world::format::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{self, FileList};
+use crate::files::{self, DataFile, FileList};
 use crate::location::Location;
 use crate::read::{Skipped, read};
 use crate::staging::{Staging, read_progress};
 use crate::stream::Cursor;
 use crate::whole::{TEXT_BYTES_MIN, read_documents};
-use crate::{DatasetError, Tokenizer, card, discard};
+use crate::{ChatTemplate, DatasetError, Tokenizer, card, chat, discard};
 
 const FORMAT: Format<BuildState> = Format::new("corpus-progress", 3);
 /// Taken from the ends of the sources. A quarter of a million words measure a loss to a fraction of a percent.
@@ -39,13 +40,16 @@ pub struct BuildJob<'a> {
     /// Of the tables among them that name none.
     pub column: &'a str,
     pub tokenizer: &'a Tokenizer,
+    /// It travels with the corpus, whether or not there are chats yet.
+    pub chat_template: Option<&'a Arc<ChatTemplate>>,
     /// The model's. A source must be longer.
     pub context: usize,
     /// Text to score on, in place of the sources' ends.
     pub held_out: Option<&'a Path>,
-    /// The corpus to add to. It keeps its tokenizer and its held-out text, so that losses stay comparable.
+    /// The corpus to add to. It keeps its tokenizer and its held-out text, so that losses stay comparable. The
+    /// inputs' ends are held out apart from that.
     pub base: Option<&'a Manifest>,
-    /// That text, which is left out of the inputs.
+    /// All that it holds out, which is left out of the inputs.
     pub base_held_out: &'a [u8],
     /// The list of the export that the run starts from, which travels with a new corpus.
     pub earlier_contributors: &'a [u8],
@@ -127,12 +131,10 @@ pub fn build(job: &BuildJob, progress: &(dyn Fn(BuildProgress) + Sync)) -> Resul
         return Err(DatasetError::Weights);
     }
     let list = |input: &Input| files::list_without(&input.path, job.held_out, job.column);
-    let file_lists = job.inputs.iter().map(list).collect::<Result<Vec<_>, _>>()?;
-    // So that a missing column or a truncated download is found now, and not after hours.
-    for table in file_lists.iter().flat_map(|(files, _)| files).filter(|file| file.table().is_some()) {
-        read(table, &mut |_| false)?;
-    }
-    let held_out = job.held_out.map(|path| read_documents(path, job.column, HELD_OUT_BYTES_MAX));
+    let mut file_lists = job.inputs.iter().map(list).collect::<Result<Vec<_>, _>>()?;
+    file_lists.iter_mut().try_for_each(|(files, _)| look_into(files, job.chat_template))?;
+    let held_out =
+        job.held_out.map(|path| read_documents(path, job.column, job.chat_template, HELD_OUT_BYTES_MAX));
     let held_out = held_out.transpose()?.unwrap_or_default();
 
     let staging = Staging::open(job.staging)?;
@@ -143,6 +145,26 @@ pub fn build(job: &BuildJob, progress: &(dyn Fn(BuildProgress) + Sync)) -> Resul
     built.inspect_err(
         |error| if error.is_the_systems() { put_aside(job.staging) } else { discard(job.staging) },
     )
+}
+
+/// Finds a missing column or a truncated download now, and not after hours. Only a source of chats keeps the template.
+fn look_into(files: &mut [DataFile], template: Option<&Arc<ChatTemplate>>) -> Result<(), DatasetError> {
+    let mut has_chats = false;
+    for (index, file) in files.iter_mut().enumerate() {
+        file.chat_template = template.cloned();
+        if file.table().is_some() || (index == 0 && template.is_some()) {
+            read(file, &mut |chunk| {
+                has_chats |= chat::has_chats(&chunk.text);
+                false
+            })?;
+        }
+    }
+    files.iter_mut().filter(|_| !has_chats).for_each(|file| file.chat_template = None);
+    Ok(())
+}
+
+fn are_chats(files: &[DataFile]) -> bool {
+    files.iter().any(|file| file.chat_template.is_some())
 }
 
 /// Keeps an unpublished corpus for the next attempt, unless that would gain too little by it.
@@ -164,8 +186,12 @@ pub(crate) fn attach_and_name(
     staging: &Staging,
     manifest: &mut Manifest,
     tokenizer: &Tokenizer,
+    chat_template: Option<&ChatTemplate>,
     attachments: Option<(&[u8], &[u8])>,
 ) -> Result<Digest, DatasetError> {
+    if let Some(template) = chat_template.filter(|_| !manifest.has(Attachment::ChatTemplate)) {
+        staging.store(&manifest.attach(Attachment::ChatTemplate, template.source().as_bytes()))?;
+    }
     if let Some((held_out, earlier_contributors)) = attachments {
         let tokens = Token::FORMAT.encode(&tokenizer.measure(held_out)?);
         staging.store(&manifest.attach(Attachment::Tokenizer, tokenizer.json()))?;
@@ -193,21 +219,17 @@ impl BuildJob<'_> {
             .map(|file| (&file.path, file.bytes, file.modified))
             .collect();
         // Earlier releases read some files otherwise, so their work is not gone on with.
-        let end = self.tokenizer.end_of_text();
+        let (end, template) = (self.tokenizer.end_of_text(), self.chat_template.map(|one| one.source()));
         let words = format!(
-            "with columns' kinds {inputs:?} {column} {end:?} {base:?} {replicated_bytes:?} {files:?}"
+            "with chats {template:?} {inputs:?} {column} {end:?} {base:?} {replicated_bytes:?} {files:?}"
         );
         let fingerprint = Digest::of(&[words.as_bytes(), self.tokenizer.json(), &held_out].concat());
         let saved = read_progress(self.staging)?.and_then(|progress| FORMAT.decode(&progress).ok());
         if let Some(mut state) = saved.filter(|state| state.fingerprint == fingerprint) {
-            // The record doesn't say which of the earlier sources is streamed.
-            let earlier = base.iter().flat_map(|base| &base.sources);
-            state
-                .manifest
-                .sources
-                .iter_mut()
-                .zip(earlier)
-                .for_each(|(source, earlier)| source.clone_from(earlier));
+            // The record has only what every kind of manifest has.
+            base.iter().for_each(|base| state.manifest.take_extras_of(base));
+            let begun = state.manifest.sources.iter_mut().skip(base.map_or(0, |base| base.sources.len()));
+            begun.zip(file_lists).for_each(|(source, (files, _))| source.is_of_chats = are_chats(files));
             return Ok(state);
         }
         staging.clear()?;
@@ -228,11 +250,13 @@ impl BuildJob<'_> {
             file_lists.iter().flat_map(|(files, _)| files).map(|file| file.bytes).sum::<u64>()
         };
         // Any source may repeat an end, so all of them are needed before the first is stored.
-        if state.reports.is_empty() && self.held_out_bytes() > 0 {
-            for (index, (files, _)) in file_lists.iter().enumerate() {
+        if state.reports.is_empty() && self.held_out.is_none() {
+            for (index, (input, (files, _))) in self.inputs.iter().zip(file_lists).enumerate() {
                 let (before, total) = (size(&file_lists[..index]), size(file_lists));
                 let tell = |done| progress(BuildProgress { done: before + done, total, is_first_pass: true });
-                state.held_out.extend(pipeline::find_end(self, files, &tell)?);
+                if let bytes @ 1.. = self.held_out_bytes(input) {
+                    state.held_out.extend(pipeline::find_end(files, bytes, &tell)?);
+                }
                 state.manifest.held_out_ends.push(state.held_out.len() as u32);
             }
         }
@@ -241,12 +265,14 @@ impl BuildJob<'_> {
             self.inputs.iter().zip(file_lists).enumerate().skip(finished)
         {
             if state.position.is_none() {
-                state.manifest.sources.push(Source::new(Input::name_of(&input.path), 0.0));
+                let mut source = Source::new(Input::name_of(&input.path), 0.0);
+                source.is_of_chats = are_chats(files);
+                state.manifest.sources.push(source);
                 let left_out = left_out.iter().map(|file| file.path.display().to_string()).collect();
                 state.reports.push(SourceReport { files: files.len(), left_out, ..SourceReport::default() });
             }
             let (before, total) = (size(&file_lists[..index]), size(file_lists));
-            pipeline::run(self, files, staging, &mut state, &|done| {
+            pipeline::run(self, files, self.held_out_bytes(input), staging, &mut state, &|done| {
                 progress(BuildProgress { done: before + done, total, is_first_pass: false })
             })?;
             let source = &mut state.manifest.sources[old_sources + index];
@@ -262,8 +288,20 @@ impl BuildJob<'_> {
         }
 
         let BuildState { mut manifest, held_out, reports, .. } = state;
+        if let Some(base) = self.base {
+            let (ends, mut start) = (manifest.held_out_ends.split_off(base.held_out_ends.len()), 0);
+            for (source, end) in (old_sources..).zip(ends) {
+                let text = &held_out[std::mem::replace(&mut start, end as usize)..end as usize];
+                if !text.is_empty() {
+                    let tokens = Token::FORMAT.encode(&self.tokenizer.measure(text)?);
+                    staging.store(&manifest.attach(Attachment::AddedHeldOutText(source), text))?;
+                    staging.store(&manifest.attach(Attachment::AddedHeldOutTokens(source), &tokens))?;
+                }
+            }
+        }
+        let template = self.chat_template.map(Arc::as_ref);
         let attachments = self.base.is_none().then_some((&held_out[..], self.earlier_contributors));
-        let digest = attach_and_name(staging, &mut manifest, self.tokenizer, attachments)?;
+        let digest = attach_and_name(staging, &mut manifest, self.tokenizer, template, attachments)?;
         Ok(Built { manifest, digest, reports, held_out_bytes: held_out.len(), resumed_tokens })
     }
 
@@ -274,9 +312,14 @@ impl BuildJob<'_> {
         old_weight * input.weight.unwrap_or(tokens as f64 / old_tokens as f64)
     }
 
-    /// From the end of each source.
-    fn held_out_bytes(&self) -> usize {
-        if self.held_out.is_some() || self.base.is_some() { 0 } else { HELD_OUT_BYTES / self.inputs.len() }
+    /// From the end of an input. One that is named as an earlier source may be that again, and must then give the same pieces.
+    fn held_out_bytes(&self, input: &Input) -> usize {
+        let mut earlier = self.base.iter().flat_map(|base| &base.sources);
+        if self.held_out.is_some() || earlier.any(|source| source.name == Input::name_of(&input.path)) {
+            0
+        } else {
+            HELD_OUT_BYTES / self.inputs.len()
+        }
     }
 
     /// The first so many of each source.

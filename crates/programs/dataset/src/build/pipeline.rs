@@ -28,6 +28,7 @@ struct PendingVolume {
 pub(super) fn run(
     job: &BuildJob,
     files: &[DataFile],
+    held_out_bytes: usize,
     staging: &Staging,
     state: &mut BuildState,
     progress: &(dyn Fn(u64) + Sync),
@@ -38,12 +39,13 @@ pub(super) fn run(
     let (to_collect, chunks) = sync_channel(2 * threads);
     let (to_store, volumes) = sync_channel(0);
     let texts = Mutex::new(texts);
+    let width = state.manifest.token_bytes_of(state.manifest.sources.len() - 1);
     let scored = [job.base_held_out, &state.held_out].concat();
     let scored = HeldOut::new(&scored);
     let end = thread::scope(|scope| {
-        let mut stream = TextStream::start(scope, files, cursor, job.held_out_bytes());
+        let mut stream = TextStream::start(scope, files, cursor, held_out_bytes);
         for _ in 0..threads {
-            scope.spawn(|| encode(job.tokenizer, &scored, &texts));
+            scope.spawn(|| encode(job.tokenizer, width, &scored, &texts));
         }
         // If a later stage fails, its queue closes and these end early. Its error is the one returned.
         let reader = scope.spawn(move || {
@@ -70,12 +72,12 @@ pub(super) fn run(
 
 /// The end that [`run`] will hold out. Only reading the whole source tells where that begins.
 pub(super) fn find_end(
-    job: &BuildJob,
     files: &[DataFile],
+    held_out_bytes: usize,
     progress: &dyn Fn(u64),
 ) -> Result<Vec<u8>, DatasetError> {
     thread::scope(|scope| {
-        let mut stream = TextStream::start(scope, files, Cursor::default(), job.held_out_bytes());
+        let mut stream = TextStream::start(scope, files, Cursor::default(), held_out_bytes);
         while let Some((before, _)) = stream.next()? {
             progress(before.file_bytes);
         }
@@ -85,10 +87,10 @@ pub(super) fn find_end(
 
 fn encode(
     tokenizer: &Tokenizer,
+    width: usize,
     held_out: &HeldOut,
     texts: &Mutex<Receiver<(Vec<Excerpt>, SyncSender<Encoded>)>>,
 ) {
-    let width = tokenizer.token_bytes();
     let next = || texts.lock().ok()?.recv().ok();
     let encode = |mut ids: Vec<u32>, excerpt: &Excerpt| {
         let before = &excerpt.with_margins[..excerpt.own.start];
@@ -134,7 +136,8 @@ fn store(
     state: &mut BuildState,
     PendingVolume { tokens, next }: PendingVolume,
 ) -> Result<(), DatasetError> {
-    let (source, width) = (state.manifest.sources.len() - 1, job.tokenizer.token_bytes());
+    let source = state.manifest.sources.len() - 1;
+    let width = state.manifest.token_bytes_of(source);
     let (volumes, tokens) = (state.manifest.sources[source].volumes(), Tokens::new(tokens.into(), width));
     if let (0, Some(report)) = (volumes, state.reports.last_mut()) {
         report.preview =

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, BufRead, BufReader, Read};
 
+use minijinja::Value;
 use serde::Deserializer as _;
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde_json::value::RawValue;
@@ -14,6 +15,19 @@ use crate::error::Problem;
 
 /// Only the wanted field is decoded, so half an emoji in another does no harm.
 type Row<'a> = BTreeMap<String, &'a RawValue>;
+
+enum Content {
+    Text(Option<String>),
+    List(Value),
+}
+
+fn add(chunker: &mut Chunker, content: Result<Content, Problem>) -> Result<(), Problem> {
+    match content {
+        Ok(Content::Text(text)) => chunker.row(text.as_deref()),
+        Ok(Content::List(chat)) => chunker.chat(&chat),
+        Err(problem) => chunker.skip(problem),
+    }
+}
 
 pub(super) fn begins_as_table(start: &[u8]) -> bool {
     let first_line = start.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
@@ -55,7 +69,7 @@ fn lines(
         // Files that were joined end to end each have their byte order mark.
         let text = match str::from_utf8(&line).map(|row| row.trim_start_matches('\u{feff}').trim_ascii_end())
         {
-            Ok("") => Ok(None),
+            Ok("") => Ok(Content::Text(None)),
             Ok(row) => text_of(row, column),
             Err(_) => Err(Problem::NotUtf8),
         };
@@ -64,7 +78,7 @@ fn lines(
             Err(problem @ (Problem::NotJson(_) | Problem::NotUtf8)) => {
                 chunker.skip_several(problem, rows_in(&line))?;
             }
-            text => chunker.row_unless_bad(text)?,
+            text => add(chunker, text)?,
         }
     }
 }
@@ -81,12 +95,15 @@ fn is_cut_off(line: &[u8]) -> bool {
     !line.ends_with(b"\n") && serde_json::from_slice::<Row>(line).is_err_and(|error| error.is_eof())
 }
 
-fn text_of(row: &str, column: &str) -> Result<Option<String>, Problem> {
+fn text_of(row: &str, column: &str) -> Result<Content, Problem> {
     // The parser's own count of lines is always 1, and would mislead.
     let row: Row = serde_json::from_str(row)
         .map_err(|error| Problem::NotJson(error.to_string().replace("line 1 column", "byte")))?;
     match row.get(column).map(|cell| cell.get()) {
         Some(cell) if is_text(cell) => decode(cell),
+        Some(cell) if cell.starts_with('[') => {
+            serde_json::from_str(cell).map(Content::List).map_err(|_| Problem::LoneSurrogate)
+        }
         Some(_) => Err(Problem::ColumnNotText(column.into())),
         None => Err(Problem::NoColumn { wanted: column.into(), found: row.into_keys().collect() }),
     }
@@ -97,8 +114,8 @@ fn is_text(value: &str) -> bool {
 }
 
 /// The parser has checked all else about the string.
-fn decode(text: &str) -> Result<Option<String>, Problem> {
-    serde_json::from_str(text).map_err(|_| Problem::LoneSurrogate)
+fn decode(text: &str) -> Result<Content, Problem> {
+    serde_json::from_str(text).map(Content::Text).map_err(|_| Problem::LoneSurrogate)
 }
 
 fn array(file: &Contents, reader: impl Read, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
@@ -107,7 +124,7 @@ fn array(file: &Contents, reader: impl Read, column: &str, chunker: &mut Chunker
     let parsed = parser.deserialize_seq(EachRow(|row: &str| {
         row_bytes.set(0);
         let text = if is_text(row) { decode(row) } else { text_of(row, column) };
-        outcome = chunker.note_position(file).and_then(|()| chunker.row_unless_bad(text));
+        outcome = chunker.note_position(file).and_then(|()| add(chunker, text));
         outcome.is_ok()
     }));
     outcome?;

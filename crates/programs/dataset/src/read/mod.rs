@@ -9,6 +9,7 @@ mod habits;
 mod json;
 mod lines;
 mod mixed_encodings;
+mod nested;
 mod pages;
 mod tables;
 mod unpack;
@@ -17,6 +18,7 @@ use std::fs::File;
 use std::io::{BufReader, Read, Seek};
 use std::ops::Range;
 
+use minijinja::Value;
 use parquet::file::reader::ChunkReader;
 
 use self::bad_rows::BadRows;
@@ -30,6 +32,8 @@ use crate::{DatasetError, END_OF_TEXT};
 
 /// The column of a table that is read unless another is named.
 pub const TEXT_COLUMN: &str = "text";
+/// In a column of this name, a text that is a JSON array is a chat. CSV has no other way to hold one.
+const CHAT_COLUMN: &str = "messages";
 /// Far longer than any book. It keeps a file without line breaks from filling the memory.
 pub(crate) const ROW_BYTES_MAX: u64 = 32 << 20;
 /// Large enough that handing it to a thread costs nothing, and small enough to queue two for every core.
@@ -154,13 +158,46 @@ fn check_no_hole(bytes: &[u8]) -> Result<(), Problem> {
     memchr::memmem::find(bytes, &[0; HOLE_BYTES_MIN]).map_or(Ok(()), |_| Err(Problem::damaged(HOLE)))
 }
 
+fn begins_as_chat(cell: &Value) -> bool {
+    cell.get_item_by_index(0)
+        .and_then(|first| first.get_attr("role"))
+        .is_ok_and(|role| role.as_str().is_some())
+}
+
 impl Chunker<'_> {
     /// A row that is null or empty is no document.
     fn row(&mut self, text: Option<&str>) -> Result<(), Problem> {
         if let Some(text) = text.filter(|text| !text.is_empty()) {
+            let may_be_chat = self.data.column == CHAT_COLUMN && text.starts_with('[');
+            if may_be_chat && let Some(chat) = serde_json::from_str(text).ok().filter(begins_as_chat) {
+                return self.chat(&chat);
+            }
             self.append(text.as_bytes());
             self.end_document();
         }
+        self.end_row()
+    }
+
+    /// For a cell that is a list, or null.
+    fn chat(&mut self, cell: &Value) -> Result<(), Problem> {
+        let marked = match &self.data.chat_template {
+            _ if cell.is_none() => Ok(String::new()),
+            Some(template) => template.marked(cell),
+            None if begins_as_chat(cell) => Err(Problem::NoTemplate(self.data.column.clone())),
+            None => Err(Problem::ColumnNotText(self.data.column.clone())),
+        };
+        match marked {
+            Ok(marked) if marked.is_empty() => {}
+            Ok(marked) => {
+                self.chunk.text.extend(marked.bytes());
+                self.end_document();
+            }
+            Err(problem) => return self.skip(problem),
+        }
+        self.end_row()
+    }
+
+    fn end_row(&mut self) -> Result<(), Problem> {
         self.rows += 1;
         if self.chunk.text.len() >= CHUNK_BYTES { self.send() } else { Ok(()) }
     }

@@ -9,8 +9,9 @@ use arrow_ipc::reader::{FileReader as ArrowFileReader, StreamReader};
 use parquet::basic::Compression;
 use parquet::column::reader::ColumnReader;
 use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
+use parquet::schema::types::{ColumnDescPtr, Type, TypePtr};
 
-use super::{Chunker, Contents, HOLE, pages};
+use super::{Chunker, Contents, HOLE, nested, pages};
 use crate::error::Problem;
 
 /// Only the pages of these rows are in memory, however large their row group.
@@ -46,7 +47,21 @@ pub(super) fn row_groups(
     let reader = SerializedFileReader::new(file).map_err(Problem::damaged)?;
     let metadata = reader.metadata().file_metadata();
     let columns = metadata.schema_descr().columns();
-    let index = find(column, columns.iter().map(|column| column.path().string()).collect())?;
+    if let Some(lists) =
+        metadata.schema().get_fields().iter().find(|field| field.name() == column && field.is_group())
+    {
+        return chats(&reader, lists, groups, bytes, chunker);
+    }
+    // A list is named whole, as a column of chats is.
+    let name = |leaf: &ColumnDescPtr| match leaf.path().parts() {
+        [list, ..] if leaf.max_rep_level() > 0 => list.clone(),
+        parts => parts.join("."),
+    };
+    let index = columns.iter().position(|leaf| leaf.path().string() == column).ok_or_else(|| {
+        let mut found = Vec::from_iter(columns.iter().map(name));
+        found.dedup();
+        Problem::NoColumn { wanted: column.into(), found }
+    })?;
     let not_null = columns[index].max_def_level();
     for group in groups.start..groups.end.min(reader.num_row_groups()) {
         let group = reader.get_row_group(group).map_err(Problem::damaged)?;
@@ -77,6 +92,30 @@ pub(super) fn row_groups(
                 }
                 let text = value.map(|value| str::from_utf8(value.data())).transpose();
                 chunker.row(text.map_err(|_| Problem::NotText)?)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The same for a column that has others within it, in a file of so many `bytes`.
+fn chats(
+    reader: &impl FileReader,
+    column: &TypePtr,
+    groups: Range<usize>,
+    bytes: u64,
+    chunker: &mut Chunker,
+) -> Result<(), Problem> {
+    let metadata = reader.metadata().file_metadata();
+    let only = Type::group_type_builder(metadata.schema().name()).with_fields(vec![column.clone()]).build();
+    let only = only.map_err(Problem::damaged)?;
+    for group in groups.start..groups.end.min(reader.num_row_groups()) {
+        let group = reader.get_row_group(group).map_err(Problem::damaged)?;
+        for row in group.get_row_iter(Some(only.clone())).map_err(Problem::damaged)? {
+            chunker.position =
+                bytes.min((bytes as f64 * chunker.rows as f64 / metadata.num_rows() as f64) as u64);
+            for (_, cell) in row.map_err(Problem::damaged)?.get_column_iter() {
+                chunker.chat(&nested::of_parquet(cell))?;
             }
         }
     }
@@ -117,6 +156,10 @@ fn arrow(
     for rows in reader {
         let rows = rows.map_err(Problem::damaged)?;
         chunker.position = file.stream_position().map_err(Problem::damaged)?;
+        if rows.column(index).data_type().is_nested() {
+            nested::of_arrow(rows.column(index)).iter().try_for_each(|cell| chunker.chat(cell))?;
+            continue;
+        }
         for cell in cells(rows.column(index)).ok_or_else(|| Problem::ColumnNotText(column.into()))? {
             for &byte in cell.unwrap_or_default() {
                 zeros = if byte == 0 { zeros + 1 } else { 0 };
@@ -131,7 +174,7 @@ fn arrow(
 }
 
 /// The bytes of each cell that is not null, if the column has any of Arrow's layouts for strings.
-fn cells(column: &ArrayRef) -> Option<Vec<Option<&[u8]>>> {
+pub(super) fn cells(column: &ArrayRef) -> Option<Vec<Option<&[u8]>>> {
     fn bytes<'a, T: AsRef<[u8]> + ?Sized + 'a>(
         cells: impl IntoIterator<Item = Option<&'a T>>,
     ) -> Vec<Option<&'a [u8]>> {

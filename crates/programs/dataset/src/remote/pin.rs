@@ -10,13 +10,14 @@ use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 
 use super::parts::{Documents, FETCH_BYTES_MAX, Layout, PART_BYTES_MIN, too_large};
-use super::sampler::{Parts, documents};
+use super::sampler::Parts;
 use super::{FetchError, HubDataset, LIST, Shard, ShardList, Web};
 use crate::build::{HELD_OUT_BYTES, HELD_OUT_BYTES_MAX, PREVIEW_TOKENS, attach_and_name};
+use crate::chat::documents;
 use crate::files::{self, TableFormat};
 use crate::staging::Staging;
 use crate::whole::{TEXT_BYTES_MIN, read_documents};
-use crate::{Built, DatasetError, END_OF_TEXT, SourceReport, Tokenizer, discard};
+use crate::{Built, ChatTemplate, DatasetError, END_OF_TEXT, SourceReport, Tokenizer, discard};
 
 /// They give the held-out text and the estimate of the tokens. Fewer do if they are large.
 const SAMPLED_PARTS: usize = 16;
@@ -39,6 +40,8 @@ pub struct Listing {
 pub struct StreamJob<'a> {
     pub column: &'a str,
     pub tokenizer: &'a Tokenizer,
+    /// For exports, and for chats that are added later.
+    pub chat_template: Option<&'a ChatTemplate>,
     /// Text to score on, in place of some of the dataset's documents.
     pub held_out: Option<&'a Path>,
     pub earlier_contributors: &'a [u8],
@@ -48,7 +51,7 @@ pub struct StreamJob<'a> {
 /// Leaves the pieces in `job.staging`, to be published. The report counts the documents that were sampled.
 pub fn pin(job: &StreamJob, listing: Listing, web: &dyn Web) -> Result<Built, DatasetError> {
     let held_out =
-        job.held_out.map(|path| read_documents(path, job.column, HELD_OUT_BYTES_MAX)).transpose()?;
+        job.held_out.map(|path| read_documents(path, job.column, None, HELD_OUT_BYTES_MAX)).transpose()?;
     let Listing { name, hub, files } = listing;
     let (shards, left_out) = shards_among(files, hub.is_some())?;
     let mut list =
@@ -85,7 +88,13 @@ pub fn pin(job: &StreamJob, listing: Listing, web: &dyn Web) -> Result<Built, Da
             &LIST.encode(&list),
             tokens,
         ))?;
-        attach_and_name(&staging, &mut manifest, job.tokenizer, Some((&held_out, job.earlier_contributors)))
+        attach_and_name(
+            &staging,
+            &mut manifest,
+            job.tokenizer,
+            job.chat_template,
+            Some((&held_out, job.earlier_contributors)),
+        )
     });
     drop(staging);
     let digest = staged.inspect_err(|_| discard(job.staging))?;

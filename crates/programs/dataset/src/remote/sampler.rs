@@ -9,9 +9,10 @@ use rand::seq::SliceRandom;
 use rand::{Rng as _, SeedableRng};
 
 use super::{FetchError, LIST, ShardList, Web};
+use crate::chat::documents;
 use crate::excerpt::Excerpt;
 use crate::held_out::HeldOut;
-use crate::{DatasetError, END_OF_TEXT, Tokenizer};
+use crate::{DatasetError, Tokenizer};
 
 /// Parts are joined until they have so many tokens, since the end of a sample may be too short for a sequence.
 const SAMPLE_TOKENS_MIN: usize = 32 << 10;
@@ -65,10 +66,6 @@ pub struct Sampler {
     held_out_documents: BTreeSet<Digest>,
     /// The shards that have changed or are damaged, with why. A restart tries them again.
     bad_shards: Mutex<BTreeMap<usize, String>>,
-}
-
-pub(super) fn documents(text: &[u8]) -> impl Iterator<Item = &[u8]> {
-    text.split_inclusive(|&byte| byte == END_OF_TEXT)
 }
 
 impl Sampler {

@@ -34,6 +34,8 @@ pub struct Gguf<'a> {
     /// It shows which scripts the run's text is in.
     pub held_out: &'a [u8],
     pub end_of_text: Option<u32>,
+    pub chat_template: Option<&'a str>,
+    pub end_of_turn: Option<u32>,
     pub float_type: FloatType,
 }
 
@@ -47,6 +49,7 @@ impl Gguf<'_> {
                 vocabulary::metadata(self.tokenizer, self.held_out, spec.vocab, self.end_of_text)
                     .map_err(|why| FileError::Gguf(format!("it can't follow this run's tokenizer, {why}")))?,
             ),
+            ("tokenizer", self.chat()),
         ];
         let tensors = nemotron_h::tensors(spec, Dialect::Gguf);
         let mut header = [*b"GGUF", VERSION.to_le_bytes()].concat();
@@ -83,6 +86,12 @@ impl Gguf<'_> {
         ];
         metadata.extend(self.licence.map(|licence| ("license", licence.into())));
         metadata
+    }
+
+    fn chat(&self) -> Metadata {
+        let template = self.chat_template.map(|template| ("chat_template", template.into()));
+        let end = self.end_of_turn.map(|id| ("ggml.eot_token_id", (id as usize).into()));
+        template.into_iter().chain(end).collect()
     }
 
     fn float_type_of(&self, tensor: &Tensor) -> FloatType {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use futures::future::select_ok;
 use hivemesh_corpus::{Attachment, Digest, Manifest};
-use hivemesh_dataset::{END_OF_TEXT, TOKENIZER_FILE, Tokenizer};
+use hivemesh_dataset::{ChatTemplate, END_OF_TEXT, TOKENIZER_FILE, Tokenizer};
 use hivemesh_model::files::{Export, Vocabulary, byte_tokenizer_json, locate};
 
 use super::contributors::CONTRIBUTORS_FILE;
@@ -20,6 +20,7 @@ pub struct Attachments {
     pub tokenizer: Vec<u8>,
     /// With this, `transformers.AutoTokenizer` takes the tokenizer as it is.
     tokenizer_config: String,
+    pub chat_template: Option<String>,
     pub held_out: Vec<u8>,
     pub vocabulary: Vocabulary,
     /// The list of the export that the run started from.
@@ -54,16 +55,23 @@ impl Attachments {
             Some(parsed) => parsed.json_as_applied(),
             None => tokenizer,
         };
+        let chat_template = chat_template(source, manifest.as_ref()).await;
+        let end_of_turn =
+            chat_template.as_ref().zip(parsed.as_ref()).and_then(|(chat, words)| chat.end_of_turn(words));
+        let chat_template = chat_template.map(|template| template.source().to_string());
         let (end_of_text, name) = parsed.and_then(|parsed| parsed.end_of_text()).unzip();
         // A run without text or a tokenizer may not be one of bytes.
         let end_of_text = end_of_text.filter(|_| source.run().data.is_some());
-        let config = serde_json::json!({
+        let mut config = serde_json::json!({
             "tokenizer_class": "PreTrainedTokenizerFast",
             "model_input_names": ["input_ids", "attention_mask"],
             "eos_token": name,
             "pad_token": name,
             "padding_side": "left",
         });
+        if let Some(template) = &chat_template {
+            config["chat_template"] = template.as_str().into();
+        }
         let held_out = gather(Attachment::HeldOutText).await;
         let earlier_contributors = gather(Attachment::EarlierContributors).await;
         Self {
@@ -74,10 +82,12 @@ impl Attachments {
             vocab: data.vocab,
             vocabulary: Vocabulary {
                 end_of_text: end_of_text.or(manifest.as_ref().and_then(|manifest| manifest.end_of_text)),
+                end_of_turn: end_of_turn.filter(|&id| Some(id) != end_of_text),
                 needs_tokenizer: data.vocab != Tokenizer::Bytes.vocab(),
             },
             tokenizer_config: if tokenizer.is_empty() { String::new() } else { config.to_string() },
             tokenizer,
+            chat_template,
             held_out: held_out.unwrap_or_default(),
         }
     }
@@ -159,7 +169,31 @@ fn tokenizer_in(out: &Path) -> Option<Tokenizer> {
     words.or_else(|| is_of_bytes().then_some(Tokenizer::Bytes))
 }
 
-/// All of a run's manifests name the same attachments, and once text has been added, members keep only the newest.
+/// If `any` of the run's manifests lacks one, a later may have brought it.
+async fn chat_template(source: &impl ExportSource, any: Option<&Manifest>) -> Option<ChatTemplate> {
+    let has_one = |manifest: &Manifest| manifest.has(Attachment::ChatTemplate);
+    let mut manifest = any.cloned().filter(has_one);
+    let later = if manifest.is_none() { source.later_manifests().await } else { Vec::new() };
+    if !later.is_empty() {
+        let fetch = async |digest| {
+            Manifest::decode(&source.piece(digest).await.ok_or(())?).ok().filter(has_one).ok_or(())
+        };
+        manifest = select_ok(later.into_iter().map(|digest| Box::pin(fetch(digest))))
+            .await
+            .ok()
+            .map(|found| found.0);
+    }
+    let file = manifest?.attachment(Attachment::ChatTemplate, |digest| source.piece(digest)).await;
+    let template = file.and_then(|file| ChatTemplate::new(String::from_utf8(file).ok()?).ok());
+    if template.is_none() {
+        eprintln!(
+            "Warning: the run's chat template can't be had; run this again later, or with more folders."
+        );
+    }
+    template
+}
+
+/// All of a run's manifests name the same tokenizer and held-out text, and once text has been added, members keep only the newest.
 async fn any_manifest(source: &impl ExportSource, first: Digest) -> Option<Manifest> {
     let fetch = async |digest| Manifest::decode(&source.piece(digest).await.ok_or(())?).map_err(drop);
     let named = [first].into_iter().chain(source.later_manifests().await);
@@ -204,7 +238,7 @@ mod tests {
     #[test]
     fn no_export_takes_the_place_of_one_with_another_tokenizer() {
         let may_follow = |old: &[u8], new: Tokenizer| {
-            let vocabulary = Vocabulary { needs_tokenizer: !is_of_bytes(&new), end_of_text: None };
+            let vocabulary = Vocabulary { needs_tokenizer: !is_of_bytes(&new), ..Vocabulary::default() };
             may_replace(
                 old,
                 Attachments { tokenizer: new.json_as_applied(), vocabulary, ..Attachments::default() },

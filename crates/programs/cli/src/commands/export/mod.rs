@@ -176,9 +176,12 @@ async fn open_writer(source: &impl ExportSource, args: &Args) -> Result<ExportWr
         let storage = Storage { float_type, file_bytes_max: (args.file_mb * 1e6) as u64 };
         return Ok(ExportWriter::open(&args.out, &run.model, storage, identity.as_deref())?);
     }
-    let Attachments { tokenizer, held_out, vocabulary, .. } = &Attachments::fetch(source).await;
+    let Attachments { tokenizer, chat_template, held_out, vocabulary, .. } =
+        &Attachments::fetch(source).await;
     let (name, licence, end_of_text) = (&run.name, run.licence.as_deref(), vocabulary.end_of_text);
-    let gguf = Gguf { name, licence, tokenizer, held_out, end_of_text, float_type };
+    let (chat_template, end_of_turn) = (chat_template.as_deref(), vocabulary.end_of_turn);
+    let gguf =
+        Gguf { name, licence, tokenizer, held_out, end_of_text, chat_template, end_of_turn, float_type };
     Ok(ExportWriter::open_gguf(&args.out, &run.model, &gguf, identity.as_deref())?)
 }
 

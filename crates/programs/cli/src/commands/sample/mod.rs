@@ -4,10 +4,14 @@ mod printer;
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use hivemesh_dataset::{END_OF_TEXT, TEXT_COLUMN, Tokenizer, load_text, read_text};
+use hivemesh_corpus::Token;
+use hivemesh_dataset::{
+    ChatTemplate, END_OF_TEXT, TEXT_COLUMN, Tokenizer, learned_bytes, load_text, read_chats,
+};
 use hivemesh_model::Sampling;
 use hivemesh_model::files::{Export, locate};
 use hivemesh_world::Rng;
@@ -73,10 +77,12 @@ fn load(dir: &Path) -> Result<(Export, Tokenizer)> {
 }
 
 /// Also returns whether the export shows that the model was not trained on this text.
-fn text_to_score(args: &EvalArgs) -> Result<(Bytes, bool)> {
+fn text_to_score(args: &EvalArgs, tokenizer: &Tokenizer) -> Result<(Bytes, bool)> {
     let held_out = std::fs::read(locate(&args.model, HELD_OUT_FILE)).ok().map(Bytes::from);
     if let Some(path) = &args.held_out {
-        let text = read_text(path, &args.column)?;
+        let template =
+            ChatTemplate::beside(&args.model, tokenizer).inspect_err(|why| eprintln!("Warning: {why}"));
+        let text = read_chats(path, &args.column, template.ok().flatten().map(Arc::new).as_ref())?;
         let is_held_out = held_out.is_some_and(|held_out| without_ends(&held_out) == without_ends(&text));
         return Ok((text.into(), is_held_out));
     }
@@ -99,24 +105,25 @@ fn without_ends(text: &[u8]) -> Vec<u8> {
 
 pub fn eval(args: EvalArgs) -> Result<()> {
     let (model, tokenizer) = load(&args.model)?;
-    let (mut text, is_held_out) = text_to_score(&args)?;
+    let (mut text, is_held_out) = text_to_score(&args, &tokenizer)?;
     text.truncate(args.bytes.unwrap_or(usize::MAX));
     let tokens = tokenizer.encode(&text)?;
-    ensure!(tokens.len() > 1, "there is too little text to score; give at least two tokens");
+    // Of a chat, only the assistant's turns count.
+    let (learned, bytes) = (tokens.iter().filter(|&&id| Token::is_learned(id)).count(), learned_bytes(&text));
+    ensure!(learned > 1, "there is too little text to score; give at least two tokens");
 
     let bits_per_token = model.bits_per_token_on(&tokens, std::thread::available_parallelism()?.get())?;
-    let bits_per_byte = bits_per_token * tokens.len() as f64 / text.len() as f64;
+    let bits_per_byte = bits_per_token * learned as f64 / bytes as f64;
     if args.json {
-        let (tokens, bytes) = (tokens.len(), text.len());
         let score = serde_json::json!({
-            "bits_per_byte": bits_per_byte, "bits_per_token": bits_per_token, "tokens": tokens, "bytes": bytes,
+            "bits_per_byte": bits_per_byte, "bits_per_token": bits_per_token, "tokens": learned, "bytes": bytes,
             "held_out": is_held_out
         });
         println!("{score}");
     } else {
         let what =
             if is_held_out { "held-out text" } else { "the text given, which the model may have seen" };
-        println!("{bits_per_byte:.4} bits per byte, on {} bytes of {what}", text.len());
+        println!("{bits_per_byte:.4} bits per byte, on {bytes} bytes of {what}");
     }
     Ok(())
 }
