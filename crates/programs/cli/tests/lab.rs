@@ -135,12 +135,37 @@ fn hollow_nodes_send_and_save_looms_bytes_on_a_slowed_clock() {
     assert!(len > 10 * 131_072 && room < len / 2, "{len} bytes take {room}");
 }
 
+/// The first of twenty, which are among the 3,000 from `lowest`.
+fn free_ports(lowest: u16) -> u16 {
+    let free = |port: &u16| (*port..port + 20).all(|port| UdpSocket::bind(("0.0.0.0", port)).is_ok());
+    let mut ports = (lowest..lowest + 3000).step_by(20).skip(std::process::id() as usize % 120).filter(free);
+    ports.find(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok()).unwrap()
+}
+
+#[test]
+fn spare_machines_are_left_out_and_the_rest_run_all_the_nodes() {
+    let (workspace, port) = (Workspace::new(), free_ports(12_000));
+    let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 12;
+    // The second machine never starts, so one of the last two is left out as well.
+    let slices = [0, 2, 3].map(|slice| {
+        workspace.start(&format!(
+            "run test.toml --calm --data text --out {slice} --slice {slice}/4 --spare 2 --form-s 10 --port {port} \
+             --set train_s=8 --machines 127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1 --start-at {start_at}"
+        ))
+    });
+    let [_, codes @ ..] = slices.map(|mut slice| slice.0.wait().unwrap().code());
+    assert_eq!(codes, [Some(0); 2]);
+    assert_eq!(["2", "3"].iter().filter(|out| workspace.0.path().join(out).exists()).count(), 1);
+
+    let report = workspace.report("0");
+    assert_no_wrong_answer(&report);
+    assert_eq!(report["node_cores"]["n"], 6, "{}", report["node_cores"]);
+}
+
 #[test]
 fn the_first_machine_keeps_the_record_of_one_that_is_lost_and_exports_from_the_rest() {
     let workspace = Workspace::new();
-    let free = |port: &u16| (*port..port + 20).all(|port| UdpSocket::bind(("0.0.0.0", port)).is_ok());
-    let mut ports = (9000..16_000).step_by(20).skip(std::process::id() as usize % 300).filter(free);
-    let port = ports.find(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok()).unwrap();
+    let port = free_ports(9000);
     let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 2;
     // Links long enough that the record always outruns the packets, as it does on home links.
     let [mut first, _second, third] = [0, 1, 2].map(|slice| {

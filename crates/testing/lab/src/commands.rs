@@ -16,7 +16,7 @@ use crate::error::LabError;
 use crate::limits::HOLLOW_NODE_CORES;
 use crate::member::{ExportArgs, ExportFn};
 use crate::progress::ProgressDisplay;
-use crate::slices::SliceArgs;
+use crate::slices::{Part, SliceArgs};
 use crate::{member, solo};
 
 #[derive(clap::Args)]
@@ -137,7 +137,14 @@ fn run(RunArgs { inputs, form_s, export, keep_disks, slice }: RunArgs) -> Result
         let slowdown = *scenario.swarm.slowdown.get_or_insert(needed);
         eprintln!("The model is hollow, and each of the swarm's seconds takes {slowdown} s.");
     }
-    let slice = slice.resolve(&scenario)?;
+    let slice = match slice.resolve(&scenario)? {
+        Part::Whole => None,
+        Part::Slice(slice) => Some(slice),
+        Part::LeftOut => {
+            println!("This machine is among the slowest, and is left out.");
+            return Ok(ExitCode::SUCCESS);
+        }
+    };
     let reports = slice.as_ref().is_none_or(|slice| slice.index == 0);
     let mut progress = ProgressDisplay::new(&scenario);
     let experiment = Experiment {

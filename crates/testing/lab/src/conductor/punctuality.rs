@@ -18,8 +18,12 @@ pub fn fell_behind(lab: &Lab) -> Option<String> {
     let late_share = observed.punctuality.late_share();
     let overrun_share = overrun as f64 / (observed.punctuality.packets + overrun).max(1) as f64;
     (late_share + overrun_share > LATE_SHARE_MAX).then(|| {
+        let name = match &lab.addresses.machines[..] {
+            [_] => String::new(),
+            several => format!(" at {}", several[lab.machine]),
+        };
         format!(
-            "the machine could not keep up: {:.1}% of packets were over {LATE:?} late while their nodes were \
+            "the machine{name} could not keep up: {:.1}% of packets were over {LATE:?} late while their nodes were \
              not busy, and {:.1}% overran their sockets",
             100.0 * late_share,
             100.0 * overrun_share

@@ -36,7 +36,7 @@ use socket::ShapedSocket;
 /// On a crowded machine members run at a lower priority than the lab, whose one thread must keep time for a thousand.
 const MEMBER_NICENESS: i32 = 10;
 /// A node's arithmetic gives way to the threads that deliver packets, since at home it would delay no other node's.
-const HEAVY_JOB_NICENESS: i32 = 5;
+pub const HEAVY_JOB_NICENESS: i32 = 5;
 
 type Outcome = Result<(), Box<dyn Error>>;
 

@@ -37,10 +37,17 @@ pub enum Frame {
         name: FileName,
         bytes: Bytes,
     },
-    /// The only frame that the first machine sends. It is answered with a [`Frame::Checkpoint`].
+    /// The only frame that the first machine sends during a run. It is answered with a [`Frame::Checkpoint`].
     Want(CopyId),
     Checkpoint(Option<Bytes>),
     End,
+    /// Before a run that has machines to spare. It is answered with [`Frame::LeftOut`].
+    Speed {
+        token: u32,
+        machine: usize,
+        mb_per_s: f64,
+    },
+    LeftOut(Vec<usize>),
 }
 
 /// A name that can't lead out of its folder.

@@ -2,12 +2,15 @@
 //!
 //! Each derives the same plan and runs the hosts that are dealt to it, and nodes' packets go straight from
 //! machine to machine. Besides, each machine's [`uploader`] streams its record to the first machine's
-//! [`collector`]. Nothing comes back but the time of day, and the names of the checkpoints that the scorer wants.
+//! [`collector`]. Nothing comes back but the time of day, the names of the checkpoints that the scorer wants, and
+//! the [`choice`] among spare machines.
 
+mod choice;
 mod collector;
 mod frame;
 mod uploader;
 
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 
@@ -39,6 +42,16 @@ pub struct SliceArgs {
     /// The first machine listens on this TCP port, and the hosts on the UDP ports that follow it
     #[arg(long, default_value_t = SLICE_PORT, requires = "slice")]
     port: u16,
+    /// Times the machines first, and leaves out this many of the slowest
+    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "slice")]
+    spare: usize,
+}
+
+/// This machine's part in a run.
+pub enum Part {
+    Whole,
+    Slice(Slice),
+    LeftOut,
 }
 
 pub struct Slice {
@@ -67,11 +80,11 @@ enum Side<First, Other> {
 impl SliceArgs {
     /// Of all the machines together, if they are like this one.
     pub fn cores(&self) -> usize {
-        self.machines.len().max(1) * crate::os::cores()
+        self.machines.len().saturating_sub(self.spare).max(1) * crate::os::cores()
     }
 
-    pub fn resolve(self, scenario: &Scenario) -> Result<Option<Slice>, LabError> {
-        let Some((slice, start_at)) = self.slice.zip(self.start_at) else { return Ok(None) };
+    pub fn resolve(self, scenario: &Scenario) -> Result<Part, LabError> {
+        let Some((slice, start_at)) = self.slice.as_ref().zip(self.start_at) else { return Ok(Part::Whole) };
         let usage = |problem: String| Err(LabError::Usage(problem));
         let count = self.machines.len();
         let numbers = slice.split_once('/').and_then(|(index, of)| index.parse().ok().zip(of.parse().ok()));
@@ -82,6 +95,9 @@ impl SliceArgs {
                 count - 1
             ));
         };
+        if self.spare >= count {
+            return usage(format!("--spare {} leaves none of {count} machines; give fewer", self.spare));
+        }
         if count > 1 && scenario.depends_on_state() {
             return usage(
                 "storms, and the roles other than founders, work only on one machine; remove those faults"
@@ -95,9 +111,35 @@ impl SliceArgs {
             ));
         }
         let machines = self.machines.iter().map(|name| address_of(name)).collect::<Result<_, _>>()?;
-        let run = blake3::hash(format!("{} {count} {start_at}", scenario.to_toml()).as_bytes());
+        let run =
+            blake3::hash(format!("{} {count} {} {start_at}", scenario.to_toml(), self.spare).as_bytes());
         let token = u32::from_le_bytes(std::array::from_fn(|byte| run.as_bytes()[byte]));
-        Ok(Some(Slice { index, machines, start_at, port: self.port, token }))
+        let mut slice = Slice { index, machines, start_at, port: self.port, token };
+        let left_out = if self.spare == 0 { Vec::new() } else { self.choose(&slice)? };
+        if left_out.contains(&index) {
+            return Ok(Part::LeftOut);
+        }
+        slice.index -= left_out.iter().filter(|&&machine| machine < index).count();
+        let numbered = slice.machines.into_iter().enumerate();
+        slice.machines = numbered.filter(|(machine, _)| !left_out.contains(machine)).map(|it| it.1).collect();
+        Ok(Part::Slice(slice))
+    }
+
+    /// Returns the machines to leave out.
+    fn choose(&self, slice: &Slice) -> Result<Vec<usize>, LabError> {
+        let Slice { index, port, token, .. } = *slice;
+        if index > 0 {
+            let left_out = choice::ask(slice.first(), token, index, slice.own_clock());
+            return left_out.map_err(|error| slice.no_answer(error));
+        }
+        let speeds = choice::decide(port, token, self.machines.len(), self.spare, slice.own_clock())
+            .map_err(|error| slice.port_taken(error))?;
+        for (machine, name) in self.machines.iter().enumerate().skip(1) {
+            let speed = speeds.mb_per_s[machine].map(|speed| format!("hashes {speed:.0} MB/s"));
+            let fate = if speeds.left_out.contains(&machine) { ", and is left out" } else { "" };
+            eprintln!("{name} {}{fate}", speed.as_deref().unwrap_or("said nothing"));
+        }
+        Ok(speeds.left_out)
     }
 }
 
@@ -128,23 +170,35 @@ impl Slice {
     }
 
     pub fn connect(&self) -> Result<SliceLink, LabError> {
-        let own_clock = LabClock::showing(unix_time_s() - self.start_at);
+        let own_clock = self.own_clock();
         if self.index == 0 {
-            let listening = Listener::open(self.port, self.token, own_clock).map_err(|error| {
-                LabError::Usage(format!(
-                    "can't listen on port {} ({error}); give every machine another --port",
-                    self.port
-                ))
-            })?;
+            let listening =
+                Listener::open(self.port, self.token, own_clock).map_err(|error| self.port_taken(error))?;
             return Ok(SliceLink { clock: own_clock, side: Side::First(listening) });
         }
-        let first = (self.machines[0], self.port).into();
-        let (lines, clock) = Connections::open(first, self.token, self.index, own_clock).map_err(|error| {
-            LabError::Usage(format!(
-                "the first machine, {first}, doesn't answer ({error}); start it with the same scenario and arguments"
-            ))
-        })?;
+        let (lines, clock) = Connections::open(self.first(), self.token, self.index, own_clock)
+            .map_err(|error| self.no_answer(error))?;
         Ok(SliceLink { clock, side: Side::Other(lines) })
+    }
+
+    fn own_clock(&self) -> LabClock {
+        LabClock::showing(unix_time_s() - self.start_at)
+    }
+
+    fn first(&self) -> SocketAddr {
+        (self.machines[0], self.port).into()
+    }
+
+    fn port_taken(&self, error: io::Error) -> LabError {
+        let port = self.port;
+        LabError::Usage(format!("can't listen on port {port} ({error}); give every machine another --port"))
+    }
+
+    fn no_answer(&self, error: io::Error) -> LabError {
+        LabError::Usage(format!(
+            "the first machine, {}, doesn't answer ({error}); start it with the same scenario and arguments",
+            self.first()
+        ))
     }
 }
 
