@@ -14,6 +14,10 @@ use parking_lot::Mutex;
 use super::processor::LabProcessor;
 use crate::clock::LabClock;
 
+/// A trainer's stages give way to other arithmetic. At home they would delay no other node's calls, and they leave the cores
+/// that their own node's need.
+const STAGE_NICENESS: i32 = 10;
+
 pub struct LabRuntime {
     real: TokioRuntime,
     clock: Arc<Mutex<SkewedClock>>,
@@ -57,7 +61,9 @@ impl LabRuntime {
         // On a slowed clock, all calendars have been falling behind since the launch.
         let first = (now, SystemTime::now() - lab_clock.now().mul_f64(lab_clock.slowdown - 1.0));
         let clock = SkewedClock { set_at: now, shown: now, rate, frozen: false, first, offset_s: 0.0 };
-        Self { real: TokioRuntime::current(), clock: Arc::new(Mutex::new(clock)), processor }
+        let give_way = || crate::os::be_nicer(STAGE_NICENESS);
+        let real = TokioRuntime::current().computing_on(&tokio::runtime::Handle::current(), give_way);
+        Self { real, clock: Arc::new(Mutex::new(clock)), processor }
     }
 
     pub fn set_clock(&self, offset_s: f64, drift_ppm: f64) {
