@@ -420,6 +420,7 @@ impl Source {
 fn golden() {
     hivemesh_testbed::golden::file(&FORMAT);
     hivemesh_testbed::golden::file(&STREAMED_FORMAT);
+    hivemesh_testbed::golden::file(&EXTENDED_FORMAT);
     hivemesh_testbed::golden::file(&INDEX);
 }
 
