@@ -2,12 +2,13 @@
 
 use futures::future::{OptionFuture, join};
 use hivemesh_ids::CallId;
+use hivemesh_model::OutputDots;
 use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, InputGradient, Push, Refusal, WereTaken};
 use hivemesh_world::Work;
-use hivemesh_world::history::Op;
+use hivemesh_world::history::{Event, Op};
 
 use crate::message::{Destination, Message, Timing, ended};
-use crate::{Arrival, CallError, Client, Gradient, GradientAck, Replies, Ticket};
+use crate::{Arrival, CallError, Client, Gradient, GradientAck, Replies, Ticket, Visited};
 
 /// What a client knows of a gradient's earlier sendings.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,8 +63,8 @@ impl Client {
         message: Message<Gradient>,
         timing: Timing,
     ) -> impl Future<Output = Arrival<GradientAck<InputGradient>>> {
-        let ids = message.calls.iter().map(|(_, call)| (call.ticket.part, call.ticket.id));
-        self.record_asks(Op::Backward, ids, timing);
+        let ids = message.calls.iter().flat_map(|(_, call)| call.ticket.calls(self.spec().expert_width));
+        self.record_asks(Op::Backward, ids.map(|(id, visited)| (visited.part, id)), timing);
         async move { self.send_backward(message, timing).await }
     }
 
@@ -74,7 +75,8 @@ impl Client {
     ) -> Arrival<GradientAck<InputGradient>> {
         // A deposed owner that hasn't heard yet would take these, and nothing that it learns is ever saved.
         let (void, calls): (Vec<_>, Vec<_>) = calls.into_iter().partition(|(_, Gradient { ticket, .. })| {
-            self.shared.owners.lock().is_deposed(ticket.part, ticket.version)
+            let owners = self.shared.owners.lock();
+            ticket.calls(self.spec().expert_width).any(|(_, one)| owners.is_deposed(one.part, one.version))
         });
         // Boxed because it is rare, and would make every call's task larger.
         let refused =
@@ -100,10 +102,16 @@ impl Client {
         let mut refusals = refusals.into_iter();
         let refuse = |(position, Gradient { ticket, .. })| {
             let error = self.earlier(ticket.id).error_for(refusals.next().unwrap_or(Refusal::Forgotten));
-            self.record_ends(&[ended(ticket.part, Op::Backward, ticket.id, Some(&error), None)], timing);
+            self.record_ends(&Vec::from_iter(self.ends_of(&ticket, Some(&error))), timing);
             (position, Err(error))
         };
         calls.into_iter().map(refuse).collect()
+    }
+
+    /// A ticket is spent whole, so all of its calls end alike.
+    fn ends_of(&self, ticket: &Ticket, error: Option<&CallError>) -> impl Iterator<Item = Event<'static>> {
+        let calls = ticket.calls(self.spec().expert_width);
+        calls.map(move |(id, visited)| ended(visited.part, Op::Backward, id, error, None))
     }
 
     async fn send_gradients(
@@ -114,17 +122,16 @@ impl Client {
     ) -> Arrival<GradientAck<InputGradient>> {
         let Some((_, first)) = calls.first() else { return Arrival::new() };
         let (host, deadline) = (first.ticket.host, timing.deadline());
-        let reply_bytes =
-            calls.iter().flat_map(|(_, call)| call.payload.rows()).map(|rows| self.reply_bytes(rows)).sum();
+        let reply_bytes = calls.iter().map(|(_, Gradient { ticket, payload })| {
+            let dots = OutputDots::bytes_for(ticket.visited.iter().map(|visited| visited.rows).sum());
+            payload.rows().map_or(0, |rows| self.reply_bytes(rows) + dots)
+        });
+        let reply_bytes = reply_bytes.sum();
         let describe = |(position, Gradient { ticket, payload })| {
             let Ticket { part, id, version, number, .. } = ticket;
             let earlier = self.earlier(id);
             self.note_sending(id, Earlier::Unanswered);
-            let rows = payload.rows().map_or(0, |rows| rows.rows(self.spec().expert_width));
-            (
-                (position, part, id, rows, earlier),
-                BackwardItem { part, version, ticket: number, gradient: payload },
-            )
+            ((position, ticket, earlier), BackwardItem { part, version, ticket: number, gradient: payload })
         };
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
         let request = Backward { reply_bits: self.bits.replies, items };
@@ -142,13 +149,11 @@ impl Client {
         let mut reply = self.in_time(timing, reply).await.map(Vec::into_iter);
 
         let mut ends = Vec::with_capacity(calls.len());
-        let finish = |(position, part, id, rows, earlier): (_, _, _, _, Earlier)| {
+        let finish = |(position, ticket, earlier): (_, Ticket, Earlier)| {
             let result = reply.as_mut().map_err(|error| error.clone()).and_then(|results| {
                 let Accepted { staleness, counted, input_gradient } =
                     results.next().unwrap_or(Err(Refusal::Invalid)).map_err(|why| earlier.error_for(why))?;
-                self.world().saw_work(Work::Hosting, host, rows as u64);
-                let counted_share = f32::from(counted) / 255.0;
-                self.shared.owners.lock().note_taught(part, rows as f64 * f64::from(counted_share));
+                self.note_taken(&ticket, f32::from(counted) / 255.0);
                 Ok(GradientAck { input_gradient, staleness })
             });
             let known = match result {
@@ -156,12 +161,23 @@ impl Client {
                 Err(CallError::Timeout | CallError::Starved | CallError::Unavailable) => Earlier::Unanswered,
                 Err(_) => earlier,
             };
-            self.note_sending(id, known);
-            ends.push(ended(part, Op::Backward, id, result.as_ref().err(), None));
+            self.note_sending(ticket.id, known);
+            ends.extend(self.ends_of(&ticket, result.as_ref().err()));
             (position, result)
         };
         let arrival = calls.into_iter().map(finish).collect();
         self.record_ends(&ends, timing);
         arrival
+    }
+
+    fn note_taken(&self, ticket: &Ticket, counted_share: f32) {
+        if self.spec().is_expert(ticket.part) {
+            let width = self.spec().expert_width;
+            self.world().saw_work(Work::Hosting, ticket.host, ticket.expert_rows(width) as u64);
+            let mut owners = self.shared.owners.lock();
+            for (_, Visited { part, rows, .. }) in ticket.calls(width) {
+                owners.note_taught(part, rows as f64 * f64::from(counted_share));
+            }
+        }
     }
 }

@@ -68,7 +68,7 @@ impl From<Refusal> for CallError {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::Busy => Self::Busy,
-            Refusal::Moved | Refusal::Forgotten => Self::Moved,
+            Refusal::Moved | Refusal::PartlyMoved(_) | Refusal::Forgotten => Self::Moved,
             Refusal::Stale => Self::Stale,
             Refusal::Duplicate => Self::Duplicate,
             Refusal::Expired => Self::Expired,

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_model::Quantized;
+use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
+use hivemesh_model::{Quantized, Visit};
 use hivemesh_protocol::calls::{
     BOOKMARKS_MAX, CERTIFICATES_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, ForwardOutput,
     ForwardReply, OutputBody, Refusal,
@@ -14,9 +14,9 @@ use hivemesh_protocol::programs::ProgramForward;
 use hivemesh_world::history::Op;
 
 use crate::message::{Destination, GIVE_UP_AFTER, Message, Timing, ended};
-use crate::owner_cache::{BLOCK_FOR, BLOCK_IMPOSTOR_FOR};
+use crate::owner_cache::{BLOCK_FOR, BLOCK_IMPOSTOR_FOR, OwnerCache};
 use crate::pull::weights_of;
-use crate::{Answer, Arrival, CallError, Client, Replies, Ticket};
+use crate::{Answer, Arrival, CallError, Client, Replies, Ticket, Visited};
 
 /// One forward call, with what stays at the caller.
 pub(crate) struct ForwardCall {
@@ -25,6 +25,27 @@ pub(crate) struct ForwardCall {
     pub base: Option<Arc<Quantized>>,
     /// The size of the rows, or the expected size of a pull's answer.
     pub bytes: usize,
+}
+
+/// What the caller keeps of an item that it has sent.
+struct SentItem {
+    position: usize,
+    id: CallId,
+    part: PartId,
+    /// Only of a visit to several experts. Their versions come with the answer.
+    visited: Vec<Visited>,
+    /// How many numbers the answer must have.
+    len: usize,
+    base: Option<Arc<Quantized>>,
+}
+
+/// With the versions and hashes of its parts after the first.
+type CheckedAnswer = (Answer<Quantized>, Vec<(Version, Fingerprint)>);
+
+impl SentItem {
+    fn parts(&self) -> impl Iterator<Item = PartId> {
+        [self.part].into_iter().chain(self.visited.iter().skip(1).map(|other| other.part))
+    }
 }
 
 impl Client {
@@ -50,15 +71,17 @@ impl Client {
         })
     }
 
-    /// For trainers, whose steps overlap. Each call ends as its answer arrives. Versions rise in that order, however
-    /// late the answers are collected.
+    /// [`Self::visit`], to each expert alone.
     pub fn forward_streamed(&self, calls: Vec<(PartId, Quantized)>) -> Replies<Answer<Quantized>> {
-        let call = |(part, rows): (PartId, Quantized)| ForwardCall {
-            bytes: rows.wire_bytes(),
-            item: ForwardItem { part, input: ForwardInput::Rows(rows) },
-            base: None,
-        };
-        self.forward_calls(calls.into_iter().map(call))
+        self.visit(calls.into_iter().map(|(part, rows)| Visit::alone(part, rows)).collect())
+    }
+
+    /// For trainers, whose steps overlap. Each visit goes to its lowest expert's owner, and ends as its answer arrives.
+    /// Versions rise in that order, however late the answers are collected.
+    pub fn visit(&self, visits: Vec<Visit<Quantized>>) -> Replies<Answer<Quantized>> {
+        let call =
+            |visit: Visit<_>| ForwardCall { bytes: visit.wire_bytes(), item: visit.into(), base: None };
+        self.forward_calls(visits.into_iter().map(call))
     }
 
     pub(crate) fn forward_calls(
@@ -85,9 +108,9 @@ impl Client {
         message: Message<ForwardCall>,
         timing: Timing,
     ) -> impl Future<Output = Arrival<Answer<Quantized>>> {
-        let first = self.take_numbers(message.calls.len());
-        let ids =
-            (first..).zip(&message.calls).map(|(number, (_, call))| (call.item.part, self.call_id(number)));
+        let parts = || message.calls.iter().flat_map(|(_, call)| call.item.parts());
+        let first = self.take_numbers(parts().count());
+        let ids = (first..).zip(parts()).map(|(number, part)| (part, self.call_id(number)));
         self.record_asks(Op::Forward, ids, timing);
         async move { self.send_forward(message, first, timing).await }
     }
@@ -101,8 +124,20 @@ impl Client {
         let deadline = timing.deadline();
         let rows = calls.iter().map(|(_, call)| call.item.input.rows().map(|rows| self.reply_bytes(rows)));
         let bytes = rows.sum::<Option<usize>>().unwrap_or(bytes);
+        let mut number = first_number;
         let describe = |(position, ForwardCall { item, base, .. })| {
-            ((position, item.part, self.output_len(&item), base), item)
+            let (id, part, len) = (self.call_id(number), item.part, self.output_len(&item));
+            let mut visited = Vec::new();
+            if let ForwardInput::Mixed(_, mix) = &item.input {
+                let experts = mix.expert_rows(part, len / self.spec().expert_width);
+                visited.extend(experts.map(|(part, rows)| Visited {
+                    part,
+                    version: Version::default(),
+                    rows,
+                }));
+            }
+            number += visited.len().max(1) as u64;
+            (SentItem { position, id, part, visited, len, base }, item)
         };
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
         let mut sampled = self.shared.sampler.take(&items);
@@ -136,7 +171,7 @@ impl Client {
         let reply = async {
             let (host, challenged, results) = reply.await?;
             if self.is_program && !challenged {
-                let parts = calls.iter().map(|&(_, part, ..)| part);
+                let parts = calls.iter().map(|call: &SentItem| call.part);
                 let answered = parts
                     .zip(&results)
                     .filter_map(|(part, result)| Some((part, result.as_ref().ok()?.version)));
@@ -149,39 +184,74 @@ impl Client {
 
         // One lock covers checking and recording, so the history's order is the order of the checks.
         let mut owners = self.shared.owners.lock();
-        let (now, mut ends) = (self.world().now(), Vec::with_capacity(calls.len()));
-        let finish = |(number, (position, part, len, base)): (_, (_, _, _, Option<Arc<Quantized>>))| {
-            let id = self.call_id(number);
+        let mut ends = Vec::with_capacity(calls.len());
+        let finish = |(place, sent): (_, SentItem)| {
             let result =
                 reply.as_mut().map_err(|error| error.clone()).and_then(|(host, challenged, results)| {
                     let result = results.next().unwrap_or(Err(Refusal::Invalid));
-                    match &result {
-                        Ok(output) if owners.is_proven(part, *host, output.version) => {}
-                        Ok(_) if *challenged => owners.block(part, *host, now, BLOCK_IMPOSTOR_FOR),
-                        Ok(_) | Err(Refusal::Moved) => owners.block(part, *host, now, BLOCK_FOR),
-                        Err(_) => {}
-                    }
-                    let ForwardOutput { version, weights, ticket, body } = result?;
-                    let output = match body {
-                        OutputBody::Whole(rows) if self.spec().is_expert(part) => rows,
-                        body => weights_of(body, base.as_deref(), len, weights)?,
-                    };
-                    owners.check_version(part, *host, version)?;
-                    let ticket = Ticket { part, id, version, host: *host, number: ticket, len };
-                    Ok(Answer { output, version, weights, ticket })
+                    self.check_answer(&mut owners, (*host, *challenged), &sent, result)
                 });
-            if let Some((sampled, answer)) =
-                sampled.take_if(|sampled| sampled.part == part).zip(result.as_ref().ok())
+            if let Some((sampled, (answer, _))) =
+                sampled.take_if(|sampled| sampled.place == place).zip(result.as_ref().ok())
             {
-                sampled.finish(answer);
+                sampled.finish(self, answer);
             }
-            let shown = result.as_ref().ok().map(|answer| (answer.version, answer.weights));
-            ends.push(ended(part, Op::Forward, id, result.as_ref().err(), shown));
-            (position, result)
+            let mut shown = result.iter().flat_map(|(answer, others)| {
+                [(answer.version, answer.weights)].into_iter().chain(others.iter().copied())
+            });
+            for (number, part) in (sent.id.number..).zip(sent.parts()) {
+                ends.push(ended(
+                    part,
+                    Op::Forward,
+                    self.call_id(number),
+                    result.as_ref().err(),
+                    shown.next(),
+                ));
+            }
+            drop(shown);
+            (sent.position, result.map(|(answer, _)| answer))
         };
-        let arrival = (first_number..).zip(calls).map(finish).collect();
+        let arrival = calls.into_iter().enumerate().map(finish).collect();
         self.record_ends(&ends, timing);
         arrival
+    }
+
+    /// An answer counts only if every part in it is the host's, at a version that doesn't fall.
+    fn check_answer(
+        &self,
+        owners: &mut OwnerCache,
+        (host, challenged): (PeerId, bool),
+        sent: &SentItem,
+        result: Result<ForwardOutput, Refusal>,
+    ) -> Result<CheckedAnswer, CallError> {
+        let (&SentItem { id, part, len, .. }, now) = (sent, self.world().now());
+        let ForwardOutput { version, weights, ticket, body } = result.inspect_err(|&refusal| {
+            let is_moved = |other: &PartId| match refusal {
+                Refusal::PartlyMoved(mask) => mask >> (other.0 - part.0) & 1 == 1,
+                _ => refusal == Refusal::Moved,
+            };
+            sent.parts().filter(is_moved).for_each(|moved| owners.block(moved, host, now, BLOCK_FOR));
+        })?;
+        let (body, others) = match body {
+            OutputBody::Sums(rows, others) => (OutputBody::Whole(rows), others),
+            body => (body, Vec::new()),
+        };
+        let versions = || sent.parts().zip([version].into_iter().chain(others.iter().map(|other| other.0)));
+        for (part, version) in versions() {
+            if !owners.is_proven(part, host, version) {
+                owners.block(part, host, now, if challenged { BLOCK_IMPOSTOR_FOR } else { BLOCK_FOR });
+            }
+        }
+        let output = match body {
+            _ if others.len() + 1 != sent.parts().count() => return Err(Refusal::Invalid.into()),
+            OutputBody::Whole(rows) if self.spec().is_expert(part) => rows,
+            body => weights_of(body, sent.base.as_deref(), len, weights)?,
+        };
+        versions().try_for_each(|(part, version)| owners.check_version(part, host, version))?;
+        let visited =
+            sent.visited.iter().zip(versions()).map(|(one, (_, version))| Visited { version, ..*one });
+        let ticket = Ticket { part, id, version, host, number: ticket, len, visited: visited.collect() };
+        Ok((Answer { output, version, weights, ticket }, others))
     }
 
     /// An owner that keeps a part through a rollback answers in a new epoch. A trainer drops such an answer, but a program would fail.

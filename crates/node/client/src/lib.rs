@@ -46,10 +46,10 @@ pub use backpressure::Backpressure;
 pub use error::CallError;
 pub use hivemesh_protocol::calls::{CALL_BYTES_MAX, InputGradient, Payload};
 pub use hivemesh_protocol::programs::StartMark;
-pub use pull::{CachedShard, ShardPull};
+pub use pull::*;
 pub use replies::{Arrival, Replies, ReplyRelay};
 pub use sampler::CallSample;
-pub use ticket::{Answer, Gradient, GradientAck, Ticket};
+pub use ticket::{Answer, Gradient, GradientAck, Ticket, Visited};
 
 use owner_cache::OwnerCache;
 

@@ -191,6 +191,16 @@ impl Client {
         routes
     }
 
+    /// A number for each expert's owner, which is the same for all of one host's.
+    pub fn host_numbers(&self) -> Vec<Option<u32>> {
+        let (now, owners, mut numbers) = (self.world().now(), self.shared.owners.lock(), BTreeMap::new());
+        let number = |part| {
+            let next = numbers.len() as u32;
+            Some(*numbers.entry(owners.owner(PartId(part), now)?).or_insert(next))
+        };
+        (0..self.spec().experts()).map(number).collect()
+    }
+
     /// The same experts and biases as [`Self::routes`], as a list.
     pub fn available_experts(&self) -> Vec<(PartId, f32)> {
         let now = self.world().now();

@@ -63,6 +63,7 @@ pub(crate) fn weights_of(
     stand_in::charge_shard(Kernel::ShardPull, deltas as f64, len);
     let weights = match body {
         OutputBody::Whole(weights) => Some(weights),
+        OutputBody::Sums(..) => None,
         // No honest owner sends more than the whole would take, and applying more could hold up this thread.
         OutputBody::Deltas(deltas) => {
             let base = base

@@ -72,10 +72,7 @@ impl Client {
         answer: &InputGradient,
         ticket: &Ticket,
     ) -> Result<Vec<f32>, CallError> {
-        match answer {
-            InputGradient::Rows(rows) => self.output_rows(rows, ticket),
-            InputGradient::Push => Err(bad_reply()),
-        }
+        self.output_rows(answer.rows().ok_or_else(bad_reply)?, ticket)
     }
 
     /// Checks the gradient of an expert's output, and puts it as it travels.

@@ -13,9 +13,33 @@ pub struct Ticket {
     pub number: u64,
     /// How many numbers the gradient must have.
     pub len: usize,
+    /// The experts of a visit to several, from `part` up. Their calls' numbers follow on from `id`.
+    pub visited: Vec<Visited>,
 }
 
-/// What a forward call returns: an expert's output rows, or a shard's weights.
+/// One of the parts that a ticket is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Visited {
+    pub part: PartId,
+    pub version: Version,
+    pub rows: usize,
+}
+
+impl Ticket {
+    /// Its call to each of its parts, whose rows have this `width`.
+    pub fn calls(&self, width: usize) -> impl Iterator<Item = (CallId, Visited)> {
+        let alone = Visited { part: self.part, version: self.version, rows: self.len / width };
+        let ids = (self.id.number..).map(|number| CallId { number, ..self.id });
+        ids.zip(self.visited.is_empty().then_some(alone).into_iter().chain(self.visited.iter().copied()))
+    }
+
+    /// The rows of all those calls.
+    pub fn expert_rows(&self, width: usize) -> usize {
+        self.calls(width).map(|(_, visited)| visited.rows).sum()
+    }
+}
+
+/// What a forward call returns: a visit's sums, or a shard's weights.
 #[derive(Clone, Debug)]
 pub struct Answer<Rows = Vec<f32>> {
     pub output: Rows,

@@ -1,7 +1,8 @@
 //! Dynamic batching across callers.
 //!
 //! Among thousands of experts a call has only a few rows, and reading the expert's weights costs as much as they do.
-//! So calls wait in a queue, and whichever of them gets the part's lock runs all that are waiting as one product.
+//! So a group's visits wait in the queue of its lowest expert, and whichever of them gets that one's lock runs all that are
+//! waiting, as one product for each expert (`group.rs`).
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};

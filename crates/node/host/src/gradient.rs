@@ -2,9 +2,9 @@
 //!
 //! 1. **Admission.** [`Host::backward`] takes the message, or refuses it at once if it couldn't finish in time
 //!    (`admission.rs`).
-//! 2. **Batching.** Each gradient waits a moment for others to the same part (`batcher.rs`).
-//! 3. **Accumulation.** Its ticket is spent, which can happen only once (`tickets.rs`), and it is added to the part's
-//!    gradient ([`TrainingState::accumulate`]). The caller is answered now, and doesn't wait for the step.
+//! 2. **Batching.** Each gradient waits a moment for others to the same group (`batcher.rs`, `group.rs`).
+//! 3. **Accumulation.** Its ticket is spent, which can happen only once (`tickets.rs`), and it is added to each of its
+//!    experts' gradients (`part/expert.rs`). The caller is answered now, and doesn't wait for the step.
 //! 4. **Optimizer step.** [`Host::keep_stepping`] applies all that has accumulated, a few times in each turnaround
 //!    ([`Part::step`]). That makes a new version, which forward calls are served from. A large shard makes one of
 //!    several steps (`part/cadence.rs`).
@@ -20,15 +20,16 @@ use std::time::Duration;
 use hivemesh_custody::PartState;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_model::Bits;
 use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, BackwardReply, Refusal};
 use hivemesh_world::history::Op;
 use hivemesh_world::{Lane, Offence, Suspicion, Work};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::Host;
-use crate::part::{Accumulated, CheckedGradient, Part, QueuedBackward, TrainingState};
-use crate::serve::{CallCost, answer_all};
+use crate::group::LockedExperts;
+use crate::part::{BackwardVisit, Part, QueuedBackward, Taken, TrainingState};
+use crate::serve::CallCost;
+use crate::tickets::TicketCall;
 
 /// Steps, hashes and checkpoints are bound by memory, and take about as long as this much arithmetic.
 const FLOPS_PER_WEIGHT: f64 = 200.0;
@@ -42,22 +43,26 @@ const REST_MAX: Duration = Duration::from_secs(20);
 impl Host {
     /// 1. A message of gradients arrives, and is admitted or refused whole.
     pub(crate) async fn backward(&self, caller: PeerId, message: Backward) -> BackwardReply {
-        let costs: Vec<CallCost> = message
-            .items
-            .iter()
-            .map(|item| self.cost(item.part, Op::Backward, item.gradient.rows(), message.reply_bits))
-            .collect();
-        let admitted = self.admit(caller, Op::Backward, message.items.iter().map(|item| item.part), &costs);
+        let (reply_bits, width) = (message.reply_bits, self.spec.expert_width);
+        let tickets = Vec::from_iter(message.items.iter().map(|item| (item.part, item.version, item.ticket)));
+        let queue = |item: BackwardItem| {
+            let rows = item.gradient.rows().map_or(0, |rows| rows.rows(width));
+            let alone = || vec![TicketCall { part: item.part, version: item.version, rows }];
+            let calls = self.expert_tickets.lock().calls_of(&item, caller, width).unwrap_or_else(alone);
+            let size = (calls.len(), calls.iter().map(|call| call.rows).sum());
+            let cost = self.cost(item.part, Op::Backward, item.gradient.rows(), size, reply_bits);
+            (QueuedBackward { caller, item, calls, reply_bits }, cost)
+        };
+        let (visits, costs): (Vec<_>, Vec<_>) = message.items.into_iter().map(queue).unzip();
+        let admitted = self.admit(caller, Op::Backward, tickets.iter().map(|ticket| ticket.0), &costs);
         if admitted.is_none() {
-            let gradients = message.items.iter().filter_map(|item| item.gradient.rows());
-            let rows = gradients.map(|gradient| gradient.rows(self.spec.expert_width)).sum();
+            let rows = visits.iter().flat_map(|visit| &visit.calls).map(|call| call.rows).sum();
             self.dropped_rows.lock().note_refused_gradients(self.net.member_behind(caller), rows);
         }
 
-        let tickets = Vec::from_iter(message.items.iter().map(|item| (item.part, item.version, item.ticket)));
-        let calls = message.items.into_iter().zip(costs.clone());
-        let calls = calls.map(|(item, cost)| self.backward_one(caller, item, message.reply_bits, cost));
-        let mut results = answer_all(admitted, calls).await;
+        let visits = visits.into_iter().zip(costs.clone());
+        let visits = visits.map(|(visit, cost)| (visit.item.part, self.backward_one(visit, cost)));
+        let mut results = self.answer_visits(admitted, visits).await;
         // After any other refusal a caller may run its batch again, which would then be learned twice.
         for (result, ticket) in results.iter_mut().zip(tickets) {
             let Err(refusal) = result else { continue };
@@ -74,104 +79,91 @@ impl Host {
         self.tickets_for(part).lock().refuse_void(ticket, part, version)
     }
 
-    /// 2. Each gradient joins its part's next batch. Once it has been accumulated, the part's stepping task is woken.
-    async fn backward_one(
-        &self,
-        caller: PeerId,
-        item: BackwardItem,
-        reply_bits: Bits,
-        cost: CallCost,
-    ) -> Result<Accepted, Refusal> {
-        let part = self.part(item.part).ok_or(Refusal::Moved)?;
-        if !self.spec.is_expert(part.id) {
+    /// 2. Each gradient joins its group's next batch.
+    async fn backward_one(&self, visit: QueuedBackward, cost: CallCost) -> Result<Accepted, Refusal> {
+        let first = self.queue_for(visit.item.part).ok_or(Refusal::Moved)?;
+        if !self.spec.is_expert(first.id) {
             return Err(Refusal::Invalid);
         }
-        let (gap, rows) = self.batching(&part, Op::Backward, cost);
-        let run = |state, calls| self.backward_batch(&part, state, calls);
-        let call = QueuedBackward { caller, item, reply_bits };
-        let accepted = part.backwards.serve(&self.world, &part, gap, (call, rows), run).await?;
-        part.work.notify_one();
-        self.note_answer(&part, cost);
+        let (calls, gap) = (visit.calls.clone(), self.batch_gap(&first, Op::Backward, visit.calls.len()));
+        let rows = visit.item.gradient.rows().map_or(0, |rows| rows.rows(self.spec.expert_width));
+        let run = |state, visits| self.backward_batch(&first, state, visits);
+        let accepted = first.backwards.serve(&self.world, &first, gap, (visit, rows), run).await?;
+        self.note_answers(calls.iter().map(|call| call.part), cost);
         Ok(accepted)
     }
 
-    /// 3. The batch's tickets are spent, and its gradients are added to those of the part's next step. The lock is
-    ///    held throughout, so that no step comes between the staleness check and that.
+    /// 3. The batch's tickets are spent, and its gradients are added to those of the experts' next steps, whose tasks are then
+    ///    woken. The locks are held throughout, so that no step comes between the staleness check and that.
     async fn backward_batch(
         &self,
-        part: &Part,
-        mut state: OwnedMutexGuard<TrainingState>,
-        calls: Vec<QueuedBackward>,
+        first: &Arc<Part>,
+        state: OwnedMutexGuard<TrainingState>,
+        queued: Vec<QueuedBackward>,
     ) -> Vec<Result<Accepted, Refusal>> {
-        let (now, width, mut gradients) = (self.world.now(), self.spec.expert_width, Vec::new());
-        let check = |call| self.spend_ticket(part, &mut state, call).map(|gradient| gradients.push(gradient));
-        let checks: Vec<Result<(), Refusal>> = calls.into_iter().map(check).collect();
-        if gradients.is_empty() {
-            return checks.into_iter().filter_map(Result::err).map(Err).collect();
-        }
+        let wanted = queued.iter().flat_map(|visit| &visit.calls).map(|call| call.part).collect();
+        let mut experts = self.lock_experts((first, state), wanted).await;
+        let senders = Vec::from_iter(queued.iter().map(|visit| (visit.caller, visit.item.ticket)));
+        let visits = Vec::from_iter(queued.into_iter().map(|visit| self.spend_ticket(&mut experts, visit)));
+        let were_spent = Vec::from_iter(visits.iter().map(Result::is_ok));
+        let taught = experts.values().filter(|expert| expert.rows > 0);
+        let taught = Vec::from_iter(taught.map(|expert| expert.part.clone()));
+        let results = self.run_batch(experts, visits).await;
+        taught.iter().for_each(|part| part.work.notify_one());
 
-        let rows = gradients.iter().filter_map(|gradient| Some(gradient.payload.rows()?.rows(width))).sum();
-        let job = self.job(part.id, state, move |mut state| {
-            let accumulated = state.accumulate(&gradients, width, now);
-            let describe = |(accumulated, CheckedGradient { member, number, staleness, .. })| {
-                (accumulated, member, number, staleness, state.is_reversing(member))
-            };
-            Vec::from_iter(accumulated.into_iter().zip(gradients).map(describe))
-        });
-        let flops = self.flops(part, Op::Backward, rows);
-        let mut results = self.cpu.run(self.lane_of_calls(part.id), flops, job).await.into_iter();
-
-        let accept = |check: Result<(), Refusal>| {
-            let (accumulated, member, number, staleness, is_reversing) =
-                check.and_then(|()| results.next().ok_or(Refusal::Invalid))?;
-            let Accumulated { input_gradient, visits, learned } =
-                accumulated.inspect_err(|_| self.tickets_for(part.id).lock().note_refused(number))?;
+        let accept = |((result, (caller, number)), was_spent): ((Result<_, Refusal>, _), bool)| {
+            if result.is_err() && was_spent {
+                self.expert_tickets.lock().note_refused(number);
+            }
+            let (input_gradient, Taken { visits, learned, staleness, reversed }) = result?;
+            let member = self.net.member_behind(caller);
             self.world.saw_work(Work::Training, member, visits);
             self.rows_taken.fetch_add(visits, Ordering::Relaxed);
             *self.rows_learned.lock() += learned;
-            if is_reversing {
-                self.report_reversing(member, part.id);
-            }
+            reversed.into_iter().for_each(|expert| self.report_reversing(member, expert));
             let input_gradient = self.fault_hook.input_gradient(input_gradient);
             self.world.meter().observe("staleness", staleness as f64);
             let counted = (255.0 * learned / visits.max(1) as f64).round() as u8;
             Ok(Accepted { staleness: staleness as u8, counted, input_gradient })
         };
-        checks.into_iter().map(accept).collect()
+        results.into_iter().zip(senders).zip(were_spent).map(accept).collect()
     }
 
-    /// Promise 4: a ticket can be spent once, and only while its gradient is fresh enough.
+    /// Promise 4: a ticket can be spent once, and only while its gradient is fresh enough for every one of its experts.
     fn spend_ticket(
         &self,
-        part: &Part,
-        state: &mut TrainingState,
-        call: QueuedBackward,
-    ) -> Result<CheckedGradient, Refusal> {
-        let QueuedBackward { caller, item, reply_bits } = call;
-        if !part.is_serving(self.world.now()) {
-            return Err(Refusal::Moved);
+        experts: &mut LockedExperts,
+        visit: QueuedBackward,
+    ) -> Result<BackwardVisit, Refusal> {
+        let (QueuedBackward { caller, item, calls, .. }, now) = (&visit, self.world.now());
+        let mut is_succeeding = false;
+        for call in calls {
+            let expert =
+                experts.get(&call.part).filter(|expert| expert.part.is_serving(now)).ok_or(Refusal::Moved)?;
+            if expert.state.is_full() {
+                self.world.meter().count("refusals", "host_step_full", 1);
+                return Err(Refusal::Busy);
+            }
+            expert.state.staleness(call.version)?;
+            is_succeeding |= expert.part.summary.lock().is_succeeding;
         }
-        if state.is_full() {
-            self.world.meter().count("refusals", "host_step_full", 1);
+        if self.refuses_gradients.load(Ordering::Relaxed) || is_succeeding {
             return Err(Refusal::Busy);
         }
-        let (member, staleness) = (self.net.member_behind(caller), state.staleness(item.version)?);
-        if self.refuses_gradients.load(Ordering::Relaxed) || part.summary.lock().is_succeeding {
-            return Err(Refusal::Busy);
-        }
-        if self.refused_trainers.lock().contains(&member) {
+        if self.refused_trainers.lock().contains(&self.net.member_behind(*caller)) {
             return Err(Refusal::Invalid);
         }
-        let ticket =
-            self.tickets_for(item.part).lock().spend(item.ticket, caller, item.part, item.version)?;
-        Ok(CheckedGradient {
-            member,
-            number: item.ticket,
-            ticket,
-            payload: item.gradient,
-            reply_bits,
-            staleness,
-        })
+        let mut tickets = self.expert_tickets.lock();
+        let ticket = tickets.spend(item.ticket, *caller, item.part, item.version)?;
+        // Its number was guessed before it was issued, so its other experts have not been checked.
+        if ticket.others.len() + 1 != calls.len() {
+            tickets.note_refused(item.ticket);
+            return Err(Refusal::Invalid);
+        }
+        for call in calls {
+            experts.entry(call.part).and_modify(|expert| expert.rows += call.rows);
+        }
+        Ok(BackwardVisit::new(visit, ticket, &self.spec, now))
     }
 
     pub(crate) fn report_reversing(&self, suspect: PeerId, part: PartId) {

@@ -18,6 +18,7 @@ mod earlier_weights;
 mod fault_hook;
 mod forward;
 mod gradient;
+mod group;
 mod notice;
 mod outcome_totals;
 mod part;
@@ -266,10 +267,6 @@ impl Host {
     /// A part that has come back answers as it was handed over, until its council has confirmed the new epoch.
     fn part(&self, id: PartId) -> Option<Arc<Part>> {
         self.draining.lock().get(&id).cloned().or_else(|| self.held(id))
-    }
-
-    fn lane_of_calls(&self, part: PartId) -> Lane {
-        if self.spec.is_expert(part) { Lane::Calls } else { Lane::Shards }
     }
 
     fn lane_of_steps(&self, part: PartId) -> Lane {

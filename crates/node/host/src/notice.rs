@@ -60,8 +60,9 @@ impl Host {
             summary.fair_rows += rows.min(FAIR_ROWS_MAX) * appetite;
         }
         for item in &message.items {
-            if let (Some(part), Some(input)) = (self.held(item.part), item.input.rows()) {
-                part.summary.lock().rows += input.rows(self.spec.expert_width) as f32;
+            let rows = item.input.rows().map_or(0, |input| input.rows(self.spec.expert_width));
+            for (expert, rows) in item.input.mix().expert_rows(item.part, rows) {
+                self.held(expert).inspect(|part| part.summary.lock().rows += rows as f32);
             }
         }
     }

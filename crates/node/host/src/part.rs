@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
 
 use self::cadence::Cadence;
-pub use self::expert::{Accumulated, CheckedGradient, ForwardResult, QueuedBackward, QueuedForward};
+pub use self::expert::{BackwardVisit, ForwardResult, ForwardVisit, QueuedBackward, QueuedForward, Taken};
 use crate::admission::USAGE_HALF_LIFE;
 use crate::batcher::Batcher;
 use crate::delta_log::DeltaLog;

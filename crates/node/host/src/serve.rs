@@ -6,11 +6,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::offload::offering;
-use hivemesh_model::{Bits, Quantized};
+use hivemesh_model::{Bits, OutputDots, Quantized};
 use hivemesh_net::Class;
-use hivemesh_protocol::calls::{
-    Backward, CALL_BYTES_MAX, CertificatesRefused, Forward, ForwardItem, Refusal, WereTaken,
-};
+use hivemesh_protocol::calls::{Backward, CALL_BYTES_MAX, CertificatesRefused, Forward, Refusal, WereTaken};
 use hivemesh_protocol::programs::{AgreeOnStart, AskRollbacks, ProgramForward};
 use hivemesh_world::Lane;
 use hivemesh_world::history::{Event, Op};
@@ -28,14 +26,14 @@ const READING_ROWS: usize = 8;
 /// Batches are spaced so that reading the weights takes at most this share of the time.
 const READING_SHARE_MAX: f32 = 0.1;
 /// No call waits longer than this for others, which is little beside a home link's round trip.
-const BATCH_GAP_MAX: Duration = Duration::from_millis(40);
+const BATCH_GAP_MAX: Duration = Duration::from_millis(80);
 
 /// What one item asks of the processor and of the uplink.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct CallCost {
     pub flops: f64,
     pub reply_bytes: usize,
-    /// Zero for a shard.
+    /// Summed over its experts. Zero for a shard.
     pub rows: usize,
 }
 
@@ -73,24 +71,28 @@ impl Host {
         self.listen_for_shards();
     }
 
-    /// The least time between two of the part's batches, and how much of one a call fills.
-    pub(crate) fn batching(&self, part: &Part, op: Op, cost: CallCost) -> (Duration, usize) {
-        let reading = self.cpu.time_for(Lane::Calls, self.flops(part, op, 0));
-        (reading.div_f32(READING_SHARE_MAX).min(BATCH_GAP_MAX), cost.rows)
+    /// The least time between two of a group's batches, for a visit to so many of its `experts`.
+    pub(crate) fn batch_gap(&self, part: &Part, op: Op, experts: usize) -> Duration {
+        let reading = self.cpu.time_for(Lane::Calls, experts as f64 * self.flops(part, op, 0));
+        reading.div_f32(READING_SHARE_MAX).min(BATCH_GAP_MAX)
     }
 
-    pub(crate) fn forward_cost(&self, item: &ForwardItem, reply_bits: Bits) -> CallCost {
-        self.cost(item.part, Op::Forward, item.input.rows(), reply_bits)
-    }
-
-    pub(crate) fn cost(&self, part: PartId, op: Op, rows: Option<&Quantized>, reply_bits: Bits) -> CallCost {
-        let Some((part, rows)) = self.part(part).zip(rows) else { return CallCost::default() };
+    /// Of a visit whose `rows` go to so many `experts`, with so many `choices` of a row and an expert.
+    pub(crate) fn cost(
+        &self,
+        lowest: PartId,
+        op: Op,
+        rows: Option<&Quantized>,
+        (experts, choices): (usize, usize),
+        reply_bits: Bits,
+    ) -> CallCost {
+        let Some((part, rows)) = self.part(lowest).zip(rows) else { return CallCost::default() };
         let (width, bits) = (self.spec.expert_width, rows.bits().min(reply_bits));
-        let rows = rows.rows(width);
+        let dots = if op == Op::Backward && experts > 1 { OutputDots::bytes_for(choices) } else { 0 };
         CallCost {
-            flops: self.flops(&part, op, rows),
-            reply_bytes: Quantized::bytes_for(rows, width, bits),
-            rows,
+            flops: self.flops(&part, op, choices + experts.saturating_sub(1) * READING_ROWS),
+            reply_bytes: Quantized::bytes_for(rows.rows(width), width, bits) + dots,
+            rows: choices,
         }
     }
 
@@ -161,6 +163,12 @@ impl Host {
 
     pub(crate) fn tickets_for(&self, part: PartId) -> &Mutex<TicketTable> {
         if self.spec.is_expert(part) { &self.expert_tickets } else { &self.shard_tickets }
+    }
+
+    /// Each of a visit's experts has an equal share of its bytes.
+    pub(crate) fn note_answers(&self, experts: impl Iterator<Item = PartId> + Clone, cost: CallCost) {
+        let share = CallCost { reply_bytes: cost.reply_bytes / experts.clone().count().max(1), ..cost };
+        experts.filter_map(|expert| self.part(expert)).for_each(|part| self.note_answer(&part, share));
     }
 
     pub(crate) fn note_answer(&self, part: &Part, cost: CallCost) {

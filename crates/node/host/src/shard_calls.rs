@@ -98,6 +98,7 @@ impl Host {
             call,
             part: id,
             version,
+            others: Vec::new(),
             input,
             for_program,
             issued: self.world.now(),

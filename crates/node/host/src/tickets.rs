@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{CallId, PartId, PeerId, Version};
 use hivemesh_model::Quantized;
-use hivemesh_protocol::calls::{ForwardInput, Refusal};
+use hivemesh_protocol::calls::{BackwardItem, ForwardInput, Refusal};
 use hivemesh_protocol::{RecentNumbers, STALENESS_MAX};
 
 use crate::earlier_weights::ProgramsHold;
@@ -35,9 +35,12 @@ pub struct TicketRecord {
     pub caller: PeerId,
     /// Whose share of the table it takes. A member can make any number of pure clients.
     pub member: PeerId,
+    /// Of a visit to several experts, these three are the lowest's.
     pub call: CallId,
     pub part: PartId,
     pub version: Version,
+    /// The versions of the rest.
+    pub others: Vec<Version>,
     /// An expert's backward call needs its input again.
     pub input: ForwardInput,
     /// Only if the caller is a researcher's own program.
@@ -47,8 +50,17 @@ pub struct TicketRecord {
 
 impl TicketRecord {
     fn bytes(&self) -> usize {
-        TICKET_BYTES + self.input.rows().map_or(0, Quantized::wire_bytes)
+        let of_several = size_of_val(&self.others[..]) + self.input.mix().wire_bytes();
+        TICKET_BYTES + self.input.rows().map_or(0, Quantized::wire_bytes) + of_several
     }
+}
+
+/// One of the experts that a ticket is for. It is spent on all of them or on none.
+#[derive(Clone, Copy)]
+pub struct TicketCall {
+    pub part: PartId,
+    pub version: Version,
+    pub rows: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -149,6 +161,16 @@ impl TicketTable {
         self.bytes += bytes;
         self.live.insert(self.last_issued, record);
         self.last_issued
+    }
+
+    /// Those of a ticket to several experts, if it is live and as its caller says.
+    pub fn calls_of(&self, item: &BackwardItem, caller: PeerId, width: usize) -> Option<Vec<TicketCall>> {
+        let record = self.live.get(&item.ticket).filter(|record| !record.others.is_empty())?;
+        let experts = record.input.mix().expert_rows(record.part, record.input.rows()?.rows(width));
+        let versions = [&record.version].into_iter().chain(&record.others);
+        let calls = experts.zip(versions).map(|((part, rows), &version)| TicketCall { part, version, rows });
+        ((record.caller, record.part, record.version) == (caller, item.part, item.version))
+            .then(|| calls.collect())
     }
 
     /// Succeeds once for a ticket, and only for the caller, part and version that it was issued for.
@@ -267,6 +289,7 @@ mod tests {
             call,
             part: PART,
             version: VERSION,
+            others: Vec::new(),
             input: ForwardInput::Pull { held: None },
             for_program: None,
             issued,

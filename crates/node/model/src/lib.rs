@@ -13,8 +13,8 @@
 //! | for | in | read |
 //! | --- | --- | --- |
 //! | the two architectures | `architecture/` | `description.rs`, `presets.rs`, `layout.rs` |
-//! | the arithmetic | `kernels/` | `device.rs`, `cpu/`, `product.rs`, `int16/` |
-//! | top-k routing and load balancing | `architecture/` | `routes.rs`, `moe.rs`, `balance.rs` |
+//! | the arithmetic | `kernels/` | `device.rs`, `cpu/`, `product.rs`, `integers/` |
+//! | top-k routing and load balancing | `architecture/` | `routes.rs`, `moe.rs`, `visit.rs`, `balance.rs` |
 //! | the optimizer | `optimizer/` | `mod.rs`, `hyperparameters.rs`, `muon.rs`, `preconditioner.rs` |
 //! | quantization | `codecs/` | `quantized.rs` at 8 bits, `eden.rs` at 1 to 4 |
 //! | gradient compression with error feedback | `codecs/` | `power_sgd.rs` |
@@ -39,12 +39,13 @@ pub use architecture::description::{
     Architecture, CONVOLUTION_TAPS, FOLDED_BIAS_GAIN, Groups, Mamba, NemotronH, Sublayer,
 };
 pub use architecture::layout::{SHARD_PARAMS_MAX, SHARD_PARAMS_MIN};
-pub use architecture::moe::ExpertRows;
+pub use architecture::moe::{ExpertRows, Gathering};
 pub use architecture::pass::{Context, LazyGradient, Pass};
 pub use architecture::routes::{Routes, SIGMOID_BIAS_SCALE};
 pub use architecture::skew::{Skew, SkewLayout};
 pub use architecture::spec::{ModelSpec, SpecError};
 pub use architecture::trunk::Trunk;
+pub use architecture::visit::{Choice, ChosenRows, Mix, OutputDots, Visit};
 pub use codecs::checkpoint::CheckpointError;
 pub use codecs::delta::Delta;
 pub use codecs::power_sgd::{ErrorFeedback, ShardGradient};
@@ -55,7 +56,7 @@ pub use costs::bench::Bench;
 pub use costs::footprint::Footprint;
 pub use costs::kernel::{Costs, Kernel};
 pub use defences::clipping::OutputFilter;
-pub use defences::plausibility::{Served, SizeMark};
+pub use defences::plausibility::{Served, SizeMark, SumShare};
 pub use inference::sampling::Sampling;
 pub use kernels::cpu::Cpu;
 pub use kernels::threads::helped_while;

@@ -3,6 +3,8 @@
 //!
 //! Parts are drawn at random, and an expert has a backward call checked as well as a forward one. But those that the trainer has a reason to doubt are checked at once. The save is what
 //! tells a lying host from the honest heir of a large expert.
+//!
+//! In a model with groups the call is one row's sum, which is compared with the saves of all the experts in it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -84,7 +86,10 @@ impl SpotCheck {
     }
 
     fn pause_for(&self, part: PartId) -> Duration {
-        let link_s = self.client.spec().checkpoint_bytes(part) as f64
+        let spec = self.client.spec();
+        let groups = spec.groups().filter(|_| spec.is_expert(part));
+        let saves = groups.map_or(1, |groups| spec.top_k.div_ceil(groups.per_token));
+        let link_s = (saves * spec.checkpoint_bytes(part)) as f64
             / (LINK_SHARE * self.client.net().downlink_bytes_per_s().max(1) as f64);
         CHECK_EVERY.div_f32(self.client.world().cpu_share()).max(Duration::from_secs_f64(link_s))
     }
@@ -98,7 +103,7 @@ impl SpotCheck {
 
     /// `Some` if it has accused the owner.
     async fn check(&self, part: PartId, op: Op, offence: Offence) -> Option<()> {
-        let first = self.find_mismatch(part, op, VecDeque::new()).await?;
+        let first = self.find_mismatch(part, op, VecDeque::new(), false).await?;
         let mut second = self.look_again(part, &first, None).await?;
         for _ in 2..LOOKS_MAX {
             if second.may_be_swung {
@@ -126,8 +131,10 @@ impl SpotCheck {
     ) -> Option<SaveMismatch> {
         let until = self.client.world().now() + SECOND_LOOK_AFTER;
         let (mut samples, own) = tokio::join!(biased; self.keep_answers(part, before.op, until), self.call_often(part, before, call_every));
+        // A sum is near its saves only if all of its experts are at once, which an honest host's may never be.
+        let is_alone = !own.is_empty();
         samples.extend(own);
-        self.find_mismatch(part, before.op, samples).await.filter(|found| found.confirms(before))
+        self.find_mismatch(part, before.op, samples, is_alone).await.filter(|found| found.confirms(before))
     }
 
     /// Training may call an expert too seldom to meet a version that is near a save.
@@ -138,7 +145,10 @@ impl SpotCheck {
         every: Option<Duration>,
     ) -> Vec<CallSample> {
         let (world, spec) = (self.client.world(), self.client.spec());
-        let (Some(every), Some(Served::Expert { input, gradient: None, .. })) = (every, &before.answer)
+        let (
+            Some(every),
+            Some(Served::Expert { input, gradient: None, .. } | Served::Sum { input, gradient: None, .. }),
+        ) = (every, &before.answer)
         else {
             return Vec::new();
         };
@@ -151,6 +161,7 @@ impl SpotCheck {
                 host: ticket.host,
                 version,
                 answer: Served::Expert { input: input.clone(), gradient: None, output },
+                others: Vec::new(),
             })
         };
         let turns = (0..).take_while(|&turn| every * turn < SECOND_LOOK_AFTER);
@@ -182,30 +193,45 @@ impl SpotCheck {
         samples
     }
 
-    /// Of the next call and the `earlier` ones, it compares that which is nearest to the save.
+    /// From another holder than the `owner`, if it can be compared with what that has `served`.
+    async fn save_of(&self, part: PartId, served: Version, owner: PeerId) -> Option<PartState> {
+        let bytes = self.client.spec().checkpoint_bytes(part);
+        let save = self.archive.fetch_avoiding(part, bytes, Some(owner)).await.ok()??;
+        // A later epoch may have begun from a snapshot.
+        (save.version <= served || save.version.same_epoch(served)).then_some(save)
+    }
+
+    /// Of the next call and the `earlier` ones, it compares that which is nearest to the save. If it must be `alone`, no sum will do.
     async fn find_mismatch(
         &self,
         part: PartId,
         op: Op,
         earlier: VecDeque<CallSample>,
+        alone: bool,
     ) -> Option<SaveMismatch> {
         let (world, spec) = (self.client.world(), self.client.spec().clone());
         let latest = world.within(SAMPLE_PATIENCE, self.sample(part, op)).await??;
         let (owner, epoch) = (latest.host, latest.version);
         let looked = (world.now(), latest.version.step);
-        let save = self.archive.fetch_avoiding(part, spec.checkpoint_bytes(part), Some(owner)).await;
-        // A later epoch may have begun from a snapshot.
-        let is_comparable = |save: &PartState| save.version <= epoch || save.version.same_epoch(epoch);
-        let PartState { version: saved, bytes, .. } = save.ok().flatten().filter(is_comparable)?;
+        let PartState { version: saved, bytes, .. } = self.save_of(part, epoch, owner).await?;
         let earlier = earlier.into_iter().filter(|one| one.host == owner && one.version.same_epoch(epoch));
-        let CallSample { version: served, answer, .. } =
-            [latest].into_iter().chain(earlier).min_by_key(|one| one.version.step.abs_diff(saved.step))?;
-        let is_large = self.trainer.large_experts().contains(&part);
+        let samples = [latest].into_iter().chain(earlier).filter(|one| !alone || one.others.is_empty());
+        let CallSample { version: served, mut answer, others, .. } =
+            samples.min_by_key(|one| one.version.step.abs_diff(saved.step))?;
+        let (is_large, mut steps) =
+            (self.trainer.large_experts().contains(&part), served.step.abs_diff(saved.step));
+        for (other, version, share) in others {
+            let (save, spec) = (self.save_of(other, version, owner).await?, spec.clone());
+            steps = steps.max(version.step.abs_diff(save.version.step));
+            let add =
+                move || answer.add_other(&spec, (other, share), &save.bytes, !is_large).map(|()| answer);
+            answer = world.compute(add).await?;
+        }
         let draw = world.rng().random();
         let (kept, answer) = (answer.trimmed(&spec, draw), answer.trimmed(&spec, draw).unwrap_or(answer));
         let compare = move || {
             let is_drift = |steps| spec.is_drift(part, &bytes, &answer, steps) == Some(true);
-            let (steps, is_expert) = (served.step.abs_diff(saved.step), spec.is_expert(part));
+            let is_expert = spec.is_expert(part);
             let judge = |disagreement| {
                 let is_mismatch =
                     disagreement > DISAGREEMENT_MAX && !is_drift(if is_expert { 0 } else { steps });

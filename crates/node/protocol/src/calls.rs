@@ -1,10 +1,13 @@
 //! One message carries all of a caller's rows for one host, however many parts they visit.
 //!
+//! Each item stands alone, with its own ticket. It is a [`Visit`]: rows for neighbouring experts, each of which comes back as
+//! one weighted sum. A visit to one expert has a shorter form, without what only several need.
+//!
 //! A trunk shard is called as an expert is. Its forward call (a pull) takes nothing and returns the
 //! weights; its backward call (a push) takes their gradient and returns nothing.
 
 use hivemesh_ids::{ClientId, Fingerprint, PartId, Version};
-use hivemesh_model::{Bits, Quantized, ShardDelta, ShardGradient};
+use hivemesh_model::{Bits, Mix, OutputDots, Quantized, ShardDelta, ShardGradient, Visit};
 use hivemesh_net::{Class, Purpose, Rpc, at_most};
 use hivemesh_trust::{Bookmark, OwnershipCertificate};
 use serde::{Deserialize, Serialize};
@@ -29,7 +32,7 @@ pub const BOOKMARKS_MAX: usize = 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Forward {
     pub client: ClientId,
-    /// The first item's call number; the others follow on.
+    /// The first call's number; the others follow on. An item is one call to each of its parts.
     pub first_number: u64,
     /// For each layer in which this host has experts, the rows that an idle host's expert would have had from this
     /// trainer since its last message to this host, had the gate gone by appetites alone. Summed over trainers, it
@@ -113,14 +116,32 @@ impl RowOutcomes {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForwardItem {
+    /// The lowest, if there are several. It stands for them all when the ticket is spent.
     pub part: PartId,
     pub input: ForwardInput,
 }
 
+impl ForwardItem {
+    pub fn parts(&self) -> impl Iterator<Item = PartId> + Clone + use<> {
+        self.input.mix().experts(self.part)
+    }
+}
+
+impl From<Visit<Quantized>> for ForwardItem {
+    fn from(Visit { part, mix, rows }: Visit<Quantized>) -> Self {
+        Self {
+            part,
+            input: if mix.is_alone() { ForwardInput::Rows(rows) } else { ForwardInput::Mixed(rows, mix) },
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ForwardInput {
-    /// For an expert.
+    /// For one expert.
     Rows(Quantized),
+    /// For several.
+    Mixed(Quantized, Mix),
     /// For a shard. A caller that names the hash of the weights that it has may be sent only the deltas since.
     Pull { held: Option<Fingerprint> },
 }
@@ -128,9 +149,14 @@ pub enum ForwardInput {
 impl ForwardInput {
     pub fn rows(&self) -> Option<&Quantized> {
         match self {
-            Self::Rows(rows) => Some(rows),
+            Self::Rows(rows) | Self::Mixed(rows, _) => Some(rows),
             Self::Pull { .. } => None,
         }
+    }
+
+    pub fn mix(&self) -> &Mix {
+        static ALONE: Mix = Mix::ALONE;
+        if let Self::Mixed(_, mix) = self { mix } else { &ALONE }
     }
 }
 
@@ -152,8 +178,13 @@ pub struct ForwardOutput {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OutputBody {
-    /// An expert's output, or a shard's weights.
+    /// One expert's output, or a shard's weights.
     Whole(Quantized),
+    /// Several experts' weighted sums, with the versions and hashes of those after the lowest.
+    Sums(
+        Quantized,
+        #[serde(deserialize_with = "at_most::<{ Mix::EXPERTS_MAX }, _, _>")] Vec<(Version, Fingerprint)>,
+    ),
     /// What turns the caller's weights into exactly those of the version, oldest first.
     Deltas(#[serde(deserialize_with = "at_most::<DELTAS_MAX, _, _>")] Vec<ShardDelta>),
 }
@@ -220,7 +251,7 @@ pub struct BackwardItem {
 /// A gradient, as it travels.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Payload {
-    /// The gradient of an expert's output.
+    /// The gradient of a visit's sums.
     Rows(Quantized),
     /// The gradient of a shard's weights.
     Shard(ShardGradient),
@@ -244,7 +275,7 @@ impl Payload {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Accepted {
-    /// How many versions the part had moved since the forward call.
+    /// How many versions the part had moved since the forward call. Of several, the most.
     pub staleness: u8,
     /// How much of it the bound on a member's influence has let through, from 0 (nothing) to 255 (all).
     pub counted: u8,
@@ -255,8 +286,19 @@ pub struct Accepted {
 pub enum InputGradient {
     /// The answer to a push, since a shard has no input.
     Push,
-    /// Of an expert's input.
+    /// Of one expert's input.
     Rows(Quantized),
+    /// Of several experts' input, with what the gate needs to tell them apart.
+    Mixed(Quantized, OutputDots),
+}
+
+impl InputGradient {
+    pub fn rows(&self) -> Option<&Quantized> {
+        match self {
+            Self::Rows(rows) | Self::Mixed(rows, _) => Some(rows),
+            Self::Push => None,
+        }
+    }
 }
 
 /// Why a host did not take an item. Nothing of a refused item reaches the weights.
@@ -277,13 +319,15 @@ pub enum Refusal {
     Rationed,
     /// As `Moved`, but the ticket is from an earlier life of the host, which may have taken its gradient.
     Forgotten,
+    /// It serves only some of a visit's experts. Each that it doesn't has a bit here, from the lowest up.
+    PartlyMoved(u32),
 }
 
 impl Refusal {
     pub fn name(self) -> &'static str {
         match self {
             Self::Busy => "busy",
-            Self::Moved => "moved",
+            Self::Moved | Self::PartlyMoved(_) => "moved",
             Self::Stale => "stale",
             Self::Duplicate => "duplicate",
             Self::Expired => "expired",

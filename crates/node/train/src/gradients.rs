@@ -30,8 +30,7 @@ pub fn send(
             while let Some(arrival) = replies.next().await {
                 for (call, result) in &arrival {
                     use CallError::{Busy, Congested, Duplicate, Starved, Timeout};
-                    let rows =
-                        calls[*call].payload.rows().map_or(0, |rows| rows.rows(client.spec().expert_width));
+                    let rows = calls[*call].ticket.expert_rows(client.spec().expert_width);
                     result.iter().for_each(|ack| client.offer_for_sampling(&calls[*call], ack));
                     match result {
                         Err(Timeout) if attempt > 1 && client.net().is_silent(calls[*call].ticket.host) => {}

@@ -237,8 +237,8 @@ impl Trainer {
                 Patience::Score => step::evaluate(shared, &exchange, batch.clone(), Pass::loss).await,
                 Patience::Step => step::rehearse(shared, &exchange, batch.clone()).await?,
             };
-            nats += loss * batch.tokens() as f32;
-            tokens += batch.tokens() as f32;
+            nats += loss * batch.learned() as f32;
+            tokens += batch.learned() as f32;
         }
         (tokens > 0.0).then_some(nats / tokens / std::f32::consts::LN_2)
     }

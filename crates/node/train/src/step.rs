@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_client::{Answer, CallError, Client, Gradient, GradientAck, InputGradient, Payload, Ticket};
 use hivemesh_ids::{PartId, PeerId};
-use hivemesh_model::{Batch, ModelSpec, Pass, Quantized};
+use hivemesh_model::{Batch, Gathering, ModelSpec, Pass, Quantized, Visit};
 use hivemesh_protocol::CALL_DEADLINE;
 use hivemesh_rate::StepCost;
 use hivemesh_world::history::Op;
@@ -25,6 +25,9 @@ const SCORING_BACKOFF: Duration = Duration::from_millis(500);
 /// The most that a step's arithmetic counts for by the clock: as a multiple of its processor time, and on a card.
 const STRETCH_MAX: u32 = 3;
 const CARD_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// A longer visit is sent as several that each stand alone. It keeps a host's batch short, and a message within its bound.
+const VISIT_ROWS_MAX: usize = 256;
 
 /// One step in flight, and what it has cost so far.
 struct Step<'a> {
@@ -140,6 +143,7 @@ struct StepTickets {
     shard_tickets: Vec<ShardTickets>,
 }
 
+type Visits = Vec<Visit<Quantized>>;
 type ForwardCalls = Calls<Answer<Quantized>>;
 
 /// The backward calls that a round waits for.
@@ -201,39 +205,51 @@ impl<'a> Step<'a> {
         Some((pass, StepTickets { began, first_tickets, expert_tickets, shard_tickets }))
     }
 
-    /// Runs a round's layers, and returns each expert's rows.
-    async fn dispatch(&mut self, mut pass: Pass) -> (Pass, Vec<(PartId, Quantized)>) {
+    /// Runs a round's layers, and returns its visits: for each group and host, the rows that go there.
+    async fn dispatch(&mut self, mut pass: Pass) -> (Pass, Visits) {
         let (client, bits) = (self.client.clone(), self.client.spec().precision().input);
-        let (width, routes) = (client.spec().expert_width, client.routes());
-        let (pass, calls, routes): (_, Vec<_>, _) = self
+        let (width, routes, has_groups) =
+            (client.spec().expert_width, client.routes(), client.spec().groups().is_some());
+        let mut hosts = if has_groups { client.host_numbers() } else { Vec::new() };
+        for PartId(expert) in self.trainer.output_filter.lock().called_alone() {
+            hosts.get_mut(expert as usize).map(Option::take);
+        }
+        let (pass, visits, rows, routes) = self
             .compute(move || {
-                let visits = pass.dispatch(&routes).into_iter();
-                let calls =
-                    visits.map(|visit| (visit.part, Quantized::new(&visit.rows, width, bits))).collect();
-                (pass, calls, routes)
+                let host_of = &|PartId(expert)| *hosts.get(expert as usize)?;
+                let gathering = if has_groups {
+                    Gathering { host_of, rows_max: VISIT_ROWS_MAX }
+                } else {
+                    Gathering::ALONE
+                };
+                let visits = pass.dispatch_visits(&routes, gathering);
+                let rows = visits
+                    .iter()
+                    .flat_map(|visit| visit.mix.expert_rows(visit.part, visit.rows.len() / width));
+                let rows = Vec::from_iter(rows);
+                (pass, visits.into_iter().map(|visit| visit.quantize(width, bits)).collect(), rows, routes)
             })
             .await;
 
-        client.count_visits(calls.iter().map(|(part, input)| (*part, input.rows(width))), &routes);
-        let rows: usize = calls.iter().map(|(_, input)| input.rows(width)).sum();
-        client.world().meter().count("visits", "asked", rows as u64);
-        (pass, calls)
+        client.world().meter().count("visits", "asked", rows.iter().map(|&(_, rows)| rows as u64).sum());
+        client.count_visits(rows.into_iter(), &routes);
+        (pass, visits)
     }
 
-    fn call_forward(&self, client: &Client, calls: Vec<(PartId, Quantized)>) -> ForwardCalls {
+    fn call_forward(&self, client: &Client, calls: Visits) -> ForwardCalls {
         let client = client.with_reply_bits(client.spec().precision().output);
-        let rows: Vec<usize> =
-            calls.iter().map(|(_, input)| input.rows(client.spec().expert_width)).collect();
+        let rows =
+            calls.iter().map(|visit| visit.mix.count(visit.rows.rows(client.spec().expert_width))).collect();
         let began = client.world().now();
-        let describe = |(part, input): &(PartId, Quantized)| (*part, input.wire_bytes());
-        let hosts = calls.iter().map(|&(part, _)| client.owner(part)).collect();
-        let least_wait = round::least_wait(&client, calls.iter().map(|&(part, _)| part));
+        let describe = |visit: &Visit<Quantized>| (visit.part, visit.wire_bytes());
+        let hosts = calls.iter().map(|visit| client.owner(visit.part)).collect();
+        let least_wait = round::least_wait(&client, calls.iter().map(|visit| visit.part));
         let replies = self.trainer.instalments.send_for_step(
             Some(self.began),
             &client.retrying_until(began + least_wait),
             calls,
             describe,
-            Client::forward_streamed,
+            Client::visit,
         );
         Calls { replies, rows, hosts, began, least_wait, enough: 1.0 }
     }
@@ -250,7 +266,7 @@ impl<'a> Step<'a> {
     }
 
     /// Makes the calls that failed again, so that a busy moment doesn't show as a worse model.
-    async fn call_with_retries(&self, calls: &[(PartId, Quantized)]) -> Vec<Option<Answer<Quantized>>> {
+    async fn call_with_retries(&self, calls: &[Visit<Quantized>]) -> Vec<Option<Answer<Quantized>>> {
         let mut answers: Vec<_> = calls.iter().map(|_| None).collect();
         for attempt in 0..SCORING_ATTEMPTS {
             let left: Vec<usize> = (0..calls.len()).filter(|&call| answers[call].is_none()).collect();
@@ -270,7 +286,7 @@ impl<'a> Step<'a> {
     async fn take_outputs(
         &mut self,
         mut pass: Pass,
-        visits: Vec<(PartId, Quantized)>,
+        visits: Visits,
         answers: Vec<Option<Answer<Quantized>>>,
         patience: Patience,
     ) -> (Pass, Option<Vec<Option<Ticket>>>) {
@@ -284,17 +300,17 @@ impl<'a> Step<'a> {
                 };
                 let (mut outputs, tickets): (Vec<_>, _) =
                     answers.into_iter().map(read).map(Option::unzip).unzip();
-                let left_out =
-                    trainer.output_filter.lock().drop_outliers(trainer.client.spec(), &mut outputs);
+                let (spec, mix_at) = (trainer.client.spec(), |place: usize| &visits[place].mix);
+                let left_out = trainer.output_filter.lock().drop_outlying_sums(spec, &mut outputs, mix_at);
                 let outputs = Vec::from_iter(outputs.into_iter().map(|output| Some(output?.1)));
                 if left_out.iter().any(Option::is_some) {
-                    return (pass, tickets, Some((outputs, left_out)));
+                    return (pass, tickets, Some((visits, outputs, left_out)));
                 }
                 pass.combine(outputs);
                 (pass, tickets, None)
             })
             .await;
-        let Some((mut outputs, left_out)) = doubted else { return (pass, Some(tickets)) };
+        let Some((visits, mut outputs, left_out)) = doubted else { return (pass, Some(tickets)) };
 
         // In place of an answer that is too large to believe, the step takes what an export would compute.
         let doubted = tickets.iter().zip(&left_out).filter(|(_, answer)| answer.is_some());
@@ -304,8 +320,10 @@ impl<'a> Step<'a> {
         let is_whole = !doubted.iter().any(|&(part, _)| saved_experts.is_sought(part));
         let spec = self.client.spec().clone();
         self.compute(move || {
-            for ((part, input), output) in visits.iter().zip(&mut outputs) {
-                saves.get(part).inspect(|weights| *output = answer_of_save(&spec, weights, input));
+            for (visit, output) in visits.iter().zip(&mut outputs).filter(|(visit, _)| visit.mix.is_alone()) {
+                saves
+                    .get(&visit.part)
+                    .inspect(|weights| *output = answer_of_save(&spec, weights, &visit.rows));
             }
             pass.combine(outputs);
             pass.shrink(left_out);
@@ -341,7 +359,7 @@ impl<'a> Step<'a> {
         let (width, began) = (client.spec().expert_width, client.world().now());
         let mut rows = BTreeMap::<PeerId, usize>::new();
         for Gradient { ticket, .. } in calls.iter().flatten() {
-            *rows.entry(ticket.host).or_default() += ticket.len / width;
+            *rows.entry(ticket.host).or_default() += ticket.expert_rows(width);
         }
         // With one round, the sample costs more than the shorter step gains.
         let is_sampled = client.spec().rounds > 1;
@@ -358,14 +376,17 @@ impl<'a> Step<'a> {
         // An expert learns from a gradient that comes too late for the round, so it has all of its deadline.
         let client = client.retrying_until(began + CALL_DEADLINE);
         let send = |step_began, calls: Vec<Gradient>| Calls {
-            rows: calls.iter().map(|call| call.ticket.len / width).collect(),
+            rows: calls.iter().map(|call| call.ticket.expert_rows(width)).collect(),
             hosts: calls.iter().map(|call| Some(call.ticket.host)).collect(),
             began,
             least_wait: match is_sampled {
                 true => near_hosts::WAIT_MIN,
                 false => round::least_wait(&client, calls.iter().map(|call| call.ticket.part)),
             },
-            enough: near_hosts::enough(rows_sent, calls.iter().map(|call| call.ticket.len / width).sum()),
+            enough: near_hosts::enough(
+                rows_sent,
+                calls.iter().map(|call| call.ticket.expert_rows(width)).sum(),
+            ),
             replies: gradients::send(&self.trainer.instalments, step_began, &client, calls),
         };
         let (for_near, for_far) = calls.into_iter().flatten().partition(is_near);
@@ -383,11 +404,15 @@ impl<'a> Step<'a> {
         self.compute(move || {
             let mut acks = acks.into_iter();
             let read = |ticket: Option<Ticket>| {
-                let ticket = ticket?;
-                let rows = client.input_gradient_rows(&acks.next()??.ok()?.input_gradient, &ticket);
-                Some(fault_hook.input_gradient(rows.ok()?))
+                let (ticket, answer) = (ticket?, acks.next()??.ok()?.input_gradient);
+                let rows = fault_hook.input_gradient(client.input_gradient_rows(&answer, &ticket).ok()?);
+                let InputGradient::Mixed(_, dots) = answer else { return Some((rows, None)) };
+                let dots = dots.values(ticket.expert_rows(client.spec().expert_width));
+                Some((rows, dots.map(|dots| fault_hook.input_gradient(dots))))
             };
-            pass.backward(awaited.into_iter().map(read).collect());
+            let (rows, dots): (_, Vec<_>) = awaited.into_iter().map(read).map(Option::unzip).unzip();
+            pass.set_dots(dots.into_iter().map(Option::flatten).collect());
+            pass.backward(rows);
             pass
         })
         .await

@@ -31,8 +31,8 @@ pub struct NemotronH {
     pub mamba: Mamba,
     /// What the weights of a token's experts add up to.
     pub routed_scale: f32,
-    /// Without it, a token may use any of a block's experts. The presets have none: it saves bytes only once a group lives
-    /// on one host and is called as one, and until then it only narrows the choice (journal/groups-of-experts.md).
+    /// Without it, a token may use any of a block's experts. With it the gate has less choice, but a row crosses the
+    /// network once for each group, and not for each expert (journal/groups-of-experts.md).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups: Option<Groups>,
 }
@@ -125,6 +125,14 @@ impl ModelSpec {
 
     pub fn groups(&self) -> Option<Groups> {
         self.nemotron_h()?.groups
+    }
+
+    /// Only a `nemotron_h` can have any.
+    pub fn with_groups(mut self, groups: Option<Groups>) -> Self {
+        if let Architecture::NemotronH(description) = &mut self.architecture {
+            description.groups = groups;
+        }
+        self
     }
 
     /// The sizes of its Mamba blocks, which are zero if it can have none.

@@ -17,3 +17,4 @@ pub mod spec;
 pub mod stages;
 pub mod transformer;
 pub mod trunk;
+pub mod visit;

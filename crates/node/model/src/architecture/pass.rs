@@ -10,7 +10,9 @@ use crate::architecture::stages::{OnDevice, Question, Stages};
 use crate::architecture::transformer::Work;
 use crate::kernels::device::{Device, WeightGradient};
 use crate::stand_in::hollow_stages::HollowStages;
-use crate::{Batch, Cpu, DequantizeError, ExpertRows, Kernel, Quantized, Routes, Trunk, stand_in};
+use crate::{
+    Batch, Cpu, DequantizeError, ExpertRows, Gathering, Kernel, Quantized, Routes, Trunk, Visit, stand_in,
+};
 
 /// A training step in progress. Call, in this order:
 ///
@@ -126,8 +128,14 @@ impl Pass {
         self.work.trunk.load_shard(part, weights)
     }
 
-    /// Runs the next round's layers, and returns what to ask of the experts: one visit for each, in order.
+    /// [`Self::dispatch_visits`], with one visit for each expert, in order.
     pub fn dispatch(&mut self, routes: &Routes) -> Vec<ExpertRows> {
+        let visits = self.dispatch_visits(routes, Gathering::ALONE).into_iter();
+        visits.map(|Visit { part, rows, .. }| ExpertRows { part, rows }).collect()
+    }
+
+    /// Runs the next round's layers, and returns what to ask of the experts.
+    pub fn dispatch_visits(&mut self, routes: &Routes, gathering: Gathering) -> Vec<Visit> {
         self.charge(Kernel::TrunkForward);
         let questions = self.stages.forward(&mut self.work, &last_replies(&self.rounds), self.rounds.len());
         if !self.requires_grad {
@@ -135,7 +143,8 @@ impl Pass {
         }
         let (mut layers, mut visits) = (Vec::new(), Vec::new());
         for Question { layer, input, scores } in questions {
-            let (moe, asked) = MoeLayer::route(&self.work.trunk.spec, routes, layer, &input, scores);
+            let (moe, asked) =
+                MoeLayer::route(&self.work.trunk.spec, routes, gathering, layer, &input, &scores);
             layers.push(Layer { index: layer, moe, d_mixed: Vec::new() });
             visits.extend(asked);
         }
@@ -143,8 +152,8 @@ impl Pass {
         visits
     }
 
-    /// Takes the experts' outputs, in the order of the visits. An expert whose output is `None` is
-    /// left out, and its tokens' other experts share its weight.
+    /// Takes the visits' sums, in their order. The experts of one that is `None` are left out, and their tokens' other
+    /// experts share their weight.
     pub fn combine(&mut self, outputs: Vec<Option<Vec<f32>>>) {
         let mut outputs = outputs.into_iter();
         let round = self.rounds.last_mut().expect("combine follows dispatch");
@@ -165,7 +174,7 @@ impl Pass {
         assert_eq!(self.rounds.len(), self.work.trunk.spec.rounds, "the loss follows the last round");
         let (nats, d_replies) = self.stages.loss(&mut self.work, &last_replies(&self.rounds));
         self.keep_for_last_round(d_replies);
-        nats / self.work.batch.tokens() as f32
+        nats / self.work.batch.learned().max(1) as f32
     }
 
     /// What to send back to each expert of the latest round that is left, in the order of its
@@ -173,6 +182,13 @@ impl Pass {
     pub fn output_gradients(&mut self) -> Vec<Option<Vec<f32>>> {
         let round = self.rounds.last_mut().expect("a round is left to go back through");
         round.iter_mut().flat_map(|layer| layer.moe.reply_gradients(&layer.d_mixed, self.penalizes)).collect()
+    }
+
+    /// Before `backward`, takes each visit's [`OutputDots`](crate::OutputDots). A visit to one expert needs none.
+    pub fn set_dots(&mut self, dots: Vec<Option<Vec<f32>>>) {
+        let mut dots = dots.into_iter();
+        let round = self.rounds.last_mut().expect("a round is left to go back through");
+        round.iter_mut().for_each(|layer| layer.moe.set_dots(&mut dots));
     }
 
     /// Takes the gradients of those experts' inputs, and goes back through the round. One that is

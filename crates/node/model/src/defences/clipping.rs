@@ -6,17 +6,20 @@
 //! An export has no filter, so a trainer computes from the expert's save what the filter has taken out. That is slow,
 //! and honest experts should stay within it. Nothing in the loss opposes a large output, since the next norm hides its
 //! size, so a penalty does (`journal/bug-large-experts.md`).
+//!
+//! A sum doesn't show which of its experts is large. So an expert whose sums are large is called alone, until its own
+//! answers have shown that it isn't.
 
 use std::collections::BTreeMap;
 
 use hivemesh_ids::PartId;
 
-use crate::ModelSpec;
 use crate::kernels::matrix::{root_mean_square, scale};
+use crate::{Mix, ModelSpec};
 
 /// The largest size of an input gradient, and of the EMA of an expert's outputs. Single honest answers were seen to
 /// reach 3.3.
-const MEAN_RATIO_MAX: f32 = 4.0;
+pub(crate) const MEAN_RATIO_MAX: f32 = 4.0;
 /// The largest size of a single output. It leaves room for rare tokens, because each output that is over it costs a
 /// fetch of its expert's save.
 const SINGLE_RATIO_MAX: f32 = 16.0;
@@ -68,6 +71,11 @@ impl OutputFilter {
         self.means.iter().filter(|&(_, &mean)| mean > MEAN_RATIO_MAX).map(|(&part, _)| part).collect()
     }
 
+    /// The experts that must have visits of their own.
+    pub fn called_alone(&self) -> impl Iterator<Item = PartId> {
+        self.means.iter().filter(|&(_, &mean)| mean > UNPENALIZED_RATIO_MAX).map(|(&part, _)| part)
+    }
+
     /// Takes out huge outputs, and those of experts that are steadily too large. Returns what it took from each place,
     /// for [`Pass::shrink`].
     ///
@@ -76,6 +84,17 @@ impl OutputFilter {
         &mut self,
         spec: &ModelSpec,
         outputs: &mut [Option<(PartId, Vec<f32>)>],
+    ) -> Vec<Option<Vec<f32>>> {
+        let alone = Mix::ALONE;
+        self.drop_outlying_sums(spec, outputs, |_| &alone)
+    }
+
+    /// The same, given the mix of the visit at each place. A sum of several experts that is too large is only dropped.
+    pub fn drop_outlying_sums<'a>(
+        &mut self,
+        spec: &ModelSpec,
+        outputs: &mut [Option<(PartId, Vec<f32>)>],
+        mix_at: impl Fn(usize) -> &'a Mix,
     ) -> Vec<Option<Vec<f32>>> {
         let (mut layers, mut dropped) = (BTreeMap::<usize, Vec<_>>::new(), vec![None; outputs.len()]);
         for (place, output) in outputs.iter().enumerate() {
@@ -92,6 +111,13 @@ impl OutputFilter {
             let counted = layer.iter().filter(|&&(part, ..)| all_count || !is_large(part));
             let Some(quartile) = usual_output(counted.map(|&(_, size, _)| size)) else { continue };
             for (part, size, place) in layer {
+                if let Some((_, sums)) = outputs[place].as_ref().filter(|_| !mix_at(place).is_alone()) {
+                    let is_outlier = size > MEAN_RATIO_MAX * quartile;
+                    let sizes = sums.chunks(spec.expert_width).map(|sum| root_mean_square(sum) / quartile);
+                    self.note_sums(part, mix_at(place), &Vec::from_iter(sizes), is_outlier);
+                    outputs[place].take_if(|_| is_outlier);
+                    continue;
+                }
                 let mean = self.means.entry(part).or_insert(1.0);
                 *mean += SIZE_EMA_RATE * ((size / quartile).min(SINGLE_RATIO_MAX) - *mean);
                 let is_outlier = *mean > MEAN_RATIO_MAX || size > SINGLE_RATIO_MAX * quartile;
@@ -100,11 +126,51 @@ impl OutputFilter {
         }
         dropped
     }
+
+    /// Each expert's size is taken to be that of its rows' sums, by its share of each. That can have it called alone, at
+    /// once if the visit was dropped, but never left out.
+    fn note_sums(&mut self, lowest: PartId, mix: &Mix, sizes: &[f32], is_outlier: bool) {
+        let mut squares = [(0.0, 0.0); Mix::EXPERTS_MAX];
+        for choice in mix.choices(sizes.len()) {
+            let (total, shares) = &mut squares[choice.offset as usize];
+            *total += (choice.share * sizes[choice.row]).powi(2);
+            *shares += choice.share.powi(2);
+        }
+        for part in mix.experts(lowest) {
+            let ((total, shares), mean) =
+                (squares[(part.0 - lowest.0) as usize], self.means.entry(part).or_insert(1.0));
+            let rate = if is_outlier { 1.0 } else { SIZE_EMA_RATE };
+            *mean += rate * ((total / shares).sqrt().min(MEAN_RATIO_MAX) - *mean);
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_sum_is_dropped_and_only_its_large_experts_stay_alone() {
+        let spec = ModelSpec { expert_width: 1, ..ModelSpec::tiny_nemotron_h() };
+        // Two rows, of which the first goes to two experts and the second to a third.
+        let mix = Mix::new([vec![(0, 1.0), (1, 1.0)], vec![(2, 1.0)]].into_iter().map(Vec::into_iter));
+        let usual = || (1..8).map(|group| Some((PartId(4 * group), vec![1.0, 1.0])));
+        let mut filter = OutputFilter::default();
+        let mut outputs = Vec::from_iter([Some((PartId(0), vec![7.0, 1.0]))].into_iter().chain(usual()));
+        let left_out = filter.drop_outlying_sums(&spec, &mut outputs, |_| &mix);
+        assert!(outputs[0].is_none() && outputs[1..].iter().all(Option::is_some));
+        assert!(left_out.iter().all(Option::is_none) && filter.too_large().is_empty());
+        assert_eq!(Vec::from_iter(filter.called_alone()), [PartId(0), PartId(1)]);
+
+        for _ in 0..12 {
+            let alone = [(PartId(0), vec![1.0]), (PartId(1), vec![10.0])].map(Some);
+            filter.drop_outliers(&spec, &mut Vec::from_iter(alone.into_iter().chain(usual())));
+        }
+        assert_eq!(
+            (Vec::from_iter(filter.called_alone()), filter.too_large()),
+            (vec![PartId(1)], vec![PartId(1)])
+        );
+    }
 
     #[test]
     fn a_huge_answer_is_shrunk_to_little_and_the_rest_are_untouched() {

@@ -6,7 +6,7 @@ use hivemesh_ids::PartId;
 use crate::architecture::expert::{Expert, GradientFactors};
 use crate::architecture::layout::Weight;
 use crate::codecs::checkpoint::{Checkpoint, CheckpointError};
-use crate::kernels::matrix::{dot, root_mean_square};
+use crate::kernels::matrix::{add_scaled, dot, root_mean_square};
 use crate::optimizer::Age;
 use crate::optimizer::hyperparameters::{self, Hyperparameters, WEIGHT_DECAY};
 use crate::{Bits, ModelSpec, Quantized, TrainablePart};
@@ -58,6 +58,7 @@ const EXPERT_STEPS_NEAR: u64 = 2;
 const ROWS_COMPARED_MAX: usize = 8;
 
 /// What an owner answered to one call. Only an expert's first rows are compared, so see [`Served::trimmed`].
+#[derive(Clone)]
 pub enum Served {
     /// A backward call has the `gradient` that was sent, and its `output` is that of the input.
     Expert {
@@ -65,15 +66,51 @@ pub enum Served {
         gradient: Option<Quantized>,
         output: Quantized,
     },
+    /// One row of a visit to several experts, to which the part gave only a share.
+    Sum {
+        input: Quantized,
+        gradient: Option<Quantized>,
+        output: Quantized,
+        share: SumShare,
+    },
     Shard {
         weights: Quantized,
     },
 }
 
+/// Where an expert stands in a sum.
+#[derive(Clone, Default)]
+pub struct SumShare {
+    pub own: f32,
+    /// What the saves of the other experts give to it. See [`Served::add_other`].
+    pub of_others: Vec<f32>,
+}
+
 impl Served {
+    /// Takes in the save of another expert of a sum, which has this `share` of it. `None` if it can't be compared.
+    pub fn add_other(
+        &mut self,
+        spec: &ModelSpec,
+        (part, share): (PartId, f32),
+        checkpoint: &[u8],
+        is_learning: bool,
+    ) -> Option<()> {
+        let Self::Sum { input, gradient, share: SumShare { of_others, .. }, .. } = self else { return None };
+        let saved = Checkpoint::decode(spec, part, checkpoint).ok()?;
+        let weights =
+            (!is_learning || saved.age.turnarounds >= COMPARED_FROM).then(|| saved.weights.values())?;
+        let own = spec.true_answer(&weights, input, gradient)?;
+        of_others.resize(own.len(), 0.0);
+        add_scaled(of_others, share, &own);
+        Some(())
+    }
+
     /// As many of an expert's rows as are compared: the loudest, and a run of others that begins by the secret `draw`. An
     /// owner that knew which they are could answer the rest with noise.
     pub fn trimmed(&self, spec: &ModelSpec, draw: u32) -> Option<Self> {
+        if let Self::Sum { .. } = self {
+            return Some(self.clone());
+        }
         let (Self::Expert { input, gradient, output }, width) = (self, spec.expert_width) else {
             return None;
         };
@@ -225,6 +262,12 @@ impl ModelSpec {
             Served::Expert { input, gradient, output } => {
                 (self.true_answer(&weights, input, gradient)?, output.dequantize(self.expert_width).ok()?)
             }
+            Served::Sum { input, gradient, output, share } => {
+                let (own, mut sum) = (self.true_answer(&weights, input, gradient)?, share.of_others.clone());
+                sum.resize(own.len(), 0.0);
+                add_scaled(&mut sum, share.own, &own);
+                (sum, output.dequantize(self.expert_width).ok()?)
+            }
         };
         served.resize(expected.len(), 0.0);
         Some((expected, served))
@@ -262,12 +305,10 @@ impl ModelSpec {
                 let reach: f32 = bounds.map(|(own, bound)| own.len() as f32 * bound * bound).sum();
                 squares(&weights, &served) <= reach.max(NEGLIGIBLE * dot(&initial, &initial))
             }
-            Served::Expert { .. } if steps > EXPERT_STEPS_NEAR => true,
-            Served::Expert { input, gradient, output } => {
-                let answer = |weights| self.true_answer(weights, input, gradient);
-                let (expected, usual) = (answer(&weights)?, answer(&initial)?);
-                let mut served = output.dequantize(self.expert_width).ok()?;
-                served.resize(expected.len(), 0.0);
+            Served::Expert { .. } | Served::Sum { .. } if steps > EXPERT_STEPS_NEAR => true,
+            Served::Expert { input, gradient, .. } | Served::Sum { input, gradient, .. } => {
+                let (expected, served) = self.side_by_side(part, weights, answer)?;
+                let usual = self.true_answer(&initial, input, gradient)?;
                 squares(&expected, &served) <= NEGLIGIBLE * dot(&usual, &usual)
             }
         })

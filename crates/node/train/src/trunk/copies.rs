@@ -262,7 +262,15 @@ mod tests {
     fn answer(step: u64) -> Answer<Quantized> {
         let (id, version) =
             (CallId { client: ClientId(1), number: step }, Version { generation: 0, epoch: 1, step });
-        let ticket = Ticket { part: PartId(0), id, version, host: PeerId([0; 32]), number: step, len: 1 };
+        let ticket = Ticket {
+            part: PartId(0),
+            id,
+            version,
+            host: PeerId([0; 32]),
+            number: step,
+            len: 1,
+            visited: Vec::new(),
+        };
         Answer { weights: weights(step).fingerprint(), output: weights(step), version, ticket }
     }
 

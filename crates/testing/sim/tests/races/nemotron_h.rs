@@ -19,6 +19,11 @@ const SWARM: [&str; 9] = [
     "model.grid=[4,8]",
 ];
 
+/// The same, with rows that are answered by sums.
+fn with_groups() -> Vec<&'static str> {
+    [&SWARM[..], &["model.architecture.groups={size=4,per_token=2}"]].concat()
+}
+
 /// Each member that any node but the `liar` names, and for what.
 fn named(swarm: &Harness, liar: Option<hivemesh_links::Host>) -> Vec<(String, Offence)> {
     let judges = swarm.nodes().into_iter().filter(|&host| Some(host) != liar);
@@ -28,7 +33,16 @@ fn named(swarm: &Harness, liar: Option<hivemesh_links::Host>) -> Vec<(String, Of
 
 #[test]
 fn an_honest_swarm_learns_and_keeps_its_owners_even_at_the_highest_rate() {
-    race_in(&SWARM, async |swarm| {
+    learns_and_keeps_its_owners(&SWARM);
+}
+
+#[test]
+fn so_does_one_with_groups() {
+    learns_and_keeps_its_owners(&with_groups());
+}
+
+fn learns_and_keeps_its_owners(settings: &[&str]) {
+    race_in(settings, async |swarm| {
         let parts = 0..swarm.record().setup().spec.parts();
         let owners = || Vec::from_iter(parts.clone().map(|part| swarm.owner(PartId(part))));
         let (before, bits) = (owners(), swarm.saved_bits_per_byte().await);
@@ -44,7 +58,11 @@ fn an_honest_swarm_learns_and_keeps_its_owners_even_at_the_highest_rate() {
 
 #[test]
 fn a_host_that_answers_with_noise_is_named_by_all_the_others() {
-    race_in(&SWARM, async |swarm| {
+    names_a_noisy_host(&SWARM);
+}
+
+fn names_a_noisy_host(settings: &[&str]) {
+    race_in(settings, async |swarm| {
         let liar = swarm.owner(PART).unwrap();
         swarm.turn(liar, Attack::Garbage);
         let by_all = vec![(swarm.id(liar).to_string(), Offence::FalseAnswers); 7];
