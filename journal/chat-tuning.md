@@ -24,11 +24,24 @@ Between the reader and the tokenizer a chat is text with two noncharacters in it
 
 ## Finding the assistant's turns
 
-`transformers` needs `{% generation %}` tags, which few templates have. The usual way without them takes the rendering of a chat's
-first turns for a prefix of the whole. That fails for templates that keep only the last turn's thinking, as Qwen 3's does. Marks inside
-the messages would miss tool calls, and defeat `trim`. So a turn begins where the whole text parts from the prompt for that turn, and ends at the
-template's closing, which one probe finds. Tests compare the tokens and the mask with `transformers`' on three templates that have the tags.
-It renders twice for each answer, so the time grows with the square of a chat's turns.
+`transformers` needs `{% generation %}` tags, which few templates have. Marks inside the messages would miss tool calls, and defeat `trim`.
+
+The first design ("Tune on chats, and give each added source a curve") did as most trainers do: it rendered the chat up to each answer,
+and looked where that parted from the whole. It was wrong, without a sign, for a template that moves the system's words into the last
+prompt: a user's turn was learned. It also took time by the square of a chat's turns.
+
+Now a chat is rendered twice, once with a placeholder for every answer. What the true text has between the same pieces is the answers. A chat
+whose pieces don't match is a bad row. Tests compare the tokens and the mask with `transformers`' on three templates that have the tags. They
+were written for the tests, after ChatML's, Mistral's and Qwen 3's habits. The only published template that was tried is SmolLM2's, whose tokens agree.
+
+| `init`, processor seconds | first design | now |
+| --- | --- | --- |
+| 5,000 chats of 2 answers, 6 MB | 1.3 | 1.1 |
+| 50,000 of them, 63 MB | 10.1 | 7.8 |
+| 100 chats of 100 answers, 6 MB | 6.1 | 0.9 |
+| 10 chats of 1,000 answers, 6 MB | 52.3 | 1.1 |
+
+Each is one run of the tests' build on a shared machine, with SmolLM2's tokenizer. As much plain text as the second row takes 2.1 s.
 
 Encoding each turn by itself gives other tokens than a prompt will have. `tokenizers` 1.0 gives no offsets. So the whole text is
 encoded once, and each stretch again with the 64 bytes before it, to count how many tokens it adds.
@@ -39,5 +52,6 @@ have changed every base model's export. The stored template sets the two itself,
 ## Curves for added sources
 
 Putting their ends into the run's held-out text would move the run's loss at each addition. They are files of their own, and count in no
-pooled loss. `add-data` also puts back a source's lost pieces, and must then make the same ones, even if an earlier release held
-nothing out. So an input with an earlier source's name has no new end held out. The cost is that different text of the same name gets no curve.
+pooled loss. `add-data` also puts back a source's lost pieces, and must then make the same ones. So an input with an earlier
+source's name has an end held out only if that source had. A first rule, that a namesake never has, relied on the old end's being left out as
+held-out text, and failed the test in which that text is lost with the rest.

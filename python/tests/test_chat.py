@@ -25,7 +25,9 @@ TEMPLATES = dict(
 {% if add_generation_prompt %}{{ '<|im_start|>assistant\n' }}{% endif %}""",
     instructions="""{{ bos_token }}{% for m in messages if m.role != 'system' %}
     {% if (m.role == 'user') != (loop.index0 % 2 == 0) %}{{ raise_exception('roles must alternate') }}
-    {% elif m.role == 'user' %}{{ '[INST] ' + m.content.strip() + ' [/INST]' }}
+    {% elif m.role == 'user' %}{{ '[INST] ' }}
+        {%- if loop.last and messages[0].role == 'system' %}{{ messages[0].content }}{% endif %}
+        {{- m.content.strip() + ' [/INST]' }}
     {%- else %}<<{{ ' ' + m.content | trim + eos_token }}>>{% endif %}
 {% endfor %}""",
     thinking="""{%- set last = namespace(user=0) %}

@@ -101,8 +101,10 @@ fn added_chats_have_held_out_text_of_their_own_and_none_of_its_answers_is_learne
             .starts_with(&format!("user: First?;\nassistant: <{SECRET}>;\n\x03user: 0?"))
     );
 
-    // The same files again are known by their tokens.
-    let base_held_out = &attached(Attachment::AddedHeldOutText(1));
-    let again = build(&BuildJob { base: Some(&manifest), base_held_out, ..job }, &|_| {}).unwrap().manifest;
-    assert!(again.is_same_text(&again.sources[1], &again.sources[2]));
+    // The same files again are known by their tokens, even if their held-out text has been lost.
+    for base_held_out in [&attached(Attachment::AddedHeldOutText(1))[..], &[]] {
+        let again =
+            build(&BuildJob { base: Some(&manifest), base_held_out, ..job }, &|_| {}).unwrap().manifest;
+        assert!(again.is_same_text(&again.sources[1], &again.sources[2]));
+    }
 }

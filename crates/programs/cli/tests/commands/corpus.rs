@@ -190,7 +190,7 @@ fn text_is_mixed_by_weight_and_added_to_a_running_swarm_through_a_mirror_and_a_h
     workspace.refuses("order --key run add-data gnu.jsonl", "gnu.jsonl, row 1: there is no column \"text\"");
     let said = workspace.run("order --key run add-data gnu.jsonl:1 --column body --replicate-mb 0");
     assert!(said.contains("37.5% of training") && !workspace.path("run/corpus.partial").exists(), "{said}");
-    volunteer.until("it has the new text", |status| tokens(status) > before * 3 / 2);
+    volunteer.until("it has the new text", |status| tokens(status) == before * 3 / 2);
     workspace.refuses("order --key run add-data gnu.jsonl --column body", "already trains on gnu.jsonl");
     let newcomer = workspace.join("newcomer", &format!("{invite} --port 0"));
     newcomer.until("it trains on it too", |status| tokens(status) > before && status["state"] == "training");
@@ -286,8 +286,9 @@ fn added_text_whose_pieces_were_lost_before_they_spread_can_be_added_again() {
     founder.process.wait().unwrap();
     workspace.run("order --key run add-data more --dir a");
     let mut lost = pieces_in(workspace.path("run/corpus"));
-    let is_manifest =
-        |name| fs::read(workspace.path("run/corpus").join(name)).unwrap().starts_with(b"hivemesh ");
+    let is_manifest = |name| {
+        hivemesh_corpus::Manifest::decode(&fs::read(workspace.path("run/corpus").join(name)).unwrap()).is_ok()
+    };
     lost.retain(|name| !founding.contains(name) && !is_manifest(name.clone()));
     lost.iter().for_each(|name| fs::remove_file(workspace.path("run/corpus").join(name)).unwrap());
     let _founder = workspace.join("founder", "--key run --host-only");

@@ -91,7 +91,7 @@ fn a_later_order_does_not_repeat_the_mix_of_a_rollback_that_was_undone_from_back
 #[test]
 fn every_order_that_has_a_source_read_many_times_says_how_many() {
     let workspace = Workspace::new();
-    for (name, lines) in [("large", 50_000), ("small", 1000)] {
+    for (name, lines) in [("large", 50_000), ("small", 1021)] {
         let text = String::from_iter((0..lines).map(|line| format!("{name} line {line:08}\n")));
         fs::write(workspace.path(name), text).unwrap();
     }
@@ -102,7 +102,7 @@ fn every_order_that_has_a_source_read_many_times_says_how_many() {
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stderr).unwrap()
     };
-    // They have 1,000,001 and 20,001 tokens.
+    // They have 1,000,001 tokens, and about 20,000 beside those that are held out.
     let said = warnings("add-data small:1");
     assert!(said.contains("would read small 75 times") && !said.contains("large"), "{said}");
     assert!(!warnings("mix small:0.02").contains("would read"));

@@ -22,6 +22,8 @@ use crate::{ChatTemplate, DatasetError, Tokenizer, card, chat, discard};
 const FORMAT: Format<BuildState> = Format::new("corpus-progress", 3);
 /// Taken from the ends of the sources. A quarter of a million words measure a loss to a fraction of a percent.
 pub(crate) const HELD_OUT_BYTES: usize = 1 << 20;
+/// From each source that is added later.
+const ADDED_HELD_OUT_BYTES: usize = HELD_OUT_BYTES / 4;
 /// For text that the organiser chose.
 pub(crate) const HELD_OUT_BYTES_MAX: usize = 16 << 20;
 pub(crate) const PREVIEW_TOKENS: usize = 200;
@@ -312,13 +314,17 @@ impl BuildJob<'_> {
         old_weight * input.weight.unwrap_or(tokens as f64 / old_tokens as f64)
     }
 
-    /// From the end of an input. One that is named as an earlier source may be that again, and must then give the same pieces.
+    /// From the end of an input. One that is named as an earlier source may be that again, and must then give the same
+    /// pieces, whatever it was added with.
     fn held_out_bytes(&self, input: &Input) -> usize {
-        let mut earlier = self.base.iter().flat_map(|base| &base.sources);
-        if self.held_out.is_some() || earlier.any(|source| source.name == Input::name_of(&input.path)) {
-            0
+        let Some(base) = self.base else {
+            return if self.held_out.is_some() { 0 } else { HELD_OUT_BYTES / self.inputs.len() };
+        };
+        let namesake = base.sources.iter().rposition(|source| source.name == Input::name_of(&input.path));
+        if namesake.is_none_or(|source| base.has(Attachment::AddedHeldOutText(source))) {
+            ADDED_HELD_OUT_BYTES
         } else {
-            HELD_OUT_BYTES / self.inputs.len()
+            0
         }
     }
 

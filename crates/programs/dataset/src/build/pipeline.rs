@@ -40,7 +40,9 @@ pub(super) fn run(
     let (to_store, volumes) = sync_channel(0);
     let texts = Mutex::new(texts);
     let width = state.manifest.token_bytes_of(state.manifest.sources.len() - 1);
-    let scored = [job.base_held_out, &state.held_out].concat();
+    // That of a source which is added again would look like a stock phrase, if it were there twice.
+    let is_known = memchr::memmem::find(job.base_held_out, &state.held_out).is_some();
+    let scored = [job.base_held_out, if is_known { &[] } else { &state.held_out }].concat();
     let scored = HeldOut::new(&scored);
     let end = thread::scope(|scope| {
         let mut stream = TextStream::start(scope, files, cursor, held_out_bytes);

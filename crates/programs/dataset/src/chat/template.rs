@@ -24,6 +24,8 @@ const SPECIAL_TOKENS: [&str; 7] =
 pub struct ChatTemplate {
     source: String,
     jinja: Environment<'static>,
+    /// What may come between a prompt and the assistant's words, such as a space, or thinking that is empty.
+    opening: String,
     /// What follows the assistant's words, whether or not the chat goes on.
     closing: String,
 }
@@ -92,19 +94,16 @@ impl ChatTemplate {
 
     /// From what [`Self::source`] gave.
     pub fn new(source: String) -> Result<Self, String> {
-        const ANSWER: &str = "Hivemesh's answer";
         let jinja = jinja::compile(&source).map_err(|why| why.to_string())?;
-        let template = Self { source, jinja, closing: String::new() };
-        let turns = [("user", "Hello"), ("assistant", ANSWER), ("user", "Thanks")];
-        let turns = turns.map(|(role, content)| context! { role, content });
-        let after_answer = |turns: &[Value]| {
-            let text = template.render(turns, false)?;
-            Ok::<_, String>(
-                text.split_once(ANSWER).ok_or("it leaves out what the assistant says")?.1.to_string(),
-            )
-        };
-        let (last, followed) = (after_answer(&turns[..2])?, after_answer(&turns)?);
-        Ok(Self { closing: last[..shared_start(&last, &followed)].into(), ..template })
+        let template = Self { source, jinja, opening: String::new(), closing: String::new() };
+        let question = context! { role => "user", content => "Hello" };
+        let turns = [question.clone(), placeholder(), question];
+        let [last, followed] = [&turns[..2], &turns].map(|turns| template.render(turns, false));
+        let (last, followed, prompt) = (last?, followed?, template.render(&turns[..1], true)?);
+        let halves = last.split_once(LEARNED).zip(followed.split_once(LEARNED));
+        let ((before, after), (_, before_more)) = halves.ok_or("it leaves out what the assistant says")?;
+        let opening = before[shared_start(before, &prompt)..].into();
+        Ok(Self { opening, closing: after[..shared_start(after, before_more)].into(), ..template })
     }
 
     pub fn source(&self) -> &str {
@@ -127,22 +126,29 @@ impl ChatTemplate {
     /// The chat as a document, without its end. It is empty if there are no messages.
     pub(crate) fn marked(&self, chat: &Value) -> Result<String, Problem> {
         let messages = Vec::from_iter(without_marks(chat).try_iter().map_err(|_| Problem::NotChat)?);
-        let role = |message: &Value| message.get_attr("role").ok()?.as_str().map(String::from);
-        let roles = messages.iter().map(role).collect::<Option<Vec<_>>>().ok_or(Problem::NotChat)?;
-        // One that opens the chat answers nothing.
-        let answers = Vec::from_iter((1..roles.len()).filter(|&turn| roles[turn] == "assistant"));
-        if answers.is_empty() {
-            return if roles.is_empty() { Ok(String::new()) } else { Err(Problem::NoAnswer) };
+        if messages.is_empty() {
+            return Ok(String::new());
+        }
+        let without_answer = |(turn, message): (usize, &Value)| {
+            // One that opens the chat answers nothing.
+            let is_answer = message.get_attr("role").ok()?.as_str()? == "assistant" && turn > 0;
+            Some(if is_answer { placeholder() } else { message.clone() })
+        };
+        let frame = messages.iter().enumerate().map(without_answer).collect::<Option<Vec<_>>>();
+        let frame = self.render(&frame.ok_or(Problem::NotChat)?, false).map_err(Problem::Template)?;
+        if !frame.contains(LEARNED) {
+            return Err(Problem::NoAnswer);
         }
         let text = self.render(&messages, false).map_err(Problem::Template)?;
+        let lost =
+            || Problem::Template("the text around the assistant's turns depends on what they say".into());
         let (mut marked, mut done) = (String::new(), 0);
         let mut add = |mark: &str, stretch: &str| {
             // In a model of bytes, a template's `eos_token` is the end of a document.
             let end = char::from(END_OF_TEXT);
             marked.extend([mark, &stretch.replace(end, &format!("{end}{READ}{mark}"))]);
         };
-        for turn in answers {
-            let answer = self.last_answer(&messages[..=turn], &text, done).map_err(Problem::Template)?;
+        for answer in self.answers(&text, &frame).ok_or_else(lost)? {
             add(READ, &text[done..answer.start]);
             add(LEARNED, &text[answer.clone()]);
             done = answer.end;
@@ -151,24 +157,37 @@ impl ChatTemplate {
         Ok(marked)
     }
 
-    /// Where the last of these messages is in the `text` of a chat that may go on, at or after `done`: from where a model
-    /// would be prompted to where it would stop.
-    ///
-    /// The text of a chat's start need not be the start of its text, since some templates keep only the last turn's thinking.
-    fn last_answer(&self, messages: &[Value], text: &str, done: usize) -> Result<Range<usize>, String> {
-        let start = done.max(shared_start(text, &self.render(&messages[..messages.len() - 1], true)?));
-        let shared = start.max(shared_start(text, &self.render(messages, false)?));
-        let from = text.floor_char_boundary(shared.saturating_sub(self.closing.len())).max(start);
-        let spoken =
-            Some(self.closing.trim_end()).filter(|spoken| !spoken.is_empty()).unwrap_or(&self.closing);
-        Ok(start..text[from..].find(&self.closing).map_or(shared, |at| from + at + spoken.len()))
+    /// What a chat's `text` has and its `frame`, with a placeholder for each answer, lacks: from where a model would be
+    /// prompted to where it would stop.
+    fn answers(&self, text: &str, frame: &str) -> Option<Vec<Range<usize>>> {
+        let pieces = Vec::from_iter(frame.split(LEARNED));
+        let (first, last) = (pieces[0].strip_suffix(&self.opening).unwrap_or(pieces[0]), pieces.len() - 1);
+        let (mut start, mut answers) = (text.starts_with(first).then_some(first.len())?, Vec::new());
+        // A model stops at the mark that closes its turn, unless that is only a line break.
+        let unspoken = Some(self.closing.trim_end())
+            .filter(|mark| !mark.is_empty())
+            .map_or("", |mark| &self.closing[mark.len()..]);
+        for (index, piece) in pieces.iter().enumerate().skip(1) {
+            let piece = piece.strip_prefix(&self.closing).unwrap_or(piece);
+            let piece = piece.strip_suffix(&self.opening).filter(|_| index < last).unwrap_or(piece);
+            let rest = &text[start..];
+            let answer = if index < last { &rest[..rest.find(piece)?] } else { rest.strip_suffix(piece)? };
+            answers.push(start..start + answer.strip_suffix(unspoken).unwrap_or(answer).len());
+            start += answer.len() + piece.len();
+        }
+        Some(answers)
     }
+}
+
+fn placeholder() -> Value {
+    context! { role => "assistant", content => LEARNED }
 }
 
 /// How many bytes, of whole letters, both begin with.
 fn shared_start(one: &str, other: &str) -> usize {
-    let same = || one.bytes().zip(other.bytes()).take_while(|(ours, theirs)| ours == theirs).count();
-    if one.starts_with(other) { other.len() } else { one.floor_char_boundary(same()) }
+    one.floor_char_boundary(
+        one.bytes().zip(other.bytes()).take_while(|(ours, theirs)| ours == theirs).count(),
+    )
 }
 
 /// So that nobody's words can end a document, or have themselves learned.

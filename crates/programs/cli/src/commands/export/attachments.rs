@@ -173,7 +173,7 @@ fn tokenizer_in(out: &Path) -> Option<Tokenizer> {
 async fn chat_template(source: &impl ExportSource, any: Option<&Manifest>) -> Option<ChatTemplate> {
     let has_one = |manifest: &Manifest| manifest.has(Attachment::ChatTemplate);
     let mut manifest = any.cloned().filter(has_one);
-    let later = if manifest.is_none() { source.later_manifests().await } else { Vec::new() };
+    let later = if manifest.is_none() { source.newest_manifests().await } else { Vec::new() };
     if !later.is_empty() {
         let fetch = async |digest| {
             Manifest::decode(&source.piece(digest).await.ok_or(())?).ok().filter(has_one).ok_or(())

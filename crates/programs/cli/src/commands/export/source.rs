@@ -76,6 +76,11 @@ pub trait ExportSource {
     /// The manifests that the organiser's orders name, beside the run file's.
     async fn later_manifests(&self) -> Vec<Digest>;
 
+    /// Those of them that may be the newest. A search of the swarm for one that it has dropped takes long to fail.
+    async fn newest_manifests(&self) -> Vec<Digest> {
+        self.later_manifests().await
+    }
+
     async fn credit(&self) -> Credit;
 
     async fn training(&self) -> Training {
@@ -204,6 +209,10 @@ impl ExportSource for SwarmSource<'_> {
         ordered_manifests(self.guest)
     }
 
+    async fn newest_manifests(&self) -> Vec<Digest> {
+        Vec::from_iter(self.guest.orders(|orders| orders.manifest()))
+    }
+
     async fn credit(&self) -> Credit {
         self.guest.credit().await
     }
@@ -270,6 +279,10 @@ impl ExportSource for SnapshotSource<'_> {
 
     async fn later_manifests(&self) -> Vec<Digest> {
         ordered_manifests(self.guest)
+    }
+
+    async fn newest_manifests(&self) -> Vec<Digest> {
+        Vec::from_iter(self.guest.orders(|orders| orders.manifest()))
     }
 
     /// It is empty, since credit goes on growing and a snapshot must always give the same files.
