@@ -36,7 +36,7 @@ pub use import::ImportList;
 pub use node::{Node, NodeStatus};
 pub use order_gossip::stored_manifests;
 pub use ordering::OrderError;
-pub use profile::{CURVE_POINTS_MAX, LossPoint, Profile, Service, sanitize_name};
+pub use profile::{Bottleneck, CURVE_POINTS_MAX, Effort, LossPoint, Profile, Service, sanitize_name};
 pub use progress::{Figures, HeldOutTokens, Point, Progress, Rise, ancestry, stored_curve, take_undone};
 pub use rollback::{RollbackState, SnapshotError};
 pub use run_source::{is_bookkeeping, stored_run_file};

@@ -33,6 +33,7 @@ pub struct Profile {
     pub tokens_per_s: f32,
     /// How it has served at best in the last half minute. `None` until it has run for that long.
     pub at_best: Option<Service>,
+    pub effort: Option<Effort>,
     pub uplink_bytes_per_s: u64,
     /// Its count of the whole swarm's tokens.
     pub swarm_tokens: Option<u64>,
@@ -40,6 +41,37 @@ pub struct Profile {
     pub loads: Vec<(PartId, f32)>,
     /// Its training loss, oldest first.
     pub curve: Vec<LossPoint>,
+}
+
+/// What a member has lately been doing, and what keeps it from doing more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Effort {
+    pub is_training: bool,
+    pub bottleneck: Bottleneck,
+    /// These two are what it uses, and what it has.
+    pub cores: [f32; 2],
+    pub upload_bytes_per_s: [f32; 2],
+    pub steps_per_s: f32,
+    /// The seconds of its steps in each second: computing, waiting for experts, and waiting for the trunk.
+    pub step_phases: [f32; 3],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Bottleneck {
+    #[default]
+    Nothing,
+    MemoryLimit,
+    OtherPrograms,
+    Processor,
+    /// The memory that its steps may take.
+    Memory,
+    /// Their links or processors.
+    OtherMembers,
+    /// The swarm lets no one member teach far more than the rest.
+    Influence,
+    Upload,
+    Download,
 }
 
 /// How well a member serves its experts.
@@ -70,7 +102,7 @@ impl Rpc for AskProfile {
     const CLASS: Class = Class::Call;
     const PURPOSE: Purpose = Purpose::Dht;
     const BYTES_MAX: usize = 8;
-    const REPLY_BYTES_MAX: usize = 256 + TOO_OLD_MAX * 20 + LOADS_MAX * 9 + CURVE_POINTS_MAX * 8;
+    const REPLY_BYTES_MAX: usize = 320 + TOO_OLD_MAX * 20 + LOADS_MAX * 9 + CURVE_POINTS_MAX * 8;
 }
 
 impl Profile {
@@ -87,6 +119,12 @@ impl Profile {
         self.tokens_per_s = if sane(self.tokens_per_s) { self.tokens_per_s } else { 0.0 };
         self.at_best = self.at_best.filter(|best| {
             [best.dropped_share, best.uplink_bytes_per_s].into_iter().chain(best.expert_bytes_per_s).all(sane)
+        });
+        self.effort = self.effort.filter(|one| {
+            [&one.cores[..], &one.upload_bytes_per_s, &[one.steps_per_s], &one.step_phases]
+                .concat()
+                .into_iter()
+                .all(sane)
         });
         self.too_old.truncate(TOO_OLD_MAX);
         self.loads.retain(|&(_, load)| sane(load));
@@ -120,6 +158,7 @@ mod tests {
             let profile = Profile {
                 name: format!("\x1b[2J{name}\u{202e}").repeat(9),
                 tokens_per_s: f32::INFINITY,
+                effort: Some(Effort { cores: [f32::NAN; 2], ..Effort::default() }),
                 loads: numbers().map(|load| (PartId(0), load)).collect(),
                 curve: numbers().cycle().take(999).map(|x| LossPoint { age_s: x, bits_per_token: x }).collect(),
                 ..Profile::default()
@@ -127,6 +166,7 @@ mod tests {
             let profile = profile.sanitized();
             prop_assert!(!profile.name.contains(['\x1b', '\u{202e}']), "it can steer");
             prop_assert!(profile.loads.iter().all(|(_, load)| load.is_finite()) && profile.tokens_per_s == 0.0);
+            prop_assert!(profile.effort.is_none());
             prop_assert!(profile.curve.iter().all(|point| point.age_s.is_finite()));
             prop_assert!(profile.curve.len() <= CURVE_POINTS_MAX && profile.name.chars().count() <= NAME_CHARS_MAX);
         }

@@ -8,6 +8,7 @@ use hivemesh_node::{JoinError, NodeStatus};
 use serde::Serialize;
 
 use crate::commands::local::Args;
+use crate::compatibility::releases;
 use crate::control::Control;
 use crate::home::Home;
 use crate::status::{State, Status, reach_in_words};
@@ -16,6 +17,8 @@ use crate::{address, guest, words};
 /// Below these, `doctor` complains.
 const DISK_FREE_BYTES_MIN: u64 = 200_000_000;
 const UPLINK_MBPS_MIN: f64 = 2.0;
+const AWAITING_UPGRADE: &str = "To help now, stop this node and start the swarm's release in the same folder. Or leave it \
+                                running: it joins by itself once the swarm runs the same.";
 
 #[derive(Serialize)]
 struct Check {
@@ -52,6 +55,10 @@ pub fn main(args: Args) -> ExitCode {
                 router(node.flows, status.limits.flows),
             ]);
         }
+        // Nobody may be running to ask, and the node has heard already.
+        None if let Some(theirs) = status.as_ref().and_then(|status| status.swarm_protocol) => {
+            checks.push(Check::of("version", releases(theirs)).failing_if(true, AWAITING_UPGRADE));
+        }
         None if status.is_none() && !args.home.store().exists() => {}
         _ => checks.extend(from_outside(&args.home)),
     }
@@ -76,7 +83,7 @@ fn node(status: Option<&Status>) -> Check {
     Check::of("node", &status.summary)
         .failing_if(!status.troubles.is_empty(), status.troubles.join(". Also, "))
         .failing_if(status.state == State::Resting, "Raise the limit with `hivemesh limits`.")
-        .failing_if(status.state == State::Refused, "Ask the organiser.")
+        .failing_if(status.state == State::Refused && status.swarm_protocol.is_none(), "Ask the organiser.")
 }
 
 fn disk(home: &Home) -> Check {

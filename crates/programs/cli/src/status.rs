@@ -464,6 +464,10 @@ impl fmt::Display for Status {
                 .try_for_each(|loss| writeln!(f, "held out  {loss}"))?;
         }
         self.members.iter().try_for_each(|members| writeln!(f, "members   {members}"))?;
+        self.members
+            .iter()
+            .flat_map(|members| members.pace)
+            .try_for_each(|pace| writeln!(f, "pace      {pace}"))?;
         writeln!(f, "node      {}", format!("{} {}", self.name, self.id).trim())?;
         writeln!(
             f,

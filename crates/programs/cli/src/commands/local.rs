@@ -125,7 +125,7 @@ pub fn members(args: Args) -> Result<()> {
         view = control.get("swarm")?;
     }
     let mut table = format!(
-        "{:<64}  {:>7} {:>8} {:>5}  protocol  tokens/s  state     name\n",
+        "{:<64}  {:>7} {:>8} {:>5}  protocol  tokens/s  role     slowed by       state     name\n",
         "id", "tokens", "answers", "parts"
     );
     for member in &view.members {
@@ -139,8 +139,10 @@ pub fn members(args: Args) -> Result<()> {
             false if member.unasked => "unasked",
             false => "offline",
         };
+        let [role, slowed_by] = [json!(member.role), json!(member.bottleneck)];
+        let [role, slowed_by] = [&role, &slowed_by].map(|word| word.as_str().unwrap_or("-"));
         table += &format!(
-            "{}  {tokens:>7} {answers:>8} {:>5}  {:>8}  {speed:>8}  {state:<8}  {}\n",
+            "{}  {tokens:>7} {answers:>8} {:>5}  {:>8}  {speed:>8}  {role:<7}  {slowed_by:<14}  {state:<8}  {}\n",
             member.id, member.parts, member.protocol, member.name
         );
     }

@@ -18,6 +18,7 @@ mod life;
 mod limits;
 mod machine;
 mod memory;
+mod pace;
 mod progress;
 mod records;
 mod roll_call;

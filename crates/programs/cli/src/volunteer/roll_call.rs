@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::pace::Pace;
 use super::swarm_view::MemberRow;
 use crate::words;
 
@@ -15,6 +16,8 @@ pub struct RollCall {
     #[serde(default)]
     pub resting: Vec<String>,
     pub too_slow: Vec<String>,
+    /// While they train.
+    pub pace: Option<Pace>,
 }
 
 impl RollCall {
@@ -33,6 +36,9 @@ impl RollCall {
             }),
             resting: those(|member| member.is_resting),
             too_slow: those(|member| member.too_slow),
+            pace: Pace::of(&Vec::from_iter(
+                members.iter().filter_map(|one| Some((one.effort?, one.tokens_per_s))),
+            )),
         }
     }
 }

@@ -406,7 +406,13 @@ impl Volunteer {
         state.recent_use.note(online, node.net().world().process_time(), change);
         state.recent_service.sample(Instant::now(), || node.service());
         let (at_best, is_stopping) = (state.recent_service.at_best(), state.is_stopping);
-        node.set_profile(Profile { at_best, is_stopping, ..state.usage.profile(&state.settings.name, wall) });
+        let effort = Some(state.recent_use.effort(super::Room::of(node)));
+        node.set_profile(Profile {
+            at_best,
+            effort,
+            is_stopping,
+            ..state.usage.profile(&state.settings.name, wall)
+        });
         node.set_allowance(state.allowance());
     }
 }

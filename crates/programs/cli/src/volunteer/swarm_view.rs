@@ -10,7 +10,7 @@ use futures::future::{join, join_all, join4};
 use hivemesh_custody::{PartSurvey, Saved};
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::Goodbye;
-use hivemesh_node::{CreditCounter, LossPoint, Node, Profile};
+use hivemesh_node::{Bottleneck, CreditCounter, Effort, LossPoint, Node, Profile};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +82,32 @@ pub struct MemberRow {
     pub answers: u64,
     pub parts: usize,
     pub tokens_per_s: f32,
+    /// These are `None` unless it is online.
+    pub role: Option<Role>,
+    pub bottleneck: Option<Bottleneck>,
+    #[serde(skip)]
+    pub effort: Option<Effort>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    Both,
+    Trainer,
+    Host,
+    /// It may still keep saves and text.
+    Idle,
+}
+
+impl Role {
+    fn of(profile: &Profile) -> Option<Self> {
+        Some(match (profile.effort?.is_training, profile.loads.is_empty()) {
+            (true, false) => Self::Both,
+            (true, true) => Self::Trainer,
+            (false, false) => Self::Host,
+            (false, true) => Self::Idle,
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -327,6 +353,9 @@ impl SwarmView {
             answers: credit.get(&peer).map_or(0, |account| account.rows_answered),
             parts: if online { profile.loads.len() } else { 0 },
             tokens_per_s: if online { profile.tokens_per_s } else { 0.0 },
+            role: Role::of(profile).filter(|_| online),
+            bottleneck: profile.effort.filter(|_| online).map(|effort| effort.bottleneck),
+            effort: profile.effort.filter(|_| online),
         };
         let copies = |saved: &Option<Saved>, answers: Option<bool>| {
             let holders = saved.iter().flat_map(|saved| &saved.holders);

@@ -136,6 +136,8 @@ fn an_early_upgrade_leaves_the_folder_as_it_is_until_the_swarm_has_followed() {
     drop(old_founder);
     // Several rounds in which nobody answers.
     std::thread::sleep(Duration::from_secs(25));
+    let advice = String::from_utf8(workspace.output("doctor --dir eager").stdout).unwrap();
+    assert!(advice.matches("FAIL").count() == 1 && advice.contains("joins by itself"), "{advice}");
     assert!(eager.json("status")["node"].is_null() && lasting() == before);
 
     let (founder, third) = (workspace.start("founder", ""), workspace.start("third", ""));

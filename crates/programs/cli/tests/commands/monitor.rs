@@ -76,6 +76,18 @@ fn the_organiser_hears_that_saving_has_stopped_who_is_offline_and_that_it_is_ove
         matches!(last[..], [0.1..8.0, 0.5, 3.0, text, noise] if text + 1.0 < noise)
     });
     nodes[0].until("all are online", |status| status["members"]["online"] == 3);
+    nodes[0].until("it knows where their steps go, and their limit", |status| {
+        let of = |name: &str| status["members"]["pace"][name].as_f64().unwrap_or(0.0);
+        of("computing_s") > 0.0
+            && of("waiting_for_experts_s") > 0.0
+            && of("upload_limit_tokens_per_s") > of("tokens_per_s")
+    });
+    until("each says what it does, and what slows it", || {
+        let members = nodes[0].json("members");
+        let members = members.as_array().unwrap();
+        members.iter().all(|one| one["role"].is_string() && one["bottleneck"].is_string())
+            && members.iter().any(|one| one["role"] == "both" || one["role"] == "trainer")
+    });
 
     nodes.truncate(1);
     until("the webhook hears of it", || {
