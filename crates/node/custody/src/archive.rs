@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join, select, try_join_all};
 use hivemesh_dht::Dht;
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{Councils, PartId, PeerId};
 use hivemesh_net::{Identity, Net, Rpc};
 use hivemesh_world::history::Event;
 
@@ -94,7 +94,7 @@ impl ArchiveError {
 pub struct Archive {
     directory: Directory,
     parts: u32,
-    councils: u16,
+    councils: Councils,
     retriever: Arc<Retriever>,
     window: Arc<FetchWindow>,
     seen: SeenSaves,
@@ -103,11 +103,11 @@ pub struct Archive {
 type Lines = BTreeMap<PartId, PartLocation>;
 
 impl Archive {
-    pub fn new(net: Net, dht: Dht, parts: u32, councils: u16, organiser: PeerId) -> Self {
-        Self::through(Directory::new(net, dht, organiser), parts, councils)
+    pub fn new(net: Net, dht: Dht, parts: u32, councils: impl Into<Councils>, organiser: PeerId) -> Self {
+        Self::through(Directory::new(net, dht, organiser), parts, councils.into())
     }
 
-    pub(crate) fn through(directory: Directory, parts: u32, councils: u16) -> Self {
+    pub(crate) fn through(directory: Directory, parts: u32, councils: Councils) -> Self {
         Self {
             retriever: Arc::new(Retriever::new(directory.clone())),
             window: Arc::new(FetchWindow::new()),
@@ -171,7 +171,7 @@ impl Archive {
             let tell = |follower| self.directory.call(follower, &complaint, CALL_TIME);
             futures::future::join_all(followers.into_iter().take(FOLLOWERS_TOLD).map(tell)).await;
         };
-        futures::future::join_all((0..self.councils).map(tell)).await;
+        futures::future::join_all(self.councils.all().map(tell)).await;
     }
 
     /// The saved checkpoint, verified. `None` if the part is still at its initial weights.
@@ -364,7 +364,7 @@ impl Archive {
         let world = self.directory.world();
         let deadline = world.now() + ARCHIVE_PATIENCE;
         let records = loop {
-            let surveys = try_join_all((0..self.councils).map(|council| self.ask(council, None))).await?;
+            let surveys = try_join_all(self.councils.all().map(|council| self.ask(council, None))).await?;
             let records: Lines = surveys.into_iter().flatten().collect();
             match (0..self.parts).map(PartId).find(|part| !records.contains_key(part)) {
                 None => break records,
@@ -390,7 +390,7 @@ impl Archive {
     pub async fn until_a_council_answers(&self) {
         // This question is answered during a census too.
         let ask = |council| Box::pin(async move { self.ask_leader(council, &ListWaiting { council }).await });
-        while futures::future::select_ok((0..self.councils).map(ask)).await.is_err() {}
+        while futures::future::select_ok(self.councils.all().map(ask)).await.is_err() {}
     }
 
     /// The councils that confirm nothing in this time, which should be no more than 40 s.
@@ -400,7 +400,7 @@ impl Archive {
             let answer = self.directory.world().within(patience, self.ask_leader(council, &question)).await;
             answer.is_none_or(|answer| answer.is_err()).then_some(council)
         };
-        futures::future::join_all((0..self.councils).map(if_stopped)).await.into_iter().flatten().collect()
+        futures::future::join_all(self.councils.all().map(if_stopped)).await.into_iter().flatten().collect()
     }
 
     /// The date in Unix seconds, as most of this node's peers have it. `None` if too few of them answer.
@@ -410,13 +410,13 @@ impl Archive {
 
     /// The highest generation of any council that this reader has heard from.
     pub fn generation(&self) -> u32 {
-        (0..self.councils).map(|council| self.directory.generation(council)).max().unwrap_or(0)
+        self.councils.all().map(|council| self.directory.generation(council)).max().unwrap_or(0)
     }
 
     /// Every part that waits for a holder, in order.
     pub async fn waiting(&self) -> Result<Vec<WaitingPart>, ArchiveError> {
         let ask = async |council| self.ask_leader(council, &ListWaiting { council }).await;
-        let lists = try_join_all((0..self.councils).map(ask)).await?;
+        let lists = try_join_all(self.councils.all().map(ask)).await?;
         let mut waiting: Vec<_> = lists.into_iter().flat_map(|(_, waiting)| waiting).collect();
         waiting.sort_by_key(|waiting| waiting.part);
         Ok(waiting)

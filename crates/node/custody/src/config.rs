@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hivemesh_ids::stand_in::scaled;
+use hivemesh_ids::{Councils, stand_in::scaled};
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_trust::{FoundingKey, Scope};
 
-use crate::limits::{BUNDLE_BYTES_MAX, COPIES, COPIES_OF_SHARD};
+use crate::limits::{BUNDLE_BYTES_MAX, COPIES, COPIES_OF_SHARD, COUNCILS_MAX};
 use crate::{Import, Retention};
 
 /// If a tenth of a swarm crashes at once, a council of 9 loses its majority once in 1,100 times.
@@ -15,11 +15,15 @@ const VOTERS: usize = 9;
 /// A run with several councils takes that chance several times; for 13 it is once in 10,000.
 pub const VOTERS_OF_SEVERAL: usize = 13;
 
+const _: () = assert!(COUNCILS_MAX < 1 << Councils::COUNT_BITS);
+
 #[derive(Clone, Debug)]
 pub struct CustodyConfig {
     pub parts: u32,
-    /// At least one, and no more than there are parts.
+    /// At least one, and no more than there are groups' worth of parts.
     pub councils: u16,
+    /// So many experts in a row have one council and one host. It is 1 in a run without groups.
+    pub group_size: u32,
     /// Parts from this one on are trunk shards. Training can't do without them, so they get more copies.
     pub shards_from: u32,
     /// The largest checkpoint of an expert, and of a shard.
@@ -48,7 +52,7 @@ impl CustodyConfig {
     pub(crate) fn layout(&self) -> Layout {
         Layout {
             parts: self.parts,
-            councils: self.councils,
+            councils: Councils { count: self.councils, group_size: self.group_size },
             shards_from: self.shards_from,
             expert_bytes: self.checkpoint_bytes.0,
             memory_bytes: self.memory_bytes,
@@ -64,15 +68,15 @@ impl CustodyConfig {
 }
 
 /// The council that decides for `part`.
-pub fn council_of(part: PartId, councils: u16) -> u16 {
-    (part.0 % u32::from(councils)) as u16
+pub fn council_of(part: PartId, councils: impl Into<Councils>) -> u16 {
+    councils.into().of(part)
 }
 
 /// How a run's parts are divided among its councils.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Layout {
     pub parts: u32,
-    pub councils: u16,
+    pub councils: Councils,
     pub shards_from: u32,
     /// The size of an expert's checkpoint.
     pub expert_bytes: usize,
@@ -82,11 +86,11 @@ pub(crate) struct Layout {
 
 impl Layout {
     pub fn councils(self) -> u16 {
-        self.councils
+        self.councils.count
     }
 
     pub fn council_of(self, part: PartId) -> u16 {
-        council_of(part, self.councils)
+        self.councils.of(part)
     }
 
     pub fn scope(self, council: u16, generation: u32) -> Scope {
@@ -94,7 +98,21 @@ impl Layout {
     }
 
     pub fn parts_of(self, council: u16) -> impl Iterator<Item = PartId> {
-        (u32::from(council)..self.parts).step_by(self.councils().into()).map(PartId)
+        (0..self.parts).map(PartId).filter(move |&part| self.council_of(part) == council)
+    }
+
+    /// How many parts share a host with this one, itself included.
+    pub fn group_size(self, part: PartId) -> u32 {
+        if self.is_shard(part) { 1 } else { self.councils.group_size }
+    }
+
+    /// The first of them, which names the group.
+    pub fn group_of(self, part: PartId) -> PartId {
+        PartId(part.0 - part.0 % self.group_size(part))
+    }
+
+    pub fn has_groups(self) -> bool {
+        self.councils.group_size > 1
     }
 
     pub fn is_shard(self, part: PartId) -> bool {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_ids::{Councils, PartId, PeerId, Version};
 use hivemesh_trust::Chain;
 use hivemesh_world::Disk;
 
@@ -36,7 +36,7 @@ pub enum FoundOnDisk {
 
 pub struct OfflineArchive {
     disks: Vec<Arc<dyn Disk>>,
-    councils: u16,
+    councils: Councils,
     /// For each intact copy, a disk and the file on it.
     copies: BTreeMap<PartId, BTreeMap<Label, (usize, Arc<str>)>>,
     /// The newest copy of each part that is there as a save, and not only in a snapshot.
@@ -126,15 +126,15 @@ struct ReplayedLog {
 
 impl OfflineArchive {
     /// Reads every file once, and keeps only where each copy is.
-    pub async fn open(disks: Vec<Arc<dyn Disk>>, councils: u16) -> io::Result<Self> {
-        Self::open_with_keys(disks, &[], councils).await
+    pub async fn open(disks: Vec<Arc<dyn Disk>>, councils: impl Into<Councils>) -> io::Result<Self> {
+        Self::open_with_keys(disks, &[], councils.into()).await
     }
 
     /// `keys` say whose each disk is. Without its key, a disk shows that only if it has a log.
     pub async fn open_with_keys(
         disks: Vec<Arc<dyn Disk>>,
         keys: &[Option<PeerId>],
-        councils: u16,
+        councils: Councils,
     ) -> io::Result<Self> {
         let (copies, newest_saves, logs, newest_recorded, split_off) = Default::default();
         let mut archive = Self { disks, councils, copies, newest_saves, logs, newest_recorded, split_off };
@@ -153,7 +153,7 @@ impl OfflineArchive {
                 }
             }
         }
-        for council in 0..councils {
+        for council in councils.all() {
             let files = CouncilFiles::read(&archive.disks, keys, council).await?;
             let mut confirmed = BTreeMap::<PartId, Version>::new();
             for FoundCopy { part, label, last_save, disk, file } in found.remove(&council).unwrap_or_default()
@@ -195,7 +195,7 @@ impl OfflineArchive {
             log.is_complete && log.council_state.records.values().all(|record| !record.in_census)
         };
         let is_confirmed = |council: &u16| self.logs.get(council).is_some_and(is_sure);
-        (0..self.councils).filter(|council| !is_confirmed(council)).collect()
+        self.councils.all().filter(|council| !is_confirmed(council)).collect()
     }
 
     /// The parts whose last saves were logged, but are not shown by these disks to have been confirmed.

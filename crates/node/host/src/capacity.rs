@@ -17,6 +17,8 @@ const FAST_CORE_FLOPS_PER_S: f64 = 1.7e11;
 const CALLS_PROCESSOR_SHARE: f64 = 0.65;
 /// What a row and its gradient take of the fuller direction of a link, for each of their numbers, with headers and parity.
 const BYTES_PER_NUMBER: f64 = 0.8;
+/// A group's saves take about as much of a link as its rows, which are a quarter of single experts'.
+const WITH_A_GROUPS_SAVES: f64 = 2.0;
 /// What following the trunk takes of a trainer's link.
 const TRUNK_BYTES_PER_S: f64 = 300_000.0;
 /// A step's rounds over the longest planned round trips, with its arithmetic.
@@ -56,11 +58,14 @@ impl Host {
         let weights = owned.unwrap_or(self.spec.full_len(PartId(0), self.spec.expert_params())) as f64;
         let dropped_share = self.dropped_rows.lock().recent_share(self.world.now());
         let rows_per_s = self.cpu.flops_per_s() / (FLOPS_PER_WEIGHT * weights);
-        let row_bytes = BYTES_PER_NUMBER * self.spec.expert_width as f64;
-        let step_bytes = (self.spec.context * self.spec.visits_per_token()) as f64 * row_bytes;
+        // A row that is sent to a group serves several of its experts.
+        let sent = self.spec.groups().map_or(self.spec.top_k, |groups| groups.per_token);
+        let row_bytes = BYTES_PER_NUMBER * (self.spec.expert_width * sent) as f64 / self.spec.top_k as f64;
+        let step_bytes = (self.spec.context * self.spec.expert_layers() * self.spec.top_k) as f64 * row_bytes;
+        let with_saves = if self.spec.groups().is_some() { WITH_A_GROUPS_SAVES } else { 1.0 };
         Throughput {
             training_bytes_per_s: (scaled(TRUNK_BYTES_PER_S) + step_bytes / STEP_S) as u64,
-            processor_bytes_per_s: (rows_per_s * row_bytes * CALLS_PROCESSOR_SHARE) as u64,
+            processor_bytes_per_s: (rows_per_s * row_bytes * with_saves * CALLS_PROCESSOR_SHARE) as u64,
             pressure: self.pressure(),
             dropped_share,
         }

@@ -1,11 +1,14 @@
 //! The names that every layer shares: peers, parts, versions and calls.
 
+mod councils;
 pub mod stand_in;
 
 use std::fmt;
 use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
+
+pub use councils::Councils;
 
 /// A peer's Ed25519 public key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

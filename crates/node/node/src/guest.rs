@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hivemesh_client::Client;
 use hivemesh_corpus::Digest;
-use hivemesh_custody::{Archive, ArchiveError, PartState, SeenSaves, council_of};
+use hivemesh_custody::{Archive, ArchiveError, PartState, SeenSaves};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::PartId;
 use hivemesh_net::{Identity, Net, NetConfig};
@@ -63,10 +63,10 @@ pub async fn connect(
     }
     let client = Client::start(net.clone(), dht.clone(), Arc::new(run.model.clone()), invite.organiser());
     let archive =
-        Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser());
-    let (councils, count) = (archive.clone(), run.councils());
+        Archive::new(net.clone(), dht.clone(), run.model.parts(), run.division(), invite.organiser());
+    let (councils, division) = (archive.clone(), run.division());
     client.set_councils(
-        move |part| council_of(part, count),
+        move |part| division.of(part),
         move |part| {
             let councils = councils.clone();
             async move { councils.owner(part).await }

@@ -153,7 +153,7 @@ impl Node {
         let client = Client::start(net.clone(), dht.clone(), spec.clone(), config.invite.organiser());
         let seen = crate::guest::seen_saves(&client);
         let archive =
-            Archive::new(net.clone(), dht.clone(), spec.parts(), run.councils(), config.invite.organiser())
+            Archive::new(net.clone(), dht.clone(), spec.parts(), run.division(), config.invite.organiser())
                 .sharing(seen.clone());
         let saves = crate::shards::saved_parts(spec.clone(), archive.clone(), custody.clone());
         let trainer =
@@ -522,7 +522,7 @@ impl Node {
 
     pub fn archive(&self) -> Archive {
         let Inner { net, dht, run, invite, .. } = &*self.0;
-        Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser())
+        Archive::new(net.clone(), dht.clone(), run.model.parts(), run.division(), invite.organiser())
             .sharing(self.0.seen.clone())
     }
 }
@@ -568,6 +568,7 @@ fn custody_config(
     CustodyConfig {
         parts: spec.parts(),
         councils: run.councils(),
+        group_size: run.division().group_size,
         shards_from: spec.experts(),
         checkpoint_bytes: (spec.checkpoint_bytes(PartId(0)), largest_shard),
         smaller_shards: Arc::new(shards.into_iter().filter(|&(_, bytes)| bytes < largest_shard).collect()),

@@ -1,6 +1,8 @@
 //! How many councils a run has. That is fixed when it is founded, so it must suit the largest swarm that may come.
 
 use hivemesh_custody::COUNCILS_MAX;
+use hivemesh_ids::Councils;
+use hivemesh_model::ModelSpec;
 
 /// A leader then commits about 100 saves a second, which costs it some 50 KB/s.
 const PARTS_PER_COUNCIL: u32 = 512;
@@ -17,6 +19,11 @@ pub fn default_councils(parts: u32) -> u16 {
 pub fn councils_for(parts: u32, members: u32) -> u16 {
     let wanted = (parts / PARTS_PER_COUNCIL).max(members.div_ceil(MEMBERS_PER_COUNCIL));
     wanted.min(parts).clamp(1, COUNCILS_MAX) as u16
+}
+
+/// The model's parts among so many councils, with each group of experts in one.
+pub fn divide(model: &ModelSpec, count: u16) -> Councils {
+    Councils { count, group_size: model.groups().map_or(1, |groups| groups.size as u32) }
 }
 
 #[test]

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use hivemesh_corpus::Digest;
 use hivemesh_custody::{COUNCILS_MAX, Retention};
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{Councils, PeerId};
 use hivemesh_model::ModelSpec;
 use hivemesh_world::format::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::{Notice, SIGNED_RUN_FILE_BYTES_MAX, Schedule, Validation, default_councils};
+use crate::{Notice, SIGNED_RUN_FILE_BYTES_MAX, Schedule, Validation, default_councils, divide};
 
 /// A guess at what fits a page's title.
 const NAME_CHARS_MAX: usize = 60;
@@ -165,7 +165,13 @@ impl RunFile {
         }
         self.snapshots.validate().map_err(|error| invalid(format!("[snapshots]: {error}")))?;
         self.model.validate().map_err(|error| invalid(format!("[model]: {error}")))?;
-        let most = self.model.parts().min(COUNCILS_MAX);
+        if self.division().group_size > Councils::GROUP_SIZE_MAX {
+            return Err(invalid(format!(
+                "[model]: groups.size must be at most {}",
+                Councils::GROUP_SIZE_MAX
+            )));
+        }
+        let most = self.model.parts().div_ceil(self.division().group_size).min(COUNCILS_MAX);
         if !(1..=most).contains(&self.councils().into()) {
             return Err(invalid(format!("councils must be between 1 and {most}, or left out")));
         }
@@ -179,6 +185,11 @@ impl RunFile {
     /// The councils are numbered from 0.
     pub fn councils(&self) -> u16 {
         self.councils.unwrap_or_else(|| default_councils(self.model.parts()))
+    }
+
+    /// Which council decides for which part.
+    pub fn division(&self) -> Councils {
+        divide(&self.model, self.councils())
     }
 
     /// With this build's choices written in, so that a later build's defaults can't change the layout.

@@ -15,7 +15,7 @@ mod organiser;
 mod schedule;
 mod signed_file;
 
-pub use councils::{councils_for, default_councils};
+pub use councils::{councils_for, default_councils, divide};
 pub use count::{COUNT_UNITS, parse_count};
 pub use file::{Data, RUN_FILE_FORMAT, RunFile, RunFileError};
 pub use invite::{HostName, Invite, InviteError, MemberKey};

@@ -4,7 +4,7 @@
 
 use std::fmt;
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{Councils, PartId, PeerId};
 use hivemesh_net::{Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
 
@@ -62,8 +62,8 @@ impl FoundingKey {
     }
 
     /// The chain of a council whose only voter is `founder`.
-    pub fn found(&self, council: u16, councils: u16, founder: PeerId) -> Chain {
-        let scope = Scope { council, councils, generation: self.generation() };
+    pub fn found(&self, council: u16, councils: impl Into<Councils>, founder: PeerId) -> Chain {
+        let scope = Scope { council, councils: councils.into(), generation: self.generation() };
         let signers = Signers { number: 1, peers: vec![founder], sole: vec![founder] };
         let endorsements = vec![scope.endorse(&Identity::from_seed(self.seed), Statement::Signers(&signers))];
         let last = SignersCertificate { signers, endorsements };
@@ -101,7 +101,7 @@ impl RootCertificate {
 
     pub fn covers(&self, scope: Scope) -> bool {
         self.generation == scope.generation
-            && scope.council < scope.councils
+            && scope.council < scope.councils.count
             && self.council.is_none_or(|council| council == scope.council)
     }
 

@@ -31,7 +31,7 @@ impl OwnershipCertificate {
     pub fn grants(&self, trust: &mut TrustStore, part: PartId, owner: PeerId, version: Version) -> bool {
         let (scope, statement) = (self.chain.scope, Statement::Owns { part, owner, epoch: version.epoch });
         scope.generation == version.generation
-            && part.0.checked_rem(scope.councils.into()) == Some(scope.council.into())
+            && scope.councils.of(part) == scope.council
             && (trust.check(&self.chain, statement, &self.endorsements).is_some()
                 || trust.is_signed_by_two(scope, statement, &self.endorsements))
     }

@@ -1,6 +1,6 @@
 //! What a council's replicas sign, and how many must.
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{Councils, PartId, PeerId};
 use hivemesh_net::{Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,8 @@ const DOMAIN: &str = "hivemesh council";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
     pub council: u16,
-    /// How many councils the run has. That decides which parts are this one's.
-    pub councils: u16,
+    /// That decides which parts are this one's.
+    pub councils: Councils,
     pub generation: u32,
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hivemesh_client::Client;
-use hivemesh_custody::{PartHost, ReplicaStatus, council_of, read_checkpoint};
+use hivemesh_custody::{PartHost, ReplicaStatus, read_checkpoint};
 use hivemesh_history::contract::COPIES_MIN;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_links::{Host, Nat};
@@ -25,6 +25,10 @@ impl Swarm {
     pub fn councils(&self) -> u16 {
         let default = || hivemesh_run::default_councils(self.record().setup().spec.parts());
         self.plan().scenario.swarm.councils.unwrap_or_else(default)
+    }
+
+    pub fn council_of(&self, part: PartId) -> u16 {
+        hivemesh_run::divide(&self.record().setup().spec, self.councils()).of(part)
     }
 
     /// Starts whatever is there before time 0, and waits until every part runs and every caller knows where.
@@ -277,7 +281,7 @@ impl Roles for Swarm {
 
     /// The leader first, since its death is the harder case.
     fn voters(&self) -> Vec<Host> {
-        let council = council_of(self.busiest_expert(), self.councils());
+        let council = self.council_of(self.busiest_expert());
         let leader = self.leader(council);
         let any_replica = || self.plan().members.iter().find_map(|member| self.replica(member.host, council));
         let replica = leader.as_ref().map(|(_, replica)| replica.clone()).or_else(any_replica);

@@ -1,6 +1,6 @@
 //! What a run's organiser does when the design calls for its key.
 
-use hivemesh_custody::{Lack, Outage, ReplicaStatus, council_of};
+use hivemesh_custody::{Lack, Outage, ReplicaStatus};
 use hivemesh_history::contract::restart_quorum;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_links::Host;
@@ -72,8 +72,7 @@ impl Swarm {
     /// Only faults since its last save count, as any earlier one has healed.
     fn is_beyond_the_bound(&self, council: u16, witnesses: &[Host]) -> bool {
         let spec = &self.record().setup().spec;
-        let parts =
-            (0..spec.parts()).map(PartId).filter(|&part| council_of(part, self.councils()) == council);
+        let parts = (0..spec.parts()).map(PartId).filter(|&part| self.council_of(part) == council);
         let names = Vec::from_iter(parts.map(|part| spec.part_name(part)));
         let saves = events(self.record(), "saved");
         let own = saves.iter().filter(|it| names.iter().any(|name| it["part"] == name.as_str()));

@@ -30,7 +30,7 @@ impl Archive {
         }
         let mut reclaimed = Vec::new();
         let is_meant = |&council: &u16| parts.iter().any(|&part| council_of(part, self.councils) == council);
-        for council in (0..self.councils).filter(is_meant) {
+        for council in self.councils.all().filter(is_meant) {
             let records = self.ask(council, None).await?;
             let branches =
                 Vec::from_iter(parts.iter().filter_map(|&part| Some((part, records.get(&part)?.since))));

@@ -118,7 +118,7 @@ pub struct SnapshotReader {
 
 impl Archive {
     pub async fn snapshots(&self) -> Result<SnapshotList, ArchiveError> {
-        let answers = try_join_all((0..self.councils).map(|council| self.list_by(council, None))).await?;
+        let answers = try_join_all(self.councils.all().map(|council| self.list_by(council, None))).await?;
         let (all, listed_by): (Vec<_>, Vec<_>) = answers.into_iter().unzip();
         let mut rolled_back = BTreeMap::<u64, u32>::new();
         for &(number, parts) in all.iter().flat_map(|listed| &listed.rolled_back) {
@@ -159,7 +159,7 @@ impl Archive {
         manifests: Manifests,
     ) -> Result<Vec<(PartId, Option<Copies>)>, ArchiveError> {
         let locate = |council| self.list(council, Some(ManifestId { id, hash: manifests.of(council) }));
-        let all = try_join_all((0..self.councils).map(locate)).await?;
+        let all = try_join_all(self.councils.all().map(locate)).await?;
         Ok(all.into_iter().flat_map(|listed| listed.located).collect())
     }
 
@@ -193,7 +193,7 @@ impl Archive {
 
     /// What all councils but this one have of each snapshot.
     pub(crate) async fn snapshots_beyond(&self, own: u16) -> Result<Elsewhere, ArchiveError> {
-        let all = &try_join_all((0..self.councils).map(|council| self.list(council, None))).await?;
+        let all = &try_join_all(self.councils.all().map(|council| self.list(council, None))).await?;
         // One whose shares are from both sides of a rollback can take no older one's place.
         let is_of_one_model = |id: &SnapshotId| {
             let shares = all.iter().flat_map(|listed| &listed.summaries).filter(|share| share.id == *id);
@@ -221,7 +221,7 @@ impl Archive {
                     .collect(),
             })
         };
-        let shares = try_join_all((0..self.councils).filter(|&council| council != own).map(share)).await?;
+        let shares = try_join_all(self.councils.all().filter(|&council| council != own).map(share)).await?;
         let both = |one: Elsewhere, other: Elsewhere| Elsewhere {
             maybe_full: &one.maybe_full & &other.maybe_full,
             full: &one.full & &other.full,

@@ -14,6 +14,8 @@ use crate::wire::{Capacity, MemberReport};
 /// in bursts, which then fill the link often enough to measure it.
 const BUSY_PRESSURE: f32 = 0.1;
 const BUSY_LINK_USED: f64 = 0.2;
+/// Calls then wait half as long as they may, or take 70% of the link.
+const FULL_PRESSURE: f32 = 0.5;
 /// Ids are random, so the first few peers are a fair sample.
 const ROUND_TRIPS_SAMPLED: usize = 15;
 /// A few are enough to show a leader that the fault is its own.
@@ -53,6 +55,7 @@ impl Member {
             site: prefix_hash(address, 4, 16),
             block: prefix_hash(address, 2, 4),
             councils_served: councils.unwrap_or(0),
+            experts_elsewhere: self.experts_elsewhere(council),
             councils_led: led.count() as u16,
             parts_max: parts_max.map(|most| most.saturating_sub(parts_elsewhere as u32)),
             room: self.room_for(council),
@@ -63,6 +66,17 @@ impl Member {
             capacity,
             shares: membership.shares(),
         }
+    }
+
+    fn experts_elsewhere(&self, council: u16) -> [u16; 2] {
+        let (layout, mut experts) = (self.context.layout, [0u16; 2]);
+        let place = |council| layout.preference(self.context.id(), council);
+        for other in layout.councils.all().filter(|&other| other != council && layout.has_groups()) {
+            let count = self.owner.parts(other).into_iter().filter(|&part| !layout.is_shard(part)).count();
+            let side = &mut experts[usize::from(place(other) > place(council))];
+            *side = side.saturating_add(count as u16);
+        }
+        experts
     }
 
     fn capacity(&self) -> Capacity {
@@ -76,6 +90,7 @@ impl Member {
             link_test: *self.link_test.lock(),
             processor_bytes_per_s: host.processor_bytes_per_s,
             is_busy: host.pressure > BUSY_PRESSURE || net.link_used() > BUSY_LINK_USED,
+            is_full: host.pressure > FULL_PRESSURE,
             is_backing_off: net.is_backing_off(),
             dropped: host.dropped_share.map(|share| (share * 255.0) as u8),
         }

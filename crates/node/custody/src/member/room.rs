@@ -36,7 +36,8 @@ fn expected_bytes(total_bytes: u64, councils: u64, used_by_others: impl Iterator
 
 impl Member {
     /// Councils decide without each other, so each is offered only its share of what is free. Where that is too little
-    /// for an expert they take turns. If the node has more than fits, only the council with most experts here is asked to take some away.
+    /// for an expert they take turns. A group is too large to wait for a turn, so each is offered room for one, and seldom
+    /// do two take it. If the node has more than fits, only the council with most experts here is asked to take some away.
     pub(super) fn room_for(&self, council: u16) -> Option<Room> {
         let (total_bytes, councils) = {
             let preferences = self.preferences.lock();
@@ -63,7 +64,13 @@ impl Member {
         };
         let turn = self.context.uptime().as_secs() / TURN.as_secs() % councils;
         let has_turn = turn == u64::from(layout.preference(self.context.id(), council));
-        let share = (free / councils).max(if has_turn { free.min(layout.memory_bytes.0) } else { 0 });
+        let group_bytes = layout.memory_bytes.0 * u64::from(layout.councils.group_size);
+        let for_a_group = if layout.has_groups() && free >= group_bytes { group_bytes } else { 0 };
+        let share = (for_a_group + (free - for_a_group) / councils).max(if has_turn {
+            free.min(layout.memory_bytes.0)
+        } else {
+            0
+        });
         let can_displace = used.iter().any(|&(experts, _)| experts > 0);
         Some(Room { expected_bytes, offered_bytes: here + share, must_shed: false, can_displace })
     }

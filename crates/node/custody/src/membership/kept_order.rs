@@ -29,7 +29,7 @@ impl CouncilMembership {
     /// It needs the same promises as any restart, and waits as long for vetoes and for latecomers.
     pub async fn restart_by_order(self: &Arc<Self>, key: &FoundingKey) -> Result<(), RecoverError> {
         self.is_ordered.store(true, Ordering::Relaxed);
-        let chain = key.found(self.council, self.context.layout.councils(), self.context.id());
+        let chain = key.found(self.council, self.context.layout.councils, self.context.id());
         self.obey(&chain, |_| self.check_order(key).map(|()| true)).await
     }
 

@@ -201,7 +201,7 @@ impl CouncilMembership {
         self.note_first_council();
         let predecessors = self.predecessors();
         let mut state = CouncilState::new(
-            key.found(council, layout.councils(), me),
+            key.found(council, layout.councils, me),
             key.salt(council),
             layout.parts_of(council),
         );

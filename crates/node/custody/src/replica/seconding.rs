@@ -93,7 +93,7 @@ impl Replica {
         if let Ok(mut known) = self.elsewhere.clone().try_lock_owned()
             && known.as_ref().is_none_or(|&(_, said)| world.since(said) >= ELSEWHERE_ASKED_EVERY)
         {
-            let archive = Archive::through(self.directory.clone(), self.layout.parts, self.layout.councils());
+            let archive = Archive::through(self.directory.clone(), self.layout.parts, self.layout.councils);
             let own = self.council;
             self.world().spawn(async move {
                 *known = archive.snapshots_beyond(own).await.ok().map(|all| (all, world.now()));

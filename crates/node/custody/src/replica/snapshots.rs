@@ -248,7 +248,7 @@ impl Replica {
     }
 
     async fn ask_elsewhere(self: Arc<Self>, term: u64) {
-        let archive = Archive::through(self.directory.clone(), self.layout.parts, self.layout.councils());
+        let archive = Archive::through(self.directory.clone(), self.layout.parts, self.layout.councils);
         if let Ok(elsewhere) = archive.snapshots_beyond(self.council).await {
             let said = Some((elsewhere, self.world().now()));
             self.with_leader_state(term, |leader_state| leader_state.snapshots.elsewhere = said);

@@ -28,7 +28,6 @@ pub struct MemberTable {
     pub all: BTreeMap<PeerId, MemberInfo>,
     /// Those who are listed beyond the usual limit only because they say that they have copies, oldest first.
     claimants: VecDeque<PeerId>,
-    pub last_arrival: Duration,
     pub shares_reviewed: Duration,
     /// Named suspects. They are treated as leaving, so they lose their replicas and stop counting as holders. Their
     /// parts are reassigned at once.
@@ -42,6 +41,8 @@ pub struct MemberTable {
 pub struct MemberInfo {
     /// When it was last heard from, or first waited for.
     heard: Duration,
+    /// When it last came, or learned how many councils to serve.
+    arrived: Duration,
     /// Its packets still arrive, whether or not its reports do.
     pub is_in_touch: bool,
     pub report: Option<MemberReport>,
@@ -63,6 +64,7 @@ impl MemberTable {
         let now = self.now;
         self.all.entry(peer).or_insert_with(|| MemberInfo {
             heard: now,
+            arrived: Duration::ZERO,
             is_in_touch: false,
             report: None,
             began_ms: 0,
@@ -129,9 +131,13 @@ impl MemberTable {
         }
         // One that has learned how many councils to serve is about to arrive at the others, as their members are here.
         if arrives || last.is_some_and(|last| last.councils_served.max(1) != report.councils_served.max(1)) {
-            self.last_arrival = self.now;
+            member.arrived = self.now;
         }
         (member.heard, member.report) = (self.now, Some(report));
+    }
+
+    pub fn arrivals_within(&self, time: Duration) -> usize {
+        self.all.values().filter(|member| self.now - member.arrived < time).count()
     }
 
     /// Notes whose packets still arrive. Once a member has been taken for dead, only a report brings it back.

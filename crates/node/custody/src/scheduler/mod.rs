@@ -3,7 +3,7 @@
 //! - `members.rs` is the failure detector.
 //! - `cut_off.rs` says which silent owners keep their parts, and `deposed.rs` which get them back.
 //! - `half_deaf.rs` has a leader step aside if it alone misses several owners.
-//! - `owners.rs` gives parts to owners and rebalances them, by the rule in `placement.rs`.
+//! - `owners.rs` gives parts to owners and rebalances them, a `lot.rs` at a time, by the rule in `placement.rs`.
 //! - `shares.rs` says how much of the work each member should have.
 //! - `directness.rs` lowers that for members that need relays.
 //! - `partners.rs` chooses the holders of each owner's copies.
@@ -20,6 +20,7 @@ mod cut_off;
 mod deposed;
 mod directness;
 mod half_deaf;
+mod lot;
 mod members;
 mod owners;
 mod partners;

@@ -1,5 +1,8 @@
 //! Gives parts to owners: at once if they have none (failover), and by a handover if that evens the load
-//! (rebalancing). A part that nobody has room for waits on disk.
+//! (rebalancing). A part that nobody has room for waits on disk. A group of experts goes to one host, unless none has room
+//! for all of it.
+
+mod handovers;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,12 +13,13 @@ use hivemesh_world::Meter;
 use parking_lot::Mutex;
 
 use super::directness::Directness;
+use super::lot::{Lot, Part};
 use super::members::MemberTable;
 use super::past_owners::PastOwners;
-use super::placement::{HostLoad, HostTable, Rank, SHARE_LEAST, ShardWeights, expert_mb, lottery_number};
+use super::placement::{HostLoad, HostTable, Rank, SHARE_LEAST, ShardWeights, expert_mb};
 use super::stagnation::Stagnation;
 use crate::config::Layout;
-use crate::limits::{COPIES_MIN, MEMBER_DOUBTED};
+use crate::limits::COPIES_MIN;
 use crate::state_machine::{Command, CouncilState, Owner, PartRecord};
 use crate::wire::{LinkTest, Role};
 
@@ -25,12 +29,10 @@ const ARRIVALS_QUIET: Duration = Duration::from_secs(2);
 const QUIET_PER_MB: Duration = Duration::from_secs(2);
 /// ...or, while they keep coming, after this many times as long.
 const SPREAD_AFTER_QUIETS: u32 = 6;
+/// Where experts are large, one in this many members isn't waited for. The last of a crowd take twice as long as the rest.
+const STRAGGLERS_ONE_IN: usize = 10;
 /// New parts that a node is given at a time, so that a founder isn't handed them all just before others come.
 const INTAKE_MAX: usize = 32;
-/// The share of a council's parts that may be out of service for handovers at once. A guess.
-const MOVING_SHARE_MAX: f32 = 0.1;
-/// A small council may move this many all the same.
-const MOVING_MIN: usize = 4;
 /// A part is taken from an owner that has started no part in this time. A full-size fetch takes 5 to 25 s.
 const OWNER_PATIENCE: Duration = Duration::from_secs(45);
 /// A handover that has not ended in this time is planned afresh.
@@ -47,9 +49,6 @@ const SHARD_SHARE_SHUNNED: f32 = 1e-6;
 const SHARE_AVOIDED: f32 = 1e-9;
 /// The same, for a host that has too little processor to answer calls.
 const SHARE_STARVED: f32 = 1e-6;
-/// Every trainer fetches a trained shard whole when it moves. With one move in this time, moves to faster links take
-/// 1% of the slowest planned downlink.
-const MOVE_FOR_SPEED_EVERY: Duration = Duration::from_secs(10);
 
 pub struct OwnerPlanner {
     layout: Layout,
@@ -75,6 +74,32 @@ struct Wait<T> {
     epoch: u32,
     since: Duration,
     on: T,
+}
+
+/// Why a part is to have a new owner, without the help of its present one.
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    NoOwner,
+    Ended(PeerId),
+    Withheld(PeerId),
+    Stagnant(PeerId),
+    HeldUp(PeerId),
+    NeverStarted(PeerId),
+}
+
+impl Need {
+    fn label(self, members: &MemberTable) -> &'static str {
+        match self {
+            Self::NoOwner => "no_owner",
+            Self::Ended(owner) if members.is_dead(owner) => "owner_dead",
+            Self::Ended(owner) if members.distrusted.contains(&owner) => "owner_distrusted",
+            Self::Ended(_) => "owner_restarted",
+            Self::Withheld(_) => "shunned",
+            Self::Stagnant(_) => "stagnant",
+            Self::HeldUp(_) => "starved",
+            Self::NeverStarted(_) => "never_started",
+        }
+    }
 }
 
 #[derive(Default)]
@@ -195,92 +220,65 @@ impl OwnerPlanner {
             self.await_arrivals(members);
         }
         // A test takes seconds, so a member that goes on saying that it is at one holds nothing up.
-        let is_testing =
-            members.available().any(|(_, report)| report.capacity.link_test == LinkTest::UnderWay);
-        let quiets = if is_testing { SPREAD_AFTER_QUIETS } else { 1 };
-        let calm = have_come && members.now - members.last_arrival >= quiet * quiets;
+        let testing =
+            members.available().filter(|(_, report)| report.capacity.link_test == LinkTest::UnderWay);
+        let stragglers =
+            if self.layout.has_large_experts() { members.available().count() / STRAGGLERS_ONE_IN } else { 0 };
+        let quiets = if testing.count() > stragglers { SPREAD_AFTER_QUIETS } else { 1 };
+        let calm = have_come && members.arrivals_within(quiet * quiets) <= stragglers;
         let spreading = calm || members.now - self.last_spread >= quiet * SPREAD_AFTER_QUIETS;
         let mut intake = INTAKE_MAX.div_ceil(self.layout.councils().into()) * hosts.all.len();
         let mut imports = self.room_for_imports(council_state, members);
 
-        // Shards come first, heaviest first, to get the best hosts. Parts whose holders are all away come last.
-        let mut records: Vec<_> = council_state
-            .records
-            .iter()
-            .rev()
-            .filter(|(part, record)| !record.in_census && !awaited.contains(part))
-            .collect();
-        records.sort_by_cached_key(|&(&part, record)| {
+        let records = council_state.records.iter().rev();
+        let open = records.filter(|(part, record)| !record.in_census && !awaited.contains(part));
+        let mut needy = Vec::from_iter(
+            open.filter_map(|(&part, record)| Some((self.need(part, record, members)?, (part, record)))),
+        );
+        // Shards come first, heaviest first, to get the best hosts. Parts whose holders are all away come last. But new groups
+        // come before all, so that shards can go to the members that have fewest.
+        needy.sort_by_cached_key(|&(need, (part, record))| {
+            let is_new_group =
+                need == Need::NoOwner && record.saved.is_none() && self.layout.group_size(part) > 1;
             let is_last = !self.layout.is_shard(part) && is_out_of_reach(part, record, members);
-            (is_last, Reverse(self.shard_weights.get(&part)))
+            (!is_new_group, is_last, Reverse(self.shard_weights.get(&part)))
         });
-        let mut unplaced = 0;
-        for (&part, record) in records {
-            let is_shard = self.layout.is_shard(part);
-            let holders = record.holders();
-            // A shard may displace an expert, since training needs it. So may a part that is short of copies, since
-            // only an owner can repair it.
-            let mut place = || {
-                let is_urgent =
-                    is_shard || (needs_repair(part, record, members) && hosts.all.len() >= COPIES_MIN);
-                let host = hosts.choose_heir(part, holders, |_| true);
-                let host = host.or_else(|| is_urgent.then(|| hosts.displace(is_shard))?);
-                unplaced += u32::from(host.is_none());
-                host
-            };
-            let choice = match record.owner {
-                None if record.is_imported() && imports == 0 => None,
-                None if spreading && intake > 0 => place().inspect(|_| {
-                    intake -= 1;
-                    imports -= usize::from(record.is_imported());
-                }),
-                // An owner that has only restarted gets its part back, since it most likely still has a copy.
-                Some(owner)
-                    if members.has_ended(owner)
-                        && hosts.has_room(owner.peer, is_shard)
-                        && !(is_shard && members.is_shunned(owner.peer)) =>
-                {
-                    Some(owner.peer)
+        let (mut unplaced, group_of) = (0, |(part, _): Part<'_>| self.layout.group_of(part));
+        for alike in needy.chunk_by(|one, next| (one.0, group_of(one.1)) == (next.0, group_of(next.1))) {
+            let (need, mut parts) = (alike[0].0, Vec::from_iter(alike.iter().map(|&(_, part)| part)));
+            if need == Need::NoOwner {
+                let is_imported = parts[0].1.is_imported();
+                parts.truncate(match () {
+                    () if !spreading || intake == 0 => 0,
+                    () if is_imported => imports,
+                    () => usize::MAX,
+                });
+            }
+            // Where nobody has room for all of them, each host takes as many as it can.
+            while let Some((count, peer)) = (1..=parts.len()).rev().find_map(|count| {
+                Some((count, self.choose_owner(need, &parts[..count], council_state, members, &hosts)?))
+            }) {
+                for (part, record) in parts.drain(..count) {
+                    let from = record.owner.map(|owner| owner.peer);
+                    self.note_move(&hosts, part, from, Some(peer), need.label(members));
+                    hosts.count(peer, part, 1);
+                    grants.add(members, peer, part, record);
+                    if need == Need::NoOwner {
+                        intake = intake.saturating_sub(1);
+                        imports -= usize::from(record.is_imported() && imports > 0);
+                    }
                 }
-                Some(owner) if members.has_ended(owner) => {
-                    self.heir(part).filter(|&heir| hosts.has_room(heir, is_shard)).or_else(place)
-                }
-                Some(owner) if members.withholds(owner.peer, part, record.epoch) => {
-                    hosts.choose_heir(part, holders, |peer| !members.is_shunned(peer))
-                }
-                Some(owner) if self.stagnation.has(part) && !is_out_of_reach(part, record, members) => {
-                    hosts.choose_heir(part, holders, |peer| peer != owner.peer)
-                }
-                Some(owner) if self.is_held_up(part, record, owner.peer, members) => {
-                    hosts.choose_heir(part, holders, |peer| peer != owner.peer)
-                }
-                Some(owner) if self.is_stuck(part, record, members) => {
-                    let other = |peer| peer != owner.peer;
-                    let holder = hosts.choose(part, holders, |peer| other(peer) && holders.contains(&peer));
-                    let heir = holder.or_else(|| hosts.choose(part, holders, other));
+            }
+            for (part, record) in parts {
+                match need {
+                    Need::NoOwner | Need::Ended(_) => unplaced += 1,
                     // It is waiting for memory that its owner doesn't have.
-                    if heir.is_none() && hosts.is_overfull(owner.peer, is_shard) {
-                        hosts.count(owner.peer, part, -1);
+                    Need::NeverStarted(owner) if hosts.is_overfull(owner, self.layout.is_shard(part)) => {
+                        hosts.count(owner, part, -1);
                         grants.vacated.push((part, record.epoch));
                     }
-                    heir
+                    _ => {}
                 }
-                _ => None,
-            };
-            if let Some(peer) = choice {
-                let why = match record.owner {
-                    None => "no_owner",
-                    Some(owner) if members.is_dead(owner.peer) => "owner_dead",
-                    Some(owner) if members.distrusted.contains(&owner.peer) => "owner_distrusted",
-                    Some(owner) if members.has_ended(owner) => "owner_restarted",
-                    Some(owner) if members.withholds(owner.peer, part, record.epoch) => "shunned",
-                    Some(_) if self.is_stuck(part, record, members) => "never_started",
-                    Some(_) if self.stagnation.has(part) => "stagnant",
-                    Some(_) => "starved",
-                };
-                self.note_move(&hosts, part, record.owner.map(|owner| owner.peer), Some(peer), why);
-                hosts.count(peer, part, 1);
-                grants.add(members, peer, part, record);
             }
         }
         let placed = council_state.records.values().all(|record| record.owner.is_some()) && grants.is_empty();
@@ -290,9 +288,88 @@ impl OwnerPlanner {
         }
         if spreading && grants.is_empty() {
             self.last_spread = members.now;
-            self.even = self.spread(council_state, members, &mut hosts) && placed && calm;
+            let are_whole = self.reunite(council_state, members, &mut hosts);
+            self.even = self.spread(council_state, members, &mut hosts) && are_whole && placed && calm;
         }
         grants.into_commands(self.me)
+    }
+
+    fn need(&self, part: PartId, record: &PartRecord, members: &MemberTable) -> Option<Need> {
+        let Some(owner @ Owner { peer, .. }) = record.owner else { return Some(Need::NoOwner) };
+        Some(match () {
+            () if members.has_ended(owner) => Need::Ended(peer),
+            () if members.withholds(peer, part, record.epoch) => Need::Withheld(peer),
+            () if self.stagnation.has(part) && !is_out_of_reach(part, record, members) => {
+                Need::Stagnant(peer)
+            }
+            () if self.is_held_up(part, record, peer, members) => Need::HeldUp(peer),
+            () if self.is_stuck(part, record, members) => Need::NeverStarted(peer),
+            () => return None,
+        })
+    }
+
+    /// The host that should take all these `parts`, which are of one group.
+    fn choose_owner(
+        &self,
+        need: Need,
+        parts: &[Part<'_>],
+        council_state: &CouncilState,
+        members: &MemberTable,
+        hosts: &HostTable,
+    ) -> Option<PeerId> {
+        let (lot, (part, record)) = (&Lot::of(self.layout, parts), parts[0]);
+        let has_room = |&peer: &PeerId| hosts.has_room(peer, lot.is_shard, lot.count);
+        let with_its_group = |except| self.host_of_group(lot, except, council_state, members, hosts);
+        let place = || {
+            // A shard may displace an expert, since training needs it. So may a part that is short of copies, since
+            // only an owner can repair it.
+            let is_urgent =
+                lot.is_shard || (needs_repair(part, record, members) && hosts.all.len() >= COPIES_MIN);
+            let host = with_its_group(None).or_else(|| hosts.choose_heir(lot, |_| true));
+            host.or_else(|| (is_urgent && lot.count == 1).then(|| hosts.displace(lot.is_shard))?)
+        };
+        match need {
+            Need::NoOwner => place(),
+            // An owner that has only restarted gets its part back, since it most likely still has a copy.
+            Need::Ended(owner) if has_room(&owner) && !(lot.is_shard && members.is_shunned(owner)) => {
+                Some(owner)
+            }
+            Need::Ended(_) => self.heir(part).filter(has_room).or_else(place),
+            Need::Withheld(_) => hosts.choose_heir(lot, |peer| !members.is_shunned(peer)),
+            Need::Stagnant(owner) | Need::HeldUp(owner) => {
+                with_its_group(Some(owner)).or_else(|| hosts.choose_heir(lot, |peer| peer != owner))
+            }
+            Need::NeverStarted(owner) => with_its_group(Some(owner))
+                .or_else(|| hosts.choose(lot, |peer| peer != owner && lot.holders.contains(&peer)))
+                .or_else(|| hosts.choose(lot, |peer| peer != owner)),
+        }
+    }
+
+    /// Where the part is, or is being handed to.
+    fn destination(&self, (part, record): Part<'_>, members: &MemberTable) -> Option<PeerId> {
+        let owner = record.owner.filter(|&owner| !members.has_ended(owner))?;
+        self.handovers.get(&part).map_or(Some(owner.peer), |wait| wait.on)
+    }
+
+    /// A host that has others of the lot's group, and would take the lot too. The one that got some last is preferred, since
+    /// they had a reason to go there.
+    fn host_of_group(
+        &self,
+        lot: &Lot,
+        except: Option<PeerId>,
+        council_state: &CouncilState,
+        members: &MemberTable,
+        hosts: &HostTable,
+    ) -> Option<PeerId> {
+        let first = self.layout.group_of(lot.first);
+        let group = council_state.records.range(first..PartId(first.0 + self.layout.group_size(first)));
+        let placed = group.filter(|(part, _)| **part != lot.first).filter_map(|(&part, record)| {
+            Some(((self.is_moving(part), record.epoch), self.destination((part, record), members)?))
+        });
+        placed
+            .filter(|&(_, peer)| Some(peer) != except && hosts.welcomes(peer, lot))
+            .max()
+            .map(|(_, peer)| peer)
     }
 
     /// Chooses new owners for parts that their old owners have stopped and saved.
@@ -305,24 +382,30 @@ impl OwnerPlanner {
     ) -> Vec<Command> {
         let mut hosts = self.hosts(council_state, members);
         let mut grants = Grants::default();
-        for &(part, epoch) in released {
-            let Some(record) = council_state.owned(part, from, epoch) else { continue };
-            let peer = self.heir(part).or_else(|| {
-                let may_stay = !self.is_moving(part);
-                hosts.count(from.peer, part, -i32::from(may_stay));
+        let owned = |&(part, epoch): &(PartId, u32)| Some((part, council_state.owned(part, from, epoch)?));
+        let released = Vec::from_iter(released.iter().filter_map(owned));
+        let fate =
+            |&(part, _): &Part<'_>| (self.layout.group_of(part), self.is_moving(part), self.heir(part));
+        for parts in released.chunk_by(|one, next| fate(one) == fate(next)) {
+            let lot = &Lot::of(self.layout, parts);
+            let is_unasked = !self.is_moving(lot.first);
+            let peer = self.heir(lot.first).or_else(|| {
+                parts.iter().for_each(|&(part, _)| hosts.count(from.peer, part, -i32::from(is_unasked)));
                 // An owner that gives a part back unasked may be unable to save it.
-                let is_fit = |peer| !may_stay || peer != from.peer;
-                let peer =
-                    hosts.choose_heir(part, record.holders(), is_fit).or(may_stay.then_some(from.peer))?;
-                hosts.count(peer, part, 1);
+                let peer = (self.host_of_group(lot, Some(from.peer), council_state, members, &hosts))
+                    .or_else(|| hosts.choose_heir(lot, |peer| !is_unasked || peer != from.peer))
+                    .or(is_unasked.then_some(from.peer))?;
+                parts.iter().for_each(|&(part, _)| hosts.count(peer, part, 1));
                 Some(peer)
             });
-            if !self.is_moving(part) {
-                self.note_move(&hosts, part, Some(from.peer), peer, "given_back");
-            }
-            match peer.filter(|&peer| peer != self.me || self.self_grant_quota(council_state) > 0) {
-                Some(peer) => grants.add(members, peer, part, record),
-                None => grants.vacated.push((part, epoch)),
+            for &(part, record) in parts {
+                if is_unasked {
+                    self.note_move(&hosts, part, Some(from.peer), peer, "given_back");
+                }
+                match peer.filter(|&peer| peer != self.me || self.self_grant_quota(council_state) > 0) {
+                    Some(peer) => grants.add(members, peer, part, record),
+                    None => grants.vacated.push((part, record.epoch)),
+                }
             }
         }
         grants.into_commands(self.me)
@@ -366,103 +449,6 @@ impl OwnerPlanner {
         })
     }
 
-    /// Begins the handovers that would even the load, from the most loaded host down. Returns true if there are none.
-    fn spread(&mut self, council_state: &CouncilState, members: &MemberTable, hosts: &mut HostTable) -> bool {
-        let mut movable = BTreeMap::<(PeerId, bool), Vec<(PartId, &PartRecord)>>::new();
-        for (&part, record) in
-            council_state.records.iter().filter(|&(&part, _)| self.is_running(part) && !self.is_moving(part))
-        {
-            if let Some(owner) = record.owner.filter(|owner| members.silence(owner.peer) < MEMBER_DOUBTED) {
-                movable.entry((owner.peer, self.layout.is_shard(part))).or_default().push((part, record));
-            }
-        }
-        // The part with the lowest epoch is last in each list, and moves first. So no part is taken out of service
-        // twice running. Ties go by lot. By number, a newcomer would get whole layers, and biases can steer rows away
-        // from a host only to others in the same layer.
-        for (&(owner, _), parts) in &mut movable {
-            parts.sort_by_key(|(part, record)| (Reverse(record.epoch), lottery_number(owner, part.0)));
-        }
-        // Only so many parts may be out of service at once, between their release and their start. An unsaved part
-        // doesn't count, since moving it costs nothing. Nor does one that waits for its holders or for room, which
-        // would hold up the others for as long.
-        let is_moving = |part: &&PartId| {
-            let is_placed =
-                |record: &&PartRecord| record.owner.is_some_and(|owner| !members.has_ended(owner));
-            council_state
-                .records
-                .get(part)
-                .filter(is_placed)
-                .is_some_and(|record| copies(record, members) > Some(0))
-        };
-        let mut out = self.handovers.keys().chain(self.starting.keys()).filter(is_moving).count();
-        let out_max = ((council_state.records.len() as f32 * MOVING_SHARE_MAX) as usize).max(MOVING_MIN);
-        let (mut even, over_quota) = (true, self.past.over_quota(self.layout, hosts));
-        while let Some(&(from, is_shard)) =
-            movable.keys().max_by_key(|&&(peer, is_shard)| hosts.relative_load(peer, is_shard).to_bits())
-        {
-            let parts = movable.entry((from, is_shard)).or_default();
-            // A part that can't stay where it is goes to whoever has room.
-            let may_stay = hosts.relative_load(from, is_shard).is_finite();
-            let next_for = |peer| {
-                let is_limited = may_stay && over_quota.contains(&(peer, is_shard));
-                parts.iter().rposition(|&(part, _)| !is_limited || self.past.has_owned(peer, part))
-            };
-            let next = parts.last().and_then(|&(part, record)| {
-                let has_learned =
-                    record.saved.is_some() || members.live(from).is_some_and(|report| report.has_unsaved);
-                if self.layout.has_large_experts() && has_learned && !hosts.is_overloaded(from, part) {
-                    return None;
-                }
-                let is_allowed = |peer| peer != from && next_for(peer).is_some();
-                let heir = hosts.choose_successor((part, from), record.holders(), is_allowed);
-                Some((heir.map_or(Some(parts.len() - 1), next_for)?, heir))
-            });
-            let planned = next.and_then(|(place, heir)| {
-                let (part, record) = parts.remove(place);
-                let Some(heir) = heir else {
-                    let must_release = hosts.is_overfull(from, is_shard)
-                        || (is_leaving_the_run(from, members) && !hosts.all.is_empty());
-                    return must_release.then_some((part, record, None, false));
-                };
-                let is_rationed = is_shard && record.saved.is_some() && hosts.is_for_speed(from, heir);
-                let must_wait = is_rationed && members.now < self.next_move_for_speed;
-                (hosts.is_gain(from, heir, part) && !must_wait).then_some((
-                    part,
-                    record,
-                    Some(heir),
-                    is_rationed,
-                ))
-            });
-            even &= planned.is_none();
-            let must_go = !members.stays(from) || hosts.is_overfull(from, is_shard);
-            let may_begin = |&(part, record, heir, _): &(_, &PartRecord, Option<PeerId>, _)| {
-                let can_fetch =
-                    heir.is_none_or(|heir| record.holders().contains(&heir) || hosts.can_fetch(heir, part));
-                must_go || (can_fetch && (record.saved.is_none() || out < out_max))
-            };
-            match planned.filter(may_begin) {
-                // A part that is short of copies keeps its owner, since nobody would repair it otherwise. Another
-                // part goes in its place.
-                Some((part, record, None, _)) if needs_repair(part, record, members) => {}
-                Some((part, record, heir, is_rationed)) => {
-                    if is_rationed {
-                        self.next_move_for_speed =
-                            members.now + MOVE_FOR_SPEED_EVERY * self.layout.councils().into();
-                    }
-                    self.note_move(hosts, part, Some(from), heir, hosts.reason_to_give_up(from, is_shard));
-                    out += usize::from(record.saved.is_some());
-                    hosts.count(from, part, -1);
-                    heir.into_iter().for_each(|heir| hosts.count(heir, part, 1));
-                    heir.filter(|&heir| !record.holders().contains(&heir))
-                        .inspect(|&heir| hosts.count_fetch(heir, part));
-                    self.handovers.insert(part, Wait { epoch: record.epoch, since: members.now, on: heir });
-                }
-                None => drop(movable.remove(&(from, is_shard))),
-            }
-        }
-        even
-    }
-
     fn hosts(&self, council_state: &CouncilState, members: &MemberTable) -> HostTable {
         // Starved hosts are spared parts only while they are at most half of all. Otherwise the few others would have
         // to take them all.
@@ -480,29 +466,53 @@ impl OwnerPlanner {
                 0 => usually_served,
                 served => f32::from(served).max(usually_served / 2.0),
             };
-            let fitness = if self.stagnation.avoids(peer) { SHARE_AVOIDED } else { 1.0 }
-                * directness.weight(report)
-                * if report.is_starved && spares_starved { SHARE_STARVED } else { 1.0 };
+            let is_spared = report.is_starved && spares_starved;
+            let soundness =
+                if self.stagnation.avoids(peer) { SHARE_AVOIDED } else { 1.0 } * directness.weight(report);
+            let fitness = soundness * if is_spared { SHARE_STARVED } else { 1.0 };
+            // Large parts are too dear to move for a lag. It is by their rows that a host shows it can't serve them.
+            let is_borne = self.layout.has_large_experts() && !report.is_arithmetic_stopped;
+            let fitness_to_keep = if is_borne { soundness } else { fitness };
             let for_shards = if report.open { 1.0 } else { SHARD_SHARE_BEHIND_NAT }
                 * if members.is_shunned(peer) { SHARD_SHARE_SHUNNED } else { 1.0 };
-            let is_home = self.layout.preference(peer, council) == 0;
+            let place = u32::from(self.layout.preference(peer, council));
             let log2 = |bytes_per_s: u64| bytes_per_s.max(1).ilog2() + 1;
-            let rank = Rank { is_home, link_log2: log2(capacity.link_bytes_per_s()), ..Rank::default() };
+            // A wider link serves a group no better, and its member should keep its cores for training.
+            let ample = capacity
+                .training_bytes_per_s
+                .saturating_add(capacity.processor_bytes_per_s)
+                .saturating_mul(2);
+            let link =
+                capacity.link_bytes_per_s().min(if self.layout.has_groups() { ample } else { u64::MAX });
+            let elsewhere = report.experts_elsewhere.map(u32::from);
+            let turn = (elsewhere[0] + elsewhere[1]) / self.layout.councils.group_size % served as u32;
+            let rank = Rank { has_turn: place == turn, link_log2: log2(link), ..Rank::default() };
             // The leader's uplink is busy with polls, so it loses ties for shards.
             let link_log2 = if peer == self.me { 0 } else { log2(capacity.up_bytes_per_s) };
             let fetches = FETCHING_MB_MAX * shares.get(Role::Shards) / expert_mb(self.layout) / served;
+            let spread = usually_served / served;
+            let hosted = [
+                shares.hosted(Role::Experts) * if self.layout.has_groups() { 1.0 } else { spread },
+                shares.hosted(Role::Shards) * for_shards * spread,
+            ];
+            let mut shares_to_keep = hosted.map(|share| share * fitness_to_keep);
+            // Handing its experts over would fill its link. That is no gain if nobody calls them, or if it is soon fast again.
+            if fitness_to_keep == 1.0
+                && shares.get(Role::Experts) < 1.0
+                && (capacity.dropped.is_none() || capacity.is_backing_off)
+            {
+                shares_to_keep[0] = shares_to_keep[0].max(1.0);
+            }
             HostLoad {
                 peer,
-                shares: [shares.hosted(Role::Experts), shares.hosted(Role::Shards) * for_shards]
-                    .map(|share| share * fitness * usually_served / served),
-                // Handing them over would fill its link. That is no gain if nobody calls them, or if it is soon fast again.
-                keeps_experts: fitness == 1.0
-                    && shares.get(Role::Experts) < 1.0
-                    && (capacity.dropped.is_none() || capacity.is_backing_off),
+                shares: hosted.map(|share| share * fitness),
+                shares_to_keep,
+                elsewhere,
+                place,
                 serves_shards: !report.is_slow && fitness * for_shards >= SHARE_LEAST,
                 unfit_for: match () {
                     () if self.stagnation.avoids(peer) => "stagnant",
-                    () if report.is_starved && spares_starved => "starved",
+                    () if is_spared => "starved",
                     () if members.is_shunned(peer) => "shunned",
                     () if fitness < 1.0 => "relayed",
                     () => "slow",
@@ -518,12 +528,12 @@ impl OwnerPlanner {
             }
         };
         let (all, shard_weights) = (members.available().map(host).collect(), self.shard_weights.clone());
-        let mut hosts = HostTable { all, layout: self.layout, shard_weights };
+        let shard_weight =
+            shard_weights.values().sum::<u32>().checked_div(shard_weights.len() as u32).unwrap_or(1);
+        let councils_counted = if self.layout.has_groups() { usually_served as u32 } else { 1 };
+        let mut hosts = HostTable { all, layout: self.layout, shard_weights, shard_weight, councils_counted };
         for (&part, record) in &council_state.records {
-            let owner = record.owner.filter(|&owner| !members.has_ended(owner));
-            let host =
-                owner.and_then(|owner| self.handovers.get(&part).map_or(Some(owner.peer), |wait| wait.on));
-            let Some(host) = host else { continue };
+            let Some(host) = self.destination((part, record), members) else { continue };
             hosts.count(host, part, 1);
             let is_on_its_way = self.is_moving(part) || !self.is_running(part);
             if is_on_its_way && !record.holders().contains(&host) && copies(record, members) != Some(0) {
@@ -555,17 +565,12 @@ impl OwnerPlanner {
         let mut hosts = self.hosts(council_state, members);
         let parts_max = members.live(self.me).and_then(|report| report.parts_max).unwrap_or(u32::MAX);
         hosts.all.iter_mut().filter(|host| host.peer == self.me).for_each(|own| own.parts_max = parts_max);
-        hosts.has_room(self.me, false)
+        hosts.has_room(self.me, false, 1)
     }
 
     pub fn self_grant_quota(&self, council_state: &CouncilState) -> u32 {
         council_state.authority.self_grant_quota(self.me, council_state.records.len())
     }
-}
-
-/// One that leaves only this council can keep its parts until there is room for them.
-fn is_leaving_the_run(peer: PeerId, members: &MemberTable) -> bool {
-    members.live(peer).is_some_and(|report| report.leaving && report.parts_max == Some(0))
 }
 
 /// How many holders of the part's save are not known to be dead, if it has a save.

@@ -13,7 +13,7 @@ use crate::config::Layout;
 
 /// After this a part counts as new to a member again, so one whose old parts can't be moved is not left idle for long.
 const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
-/// A member may have had this many parts of a kind beyond twice what it owns. That spares those who own one or two.
+/// A member may have had this many shards, experts or groups beyond twice what it owns. That spares those who own one or two.
 const SPARE_PARTS: u32 = 4;
 
 /// When each member last owned each part, in the leader's time. The next leader begins afresh.
@@ -36,7 +36,10 @@ impl PastOwners {
         for &(peer, part) in self.0.keys() {
             *had.entry((peer, layout.is_shard(part))).or_default() += 1;
         }
-        had.retain(|&(peer, is_shard), had| *had >= 2 * hosts.owned(peer, is_shard) + SPARE_PARTS);
+        had.retain(|&(peer, is_shard), had| {
+            let spare = SPARE_PARTS * if is_shard { 1 } else { layout.councils.group_size };
+            *had >= 2 * hosts.owned(peer, is_shard) + spare
+        });
         had.into_keys().collect()
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! Experts and shards are balanced separately. Where experts are large, a part goes to one of its holders instead, so
 //! that no checkpoint has to travel, and loads may be somewhat uneven (`journal/heirs-are-holders.md`).
+//!
+//! Councils decide without each other. Single experts are so many that each council can balance its own. A host has only
+//! a group or two in all, so those in its other councils count too (`journal/groups-have-one-host.md`).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,6 +13,7 @@ use std::sync::Arc;
 use hivemesh_ids::stand_in::scale;
 use hivemesh_ids::{PartId, PeerId};
 
+use super::lot::Lot;
 use crate::config::Layout;
 use crate::wire::Room;
 
@@ -24,6 +28,9 @@ const LOAD_INHERITED_MAX: f32 = 1.75;
 /// even out the rest.
 const LOAD_TOLERATED: f32 = 1.1;
 
+/// A group's rows and saves take about as much of a link as this many average shards.
+const SHARDS_PER_GROUP: u32 = 2;
+
 /// Each shard's traffic, relative to the others'. Any other part weighs 1.
 pub type ShardWeights = Arc<BTreeMap<PartId, u32>>;
 
@@ -33,8 +40,12 @@ pub struct HostLoad {
     pub peer: PeerId,
     /// Its fair load, relative to the usual host's.
     pub shares: [f32; 2],
-    /// A small share brings it few new experts, but takes none away.
-    pub keeps_experts: bool,
+    /// The same for the parts that it has. It is higher where a move would cost more than it gains.
+    pub shares_to_keep: [f32; 2],
+    /// The experts that it has from the councils before this one in its row, and from those after. They are 0 without groups.
+    pub elsewhere: [u32; 2],
+    /// This council's place in that row.
+    pub place: u32,
     /// However small its share, trainers need not wait for its shards.
     pub serves_shards: bool,
     /// Why its share is next to nothing, if it is.
@@ -55,8 +66,9 @@ pub struct HostLoad {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
-    /// This is its first council. Councils decide without each other, and would otherwise all pick the same best host.
-    pub is_home: bool,
+    /// This is its first council, or its second if it has a group elsewhere, and so on. Councils decide without each other,
+    /// and would otherwise all pick the same best host.
+    pub has_turn: bool,
     pub link_log2: u32,
     pub nearness: Reverse<u16>,
 }
@@ -66,20 +78,33 @@ pub struct HostTable {
     pub all: Vec<HostLoad>,
     pub layout: Layout,
     pub shard_weights: ShardWeights,
+    /// The weight of the average shard.
+    pub shard_weight: u32,
+    /// How many councils count towards a host's load of experts: all that the usual member serves, or only this one.
+    pub councils_counted: u32,
 }
 
 impl HostLoad {
-    /// Its load for its share, with a further part of weight `more` if that is not 0.
-    fn relative_load(&self, is_shard: bool, more: u32) -> f32 {
-        (self.weights[usize::from(is_shard)] + more) as f32 / self.share(is_shard, more)
+    /// Its share, if it is to get `more` parts.
+    fn share(&self, is_shard: bool, more: u32) -> f32 {
+        let experts = self.counts[0] + self.elsewhere.iter().sum::<u32>() + more;
+        let is_limited = !is_shard && experts > self.experts_max;
+        self.shares[usize::from(is_shard)] * if is_limited { SHARE_BEYOND_LIMIT } else { 1.0 }
     }
 
-    fn share(&self, is_shard: bool, more: u32) -> f32 {
-        match self.shares[usize::from(is_shard)] {
-            share if is_shard => share,
-            share if self.counts[0] + more > self.experts_max => share * SHARE_BEYOND_LIMIT,
-            share if self.keeps_experts && more == 0 => share.max(1.0),
-            share => share,
+    /// Its experts in later councils don't count, so that a host with too many gives up only the last.
+    fn weight_to_keep(&self, is_shard: bool) -> u32 {
+        self.weights[usize::from(is_shard)] + if is_shard { 0 } else { self.elsewhere[0] }
+    }
+
+    fn is_over_limit(&self, is_shard: bool) -> bool {
+        !is_shard && self.weight_to_keep(false) > self.experts_max
+    }
+
+    fn share_to_keep(&self, is_shard: bool) -> f32 {
+        match self.is_over_limit(is_shard) {
+            true => self.shares[0] * SHARE_BEYOND_LIMIT,
+            false => self.shares_to_keep[usize::from(is_shard)],
         }
     }
 
@@ -96,10 +121,10 @@ impl HostLoad {
         self.room.map_or(0, |room| self.bytes().saturating_sub(room.offered_bytes))
     }
 
-    /// Whether it could take a part, if so many bytes were `freed`.
-    fn has_room(&self, is_shard: bool, freed: u64) -> bool {
-        let bytes = self.bytes() + self.part_bytes[usize::from(is_shard)];
-        self.parts() < self.parts_max
+    /// Whether it could take so many parts, if so many bytes were `freed`.
+    fn has_room(&self, is_shard: bool, count: u32, freed: u64) -> bool {
+        let bytes = self.bytes() + u64::from(count) * self.part_bytes[usize::from(is_shard)];
+        self.parts() + count <= self.parts_max
             && self.room.is_none_or(|room| bytes.saturating_sub(freed) <= room.offered_bytes)
     }
 
@@ -119,6 +144,11 @@ impl HostTable {
 
     fn weight(&self, part: PartId) -> u32 {
         self.shard_weights.get(&part).map_or(1, |&weight| weight.max(1))
+    }
+
+    /// The weight of the part with the rest of its group, which will follow it.
+    fn weight_of_group(&self, part: PartId) -> u32 {
+        self.weight(part) * self.layout.group_size(part)
     }
 
     /// Notes that `peer` gains or loses a part.
@@ -152,8 +182,8 @@ impl HostTable {
         match self.get(peer) {
             None => "leaving",
             Some(_) if self.relative_load(peer, is_shard).is_infinite() => "no_room",
-            Some(host) if !is_shard && host.counts[0] > host.experts_max => "late",
-            Some(host) if self.is_last_resort(peer, is_shard, 0) => host.unfit_for,
+            Some(host) if host.is_over_limit(is_shard) => "late",
+            Some(host) if host.share_to_keep(is_shard) < SHARE_LEAST => host.unfit_for,
             Some(_) => "uneven",
         }
     }
@@ -162,8 +192,8 @@ impl HostTable {
         self.get(peer).map_or(0, |host| host.counts[usize::from(is_shard)])
     }
 
-    pub fn has_room(&self, peer: PeerId, is_shard: bool) -> bool {
-        self.get(peer).is_some_and(|host| host.has_room(is_shard, 0))
+    pub fn has_room(&self, peer: PeerId, is_shard: bool, count: u32) -> bool {
+        self.get(peer).is_some_and(|host| host.has_room(is_shard, count, 0))
     }
 
     /// Whether `peer` must give up a part of this kind, even if nobody else can take it.
@@ -174,104 +204,107 @@ impl HostTable {
     /// A host that would have room if it gave up an expert. Preferably one that must do so anyway.
     pub fn displace(&self, is_shard: bool) -> Option<PeerId> {
         let available = self.all.iter().filter(|host| host.room.is_some_and(|room| room.can_displace));
-        let able = available.filter(|host| host.has_room(is_shard, host.part_bytes[0]));
+        let able = available.filter(|host| host.has_room(is_shard, 1, host.part_bytes[0]));
         able.max_by_key(|host| (host.excess_bytes(), host.counts[0])).map(|host| host.peer)
     }
 
-    /// The relative load that the hosts which have room would all have, if their parts of this kind were spread evenly.
+    /// The weight that counts against a host that might be given a lot.
+    fn weight_to_take(&self, host: &HostLoad, is_shard: bool, is_new: bool) -> u32 {
+        let (size, others) = (self.layout.councils.group_size, self.councils_counted - 1);
+        let groups = if self.layout.has_groups() { host.counts[0] / size } else { 0 };
+        if is_shard {
+            return host.weights[1] + groups * SHARDS_PER_GROUP * self.shard_weight;
+        }
+        // All councils place their new groups at once, before any report can tell of that. So a member's first group is left to
+        // its first council, its second to its second, and so on round. Later that only bounds what a false report can gain.
+        let presumed = match is_new {
+            true => host.place.min(others) + groups * others,
+            false => groups.saturating_sub(1) * others,
+        };
+        host.weights[0] + host.elsewhere.iter().sum::<u32>().max(presumed * size)
+    }
+
+    /// The host's load for its share, if it had `more` weight.
+    fn load_with(&self, host: &HostLoad, lot: &Lot, more: u32) -> f32 {
+        let weight = self.weight_to_take(host, lot.is_shard, lot.holders.is_empty());
+        (weight + more) as f32 / host.share(lot.is_shard, more)
+    }
+
+    /// The load that the hosts which have room would all have, if their parts of this kind were spread evenly.
     fn fair_load(&self, is_shard: bool) -> f32 {
-        let (kind, able) = (usize::from(is_shard), self.all.iter().filter(|host| host.has_room(is_shard, 0)));
-        let (weight, share) = able
-            .fold((0, 0.0), |(weight, share), host| (weight + host.weights[kind], share + host.shares[kind]));
-        weight as f32 / share
+        let able = || self.all.iter().filter(|host| host.has_room(is_shard, 1, 0));
+        let reported: u32 = able().map(|host| self.weight_to_take(host, is_shard, false)).sum();
+        // Other councils have about as many as this one, whatever a member says.
+        let likely = able().map(|host| host.weights[0] * self.councils_counted).sum();
+        let weight = if is_shard { reported } else { reported.min(likely) };
+        weight as f32 / able().map(|host| host.shares[usize::from(is_shard)]).sum::<f32>()
     }
 
-    /// Whether the host is to have a part of this kind only if nobody else has room for it.
-    fn is_last_resort(&self, peer: PeerId, is_shard: bool, more: u32) -> bool {
-        self.get(peer).is_none_or(|host| host.share(is_shard, more) < SHARE_LEAST)
-    }
-
-    /// Whether the host has enough beyond its fair load to be worth a move that is dear.
-    pub fn is_overloaded(&self, peer: PeerId, part: PartId) -> bool {
-        let is_shard = self.layout.is_shard(part);
-        let Some(host) = self.get(peer).filter(|_| !self.must_give_up(peer, is_shard)) else { return true };
-        let rest = host.weights[usize::from(is_shard)].saturating_sub(self.weight(part));
-        let fair = self.fair_load(is_shard);
-        // The second test is for hosts of only a part or two.
-        rest as f32 / host.share(is_shard, 0) >= LOAD_TOLERATED * fair
-            || (rest > 0 && host.relative_load(is_shard, 0) > LOAD_INHERITED_MAX * fair)
-    }
-
-    fn must_give_up(&self, peer: PeerId, is_shard: bool) -> bool {
-        self.is_last_resort(peer, is_shard, 0) || self.relative_load(peer, is_shard).is_infinite()
-    }
-
-    /// The next owner of a part that leaves a live host: a holder if possible, unless it would only have to pass one on.
-    pub fn choose_successor(
-        &self,
-        (part, from): (PartId, PeerId),
-        holders: &[PeerId],
-        allowed: impl Fn(PeerId) -> bool,
-    ) -> Option<PeerId> {
-        if self.must_give_up(from, self.layout.is_shard(part)) {
-            return self.choose_heir(part, holders, allowed);
-        }
-        let holder = self.choose_holder(part, holders, LOAD_TOLERATED, &allowed);
-        holder
-            .filter(|&holder| self.is_gain(from, holder, part))
-            .or_else(|| self.choose(part, holders, allowed))
-    }
-
-    /// The next owner of a part that must have one soon: a holder, unless all are unfit or swamped.
-    pub fn choose_heir(
-        &self,
-        part: PartId,
-        holders: &[PeerId],
-        allowed: impl Fn(PeerId) -> bool,
-    ) -> Option<PeerId> {
-        let holder = self.choose_holder(part, holders, LOAD_INHERITED_MAX, &allowed);
-        holder.or_else(|| self.choose(part, holders, allowed))
-    }
-
-    /// The least loaded of the holders that have no more than `most` times their fair load, if experts are large.
-    fn choose_holder(
-        &self,
-        part: PartId,
-        holders: &[PeerId],
-        most: f32,
-        allowed: impl Fn(PeerId) -> bool,
-    ) -> Option<PeerId> {
-        if !self.layout.has_large_experts() || holders.is_empty() {
-            return None;
-        }
-        let is_shard = self.layout.is_shard(part);
-        let load_max = most * self.fair_load(is_shard);
-        self.choose(part, holders, |peer| {
-            holders.contains(&peer)
-                && allowed(peer)
-                && !self.is_last_resort(peer, is_shard, 1)
-                && self.relative_load(peer, is_shard) <= load_max
+    /// Whether the host has room for the lot, and is not one that is to have it only if nobody else has.
+    pub fn welcomes(&self, peer: PeerId, Lot { count, is_shard, .. }: &Lot) -> bool {
+        self.get(peer).is_some_and(|host| {
+            host.has_room(*is_shard, *count, 0) && host.share(*is_shard, *count) >= SHARE_LEAST
         })
     }
 
-    /// The host whose relative load would be least with the part. A tie goes by rank, and then to a holder.
-    pub fn choose(
+    /// Whether the host has enough beyond its fair load to be worth a move that is dear.
+    pub fn is_overloaded(&self, peer: PeerId, lot: &Lot) -> bool {
+        let load = self.relative_load(peer, lot.is_shard);
+        let Some(host) = self.get(peer).filter(|_| load.is_finite()) else { return true };
+        let (share, fair) = (host.share_to_keep(lot.is_shard), self.fair_load(lot.is_shard));
+        let rest = host.weight_to_keep(lot.is_shard).saturating_sub(self.weight_of_group(lot.first));
+        // The last test is for hosts of only a part or two. A council has too few groups to know their fair load so well.
+        share < SHARE_LEAST
+            || rest as f32 / share >= LOAD_TOLERATED * fair
+            || (rest > 0 && self.layout.group_size(lot.first) == 1 && load > LOAD_INHERITED_MAX * fair)
+    }
+
+    /// The next owner of a lot that leaves a live host: a holder if possible, unless it would only have to pass one on.
+    pub fn choose_successor(
         &self,
-        part: PartId,
-        holders: &[PeerId],
+        lot: &Lot,
+        from: PeerId,
         allowed: impl Fn(PeerId) -> bool,
     ) -> Option<PeerId> {
-        let (is_shard, weight) = (self.layout.is_shard(part), self.weight(part));
-        let able = self.all.iter().filter(|host| host.has_room(is_shard, 0) && allowed(host.peer));
+        if self.relative_load(from, lot.is_shard).is_infinite() {
+            return self.choose_heir(lot, allowed);
+        }
+        let holder = self.choose_holder(lot, LOAD_TOLERATED, &allowed);
+        holder.filter(|&holder| self.is_gain(from, holder, lot)).or_else(|| self.choose(lot, allowed))
+    }
+
+    /// The next owner of a lot that must have one soon: a holder, unless all are unfit or swamped.
+    pub fn choose_heir(&self, lot: &Lot, allowed: impl Fn(PeerId) -> bool) -> Option<PeerId> {
+        self.choose_holder(lot, LOAD_INHERITED_MAX, &allowed).or_else(|| self.choose(lot, allowed))
+    }
+
+    /// The least loaded of the holders that have no more than `most` times their fair load, if experts are large.
+    fn choose_holder(&self, lot: &Lot, most: f32, allowed: impl Fn(PeerId) -> bool) -> Option<PeerId> {
+        if !self.layout.has_large_experts() || lot.holders.is_empty() {
+            return None;
+        }
+        let load_max = most * self.fair_load(lot.is_shard);
+        self.choose(lot, |peer| {
+            lot.holders.contains(&peer)
+                && allowed(peer)
+                && self.welcomes(peer, lot)
+                && self.get(peer).is_some_and(|host| self.load_with(host, lot, 0) <= load_max)
+        })
+    }
+
+    /// The host whose relative load would be least with the lot. A tie goes by rank, and then to a holder.
+    pub fn choose(&self, lot: &Lot, allowed: impl Fn(PeerId) -> bool) -> Option<PeerId> {
+        let (is_shard, weight) = (lot.is_shard, self.weight_of_group(lot.first));
+        let able = self.all.iter().filter(|host| host.has_room(is_shard, lot.count, 0) && allowed(host.peer));
         // Positive floats are in the same order as their bits.
         let best = able.min_by_key(|host| {
             let others = host.counts[usize::from(!is_shard)];
             (
-                host.relative_load(is_shard, weight).to_bits(),
+                self.load_with(host, lot, weight).to_bits(),
                 Reverse(host.ranks[usize::from(is_shard)]),
                 others,
-                !holders.contains(&host.peer),
-                lottery_number(host.peer, part.0),
+                !lot.holders.contains(&host.peer),
+                lottery_number(host.peer, lot.first.0),
             )
         });
         best.map(|host| host.peer)
@@ -281,7 +314,7 @@ impl HostTable {
     pub fn relative_load(&self, peer: PeerId, is_shard: bool) -> f32 {
         self.get(peer)
             .filter(|host| host.parts() <= host.parts_max && !host.is_overfull(is_shard))
-            .map_or(f32::INFINITY, |host| host.relative_load(is_shard, 0))
+            .map_or(f32::INFINITY, |host| host.weight_to_keep(is_shard) as f32 / host.share_to_keep(is_shard))
     }
 
     /// Whether a shard would move only because `to` has the faster link, while `from` could well keep it.
@@ -293,13 +326,12 @@ impl HostTable {
             && to.weights[1] > 0
     }
 
-    /// Whether moving a part would leave its new host less loaded than its old one was.
-    pub fn is_gain(&self, from: PeerId, to: PeerId, part: PartId) -> bool {
-        let (is_shard, Some(to)) = (self.layout.is_shard(part), self.get(to)) else { return false };
+    /// Whether moving a lot would leave its new host less loaded than its old one was.
+    pub fn is_gain(&self, from: PeerId, to: PeerId, lot: &Lot) -> bool {
         // A light shard counts as an average one, or every move would set off several small corrections.
-        let average = self.shard_weights.values().sum::<u32>().checked_div(self.shard_weights.len() as u32);
-        let weight = self.weight(part).max(average.filter(|_| is_shard).unwrap_or(0));
-        to.relative_load(is_shard, weight) * 1.01 < self.relative_load(from, is_shard)
+        let weight = self.weight_of_group(lot.first).max(if lot.is_shard { self.shard_weight } else { 0 });
+        self.get(to)
+            .is_some_and(|to| self.load_with(to, lot, weight) * 1.01 < self.relative_load(from, lot.is_shard))
     }
 }
 

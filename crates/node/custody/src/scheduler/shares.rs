@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use super::members::MemberTable;
+use super::placement::expert_mb;
 use crate::config::Layout;
 use crate::state_machine::CouncilState;
 use crate::wire::{Capacity, MemberReport, Role, SHARE_MAX, Shares};
@@ -26,14 +27,19 @@ const BORNE_PER_MB: Duration = Duration::from_secs(20);
 /// three quarters of their rows, and the count misses gradients that never arrive.
 const LOSS_ALLOWED: f32 = 0.1;
 const USUAL_LOSS_FACTOR: f32 = 1.5;
-/// Beyond that it must lose this long's worth of its rows for each MB of an expert, which a move to a holder costs too.
-const LOST_PER_MB: Duration = Duration::from_secs(5);
-/// A pause or a burst of losses is over by then.
+/// Large experts are dear to move, so they stay until their three quarters are at risk.
+const LOSS_ALLOWED_OF_LARGE: f32 = 0.2;
+/// They stay up to this loss on a far host with time to spare. Its heir would only make another host the farthest.
+const LOSS_ALLOWED_FOR_DISTANCE: f32 = 0.5;
+/// Where experts are large, a smaller excess over what is allowed must last longer, in proportion.
+const EXCESS_COUNTED_IN_FULL: f32 = 0.15;
+/// A pause or a burst of losses is over by then. Where experts are large, `BORNE_PER_MB` counts instead.
 const LOSS_BORNE: Duration = Duration::from_secs(20);
 /// For this long after a cut, half of that loss for half of that time takes the rest of its experts: load was not the
 /// cause. So no host is left hovering at the limit.
 const PROBATION: Duration = Duration::from_secs(45);
-/// Only rows show that a host is in time again, so its limit doubles this often.
+/// Only rows show that a host is in time again, so its limit doubles this often, or once in this long for each MB that
+/// it would be given at a time.
 const LIMIT_DOUBLES_IN: Duration = Duration::from_secs(600);
 
 /// A member's shares, and the evidence against them.
@@ -41,9 +47,8 @@ pub struct Standing {
     pub shares: Shares,
     /// How much of the time that a difference is borne for has passed, in each role.
     borne: [f32; 3],
-    /// For how long it has lost more rows than it may, and how many more, in seconds' worth of its rows.
+    /// For how long it has lost more rows than it may.
     losing_for: Duration,
-    lost_s: f32,
     limited_for: Duration,
     probation_left: Duration,
 }
@@ -55,12 +60,27 @@ struct Usual {
     dropped_share: f32,
     /// A quarter of the members know their links. Otherwise the faster ones may only seem so.
     is_known: bool,
-    expert_mb: f32,
+    /// The farthest quarter of the members have longer round trips.
+    round_trip_ms: f32,
+    layout: Layout,
 }
 
 impl Usual {
-    fn loss_allowed(&self, leniency: f32) -> f32 {
-        leniency * LOSS_ALLOWED + USUAL_LOSS_FACTOR * self.dropped_share
+    fn loss_allowed(&self, report: &MemberReport, leniency: f32) -> f32 {
+        let is_only_far = f32::from(report.round_trip_ms) > self.round_trip_ms
+            && !report.capacity.is_full
+            && !report.is_starved;
+        let least = match self.layout.has_large_experts() {
+            true if is_only_far => LOSS_ALLOWED_FOR_DISTANCE,
+            true => LOSS_ALLOWED_OF_LARGE,
+            false => 0.0,
+        };
+        least.max(leniency * LOSS_ALLOWED + USUAL_LOSS_FACTOR * self.dropped_share)
+    }
+
+    /// How long a difference must last, if moves are to answer it.
+    fn borne(&self) -> Duration {
+        BORNE_PER_MB.mul_f32(expert_mb(self.layout))
     }
 }
 
@@ -97,7 +117,8 @@ impl MemberTable {
                 let (capacity, shares) = (report.capacity, standing.shares);
                 tracing::debug!(%peer, ?owned, ?capacity, ?shares, ?usual, "a member's standing");
             }
-            standing.limit(report.capacity.dropped_share(), owned[0], &usual, elapsed);
+            let experts = owned[0] + report.experts_elsewhere.map(u32::from).iter().sum::<u32>();
+            standing.limit(report, experts, &usual, elapsed);
         }
     }
 
@@ -119,12 +140,14 @@ impl MemberTable {
         let dropped = sorted(self.available().filter_map(|(peer, report)| {
             self.shares(peer).experts_max.map_or(report.capacity.dropped_share(), |_| Some(1.0))
         }));
+        let round_trips = sorted(self.available().map(|(_, report)| report.round_trip_ms.into()));
         Usual {
             bytes_per_s,
             dropped_share: dropped.get(dropped.len().saturating_sub(1) / 4).copied().unwrap_or(0.0),
             is_known: 4 * capacities().filter(|capacity| capacity.is_link_known()).count()
                 >= capacities().count(),
-            expert_mb: super::placement::expert_mb(layout),
+            round_trip_ms: round_trips.get(round_trips.len() * 3 / 4).copied().unwrap_or(f32::MAX),
+            layout,
         }
     }
 }
@@ -137,25 +160,19 @@ fn sorted(numbers: impl Iterator<Item = f32>) -> Vec<f32> {
 
 impl Standing {
     fn resumed(report: &MemberReport) -> Self {
-        let (borne, losing_for, lost_s, limited_for, probation_left) = Default::default();
-        Self {
-            shares: report.shares.unwrap_or(Shares::EVEN),
-            borne,
-            losing_for,
-            lost_s,
-            limited_for,
-            probation_left,
-        }
+        let (borne, losing_for, limited_for, probation_left) = Default::default();
+        Self { shares: report.shares.unwrap_or(Shares::EVEN), borne, losing_for, limited_for, probation_left }
     }
 
     /// Slow bursts count against a member that is late, or that can show neither a test of its link nor answers in time.
-    fn believed(&self, capacity: Capacity, usual: &Usual) -> Capacity {
+    fn believed(&self, report: &MemberReport, usual: &Usual) -> Capacity {
+        let capacity = report.capacity;
         let has_proof =
             self.shares.are_tested || (self.shares.hosts(Role::Experts) && capacity.dropped.is_some());
         // One that has lately lost rows may be in time only because it has asked for fewer.
         let is_late = !self.losing_for.is_zero()
             || self.shares.experts_max.is_some()
-            || capacity.dropped_share().is_some_and(|share| share > usual.loss_allowed(0.5));
+            || capacity.dropped_share().is_some_and(|share| share > usual.loss_allowed(report, 0.5));
         if has_proof && !is_late { capacity } else { capacity.by_bursts() }
     }
 
@@ -168,17 +185,19 @@ impl Standing {
         usual: &Usual,
         elapsed: Duration,
     ) {
-        let (capacity, share) = (self.believed(report.capacity, usual), self.shares.get(role));
+        let (capacity, share) = (self.believed(report, usual), self.shares.get(role));
         let least = if capacity.is_upper_bound(role) { 0.0 } else { share.min(1.0) };
         let most = match capacity.dropped_share() {
             // Whatever its estimates say, it can't serve what it has.
-            Some(dropped) if dropped > usual.loss_allowed(1.0) => share,
+            Some(dropped) if dropped > usual.loss_allowed(report, 1.0) => share,
+            // A processor that serves no calls may only seem fast.
+            None if role == Role::Experts && usual.layout.has_large_experts() => share.max(1.0),
             _ if usual.is_known => f32::MAX,
             _ => share.max(1.0),
         };
         let measured = (capacity.bytes_per_s(role) / usual.bytes_per_s[role as usize]).clamp(least, most);
         let (off, right) = (measured / share, measured.min(SHARE_MAX));
-        let large_borne = BORNE_PER_MB.mul_f32(usual.expert_mb).max(DIP_BORNE);
+        let large_borne = usual.borne().max(DIP_BORNE);
         let borne = &mut self.borne[role as usize];
         if (right / share).max(share / right) <= TOLERATED {
             *borne = (*borne - elapsed.div_duration_f32(large_borne)).max(0.0);
@@ -200,34 +219,37 @@ impl Standing {
         }
     }
 
-    /// Cuts the experts of a host that has lost too many rows by half or more, and later lets it try more again.
-    fn limit(&mut self, dropped_share: Option<f32>, experts: u32, usual: &Usual, elapsed: Duration) {
-        let experts_max = &mut self.shares.experts_max;
+    /// Takes experts from a host that has lost too many rows, and much later lets it try more again.
+    fn limit(&mut self, report: &MemberReport, experts: u32, usual: &Usual, elapsed: Duration) {
+        let (experts_max, size) = (&mut self.shares.experts_max, usual.layout.councils.group_size);
         self.limited_for += elapsed;
         self.probation_left = self.probation_left.saturating_sub(elapsed);
-        if self.limited_for >= LIMIT_DOUBLES_IN {
+        if self.limited_for >= LIMIT_DOUBLES_IN.mul_f32((expert_mb(usual.layout) * size as f32).max(1.0)) {
             self.limited_for = Duration::ZERO;
-            *experts_max = experts_max.filter(|&most| experts >= most).map(|most| 2 * most + 1);
+            *experts_max = experts_max.filter(|&most| experts >= most).map(|most| 2 * most + size);
         }
         // Until the last cut has taken effect, losses say nothing new.
         let has_settled = experts > 0 && experts_max.is_none_or(|most| experts <= most);
-        let dropped_share = dropped_share.filter(|_| has_settled).unwrap_or(0.0);
+        let dropped_share = report.capacity.dropped_share().filter(|_| has_settled).unwrap_or(0.0);
         let is_on_probation = !self.probation_left.is_zero();
         let leniency = if is_on_probation { 0.5 } else { 1.0 };
-        let excess = dropped_share - usual.loss_allowed(leniency);
-        self.lost_s = (self.lost_s + excess * elapsed.as_secs_f32()).max(0.0);
         // A host that has asked for fewer rows has good moments, which mustn't wipe out the bad ones.
-        self.losing_for = if excess > 0.0 {
-            self.losing_for + elapsed
-        } else {
-            self.losing_for.saturating_sub(elapsed / 2)
+        let excess = dropped_share - usual.loss_allowed(report, leniency);
+        let weight =
+            if usual.layout.has_large_experts() { (excess / EXCESS_COUNTED_IN_FULL).min(1.0) } else { 1.0 };
+        self.losing_for = match excess > 0.0 {
+            true => self.losing_for + elapsed.mul_f32(weight),
+            false => self.losing_for.saturating_sub(elapsed / 2),
         };
-        if self.losing_for >= LOSS_BORNE.mul_f32(leniency)
-            && self.lost_s >= LOST_PER_MB.as_secs_f32() * usual.expert_mb
-        {
-            (self.losing_for, self.lost_s, self.limited_for) = Default::default();
-            let kept = if is_on_probation { 0.0 } else { (1.0 - dropped_share).min(0.5) };
-            (*experts_max, self.probation_left) = (Some((experts as f32 * kept) as u32), PROBATION);
+        if self.losing_for >= LOSS_BORNE.mul_f32(leniency).max(usual.borne()) {
+            (self.losing_for, self.limited_for) = Default::default();
+            let (groups, served) = (experts.div_ceil(size), 1.0 - dropped_share);
+            let kept = match () {
+                () if is_on_probation => 0,
+                () if size > 1 => ((groups as f32 * served).round() as u32).min(groups - 1),
+                () => (groups as f32 * served.min(0.5)) as u32,
+            };
+            (*experts_max, self.probation_left) = (Some(kept * size), PROBATION);
         }
     }
 }

@@ -120,6 +120,8 @@ pub struct MemberReport {
     /// How many councils it leads, counting only those up to this one. So it keeps the first and gives away the
     /// others. Otherwise two leaderships could move together for ever.
     pub councils_led: u16,
+    /// In a run with groups, the experts that it has from the councils before this one in its row, and from those after.
+    pub experts_elsewhere: [u16; 2],
     /// The most parts that it will run for this council.
     pub parts_max: Option<u32>,
     /// `None` if it has no limit.

@@ -47,6 +47,8 @@ pub struct Capacity {
     pub link_test: LinkTest,
     /// Its link or its processor has much to do.
     pub is_busy: bool,
+    /// Calls queue for one of them.
+    pub is_full: bool,
     /// It is using only a part of its link just now, for the sake of its household.
     pub is_backing_off: bool,
     /// How many of its experts' rows training goes without, in 255ths. `None` while no trainer reports any.

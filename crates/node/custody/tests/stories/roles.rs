@@ -86,3 +86,39 @@ fn a_newcomer_with_a_small_monthly_cap_spends_none_of_it_on_testing_its_link() {
         }
     });
 }
+
+/// The owner of each group, if each is served whole by one.
+fn hosts_of_groups(swarm: &Swarm) -> Option<Vec<usize>> {
+    let (served, size) = (swarm.served(), swarm.config.group_size as usize);
+    let owners = Vec::from_iter(served.range(..PartId(swarm.config.shards_from)).map(|(_, &(_, node))| node));
+    let are_whole = owners.chunks(size).all(|group| group.iter().all(|&node| node == group[0]));
+    (are_whole && owners.len() == swarm.config.shards_from as usize)
+        .then(|| owners.into_iter().step_by(size).collect())
+}
+
+#[test]
+fn groups_stay_whole_in_three_councils_through_a_crash_and_a_departure() {
+    run(1, async |bed| {
+        let mut swarm = Swarm::new(bed, 12 * 4 + 2);
+        (swarm.config.councils, swarm.config.group_size) = (3, 4);
+        swarm.grow(8).await;
+        let most_on_one = |swarm: &Swarm| {
+            let hosts = hosts_of_groups(swarm)?;
+            hosts.iter().map(|host| hosts.iter().filter(|&other| other == host).count()).max()
+        };
+        swarm.until("nobody has three groups", 90, |swarm| most_on_one(swarm) == Some(2)).await;
+        swarm.train(true);
+        swarm.save_all(30).await;
+
+        swarm.kill(&[swarm.owner(PartId(0))]);
+        swarm.serve_all(60).await;
+        assert!(hosts_of_groups(&swarm).is_some(), "{:?}", swarm.served());
+
+        let leaver = swarm.owner(PartId(4));
+        swarm.life(leaver).custody.set_parts_max(Some(0));
+        let has_left = |swarm: &Swarm| hosts_of_groups(swarm).is_some_and(|hosts| !hosts.contains(&leaver));
+        swarm.until("its groups are whole elsewhere", 60, has_left).await;
+        swarm.save_all(30).await;
+        assert_eq!(swarm.losses(), 0);
+    });
+}

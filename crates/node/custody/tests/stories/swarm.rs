@@ -68,6 +68,7 @@ impl Swarm {
         let config = CustodyConfig {
             parts,
             councils: 1,
+            group_size: 1,
             shards_from: parts - 2,
             checkpoint_bytes: (2000, 2000),
             smaller_shards: Arc::default(),
@@ -159,8 +160,13 @@ impl Swarm {
             let (joining, deadline) = (dht.clone(), world.now() + seconds(10));
             world.spawn(async move { _ = joining.join(&addresses, deadline).await });
             let host = FakeHost::start(world.clone(), config.clone(), training);
-            let archive =
-                Archive::new(net.clone(), dht.clone(), config.parts, config.councils, config.organiser);
+            let archive = Archive::new(
+                net.clone(),
+                dht.clone(),
+                config.parts,
+                hivemesh_ids::Councils { count: config.councils, group_size: config.group_size },
+                config.organiser,
+            );
             let custody = Custody::start(net.clone(), dht, config, host.clone()).await.unwrap();
             Life { custody, host, archive, net }
         });

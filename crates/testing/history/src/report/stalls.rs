@@ -4,7 +4,7 @@
 
 use std::fmt;
 
-use hivemesh_ids::PartId;
+use hivemesh_ids::{Councils, PartId};
 use serde::Serialize;
 
 use super::data::{OwnData, PartData, RunData, VoterSets};
@@ -31,12 +31,13 @@ pub struct Stall {
 
 /// The first stall of each part, in order of time.
 pub fn stalls(setup: &Setup, data: &RunData) -> Vec<Stall> {
-    let Some(councils) = data.voters.keys().last().map(|&last| usize::from(last) + 1) else {
+    let Some(count) = data.voters.keys().last().map(|&last| last + 1) else {
         return Vec::new();
     };
+    let councils = Councils { count, group_size: setup.spec.groups().map_or(1, |groups| groups.size as u32) };
     let mut stalls = Vec::new();
     for (&number, voters) in &data.voters {
-        let parts = || (0..).zip(&data.parts).skip(number.into()).step_by(councils);
+        let parts = || (0..).zip(&data.parts).filter(|&(id, _)| councils.of(PartId(id)) == number);
         let mut saves_t: Vec<_> = parts().flat_map(|(_, part)| &part.saves).map(|save| save.t).collect();
         saves_t.sort_by(f64::total_cmp);
         let witnesses = data.witnesses.get(&number).map_or(&[][..], Vec::as_slice);

@@ -15,7 +15,7 @@ impl Harness {
     /// Every owner saves its parts on the partners that it has been given.
     pub(super) fn save_all(&mut self) {
         let (members, layout) = (&self.scheduler.members, self.scheduler.layout);
-        let ring = Ring::of(members, layout, 0);
+        let ring = Ring::of(members, layout, self.scheduler.council);
         for (&part, record) in &mut self.council_state.records {
             let owner = record.owner.unwrap().peer;
             let partners = ring.partners(owner, &self.reports[&owner], members.all[&owner].began_ms);

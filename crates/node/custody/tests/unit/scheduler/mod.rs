@@ -1,4 +1,5 @@
 mod capacity;
+mod groups;
 mod heirs;
 mod roles;
 
@@ -27,7 +28,7 @@ impl Harness {
         let councils = (experts / 512).max(1) as u16;
         let layout = Layout {
             parts: experts + shards,
-            councils,
+            councils: councils.into(),
             shards_from: experts,
             expert_bytes: 2000,
             memory_bytes: (100, 10),
@@ -40,15 +41,19 @@ impl Harness {
             site: number.into(),
             ..MemberReport::default()
         };
+        Self::laid_out(layout, 0, (1..=members).map(|number| (peer(number), report(number))).collect())
+    }
+
+    fn laid_out(layout: Layout, council: u16, reports: BTreeMap<PeerId, MemberReport>) -> Self {
         Self {
-            scheduler: Scheduler::new(layout, 0, peer(1), 0),
+            scheduler: Scheduler::new(layout, council, peer(1), 0),
             council_state: CouncilState::new(
-                FoundingKey::founding(&Identity::from_seed([9; 32])).found(0, councils, peer(1)),
+                FoundingKey::founding(&Identity::from_seed([9; 32])).found(council, layout.councils, peer(1)),
                 0,
-                layout.parts_of(0),
+                layout.parts_of(council),
             ),
             stuck: Vec::new(),
-            reports: (1..=members).map(|number| (peer(number), report(number))).collect(),
+            reports,
         }
     }
 

@@ -84,10 +84,21 @@ fn copies_go_to_spare_downlinks_and_two_holders_of_every_expert_could_inherit_it
 #[test]
 fn nothing_is_placed_while_links_are_being_tested_unless_that_never_ends() {
     let mut harness = Harness::gathered(&links(10.0, 50.0));
-    harness.reports.entry(peer(7)).and_modify(|report| report.capacity.link_test = LinkTest::UnderWay);
+    harness.reports.values_mut().take(9).for_each(|report| report.capacity.link_test = LinkTest::UnderWay);
     harness.run(2 * A_WHILE);
     assert_eq!(harness.totals(), [0, 0]);
     harness.run(MINUTE);
+    assert_eq!(harness.totals(), [410, 112]);
+}
+
+#[test]
+fn the_last_tenth_of_a_crowd_is_not_waited_for() {
+    let mut harness = Harness::gathered(&links(10.0, 50.0));
+    for (straggler, mut report) in harness.reports.split_off(&peer(75)) {
+        harness.run(Duration::from_millis(1500));
+        report.capacity.link_test = LinkTest::UnderWay;
+        harness.reports.insert(straggler, report);
+    }
     assert_eq!(harness.totals(), [410, 112]);
 }
 

@@ -51,7 +51,7 @@ impl FolderSource {
         let archive = OfflineArchive::open_with_keys(
             disks.clone(),
             &Vec::from_iter(dirs.iter().map(|dir| key_of(dir))),
-            run.councils(),
+            run.division(),
         )
         .await;
         let ordered = join_all(disks.iter().map(|disk| RollbackState::last_on(&**disk))).await;

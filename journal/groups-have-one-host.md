@@ -1,0 +1,63 @@
+# Groups have one host
+
+**Decision.** In a run with groups, a group is what a council places, fails over and moves ([the rules](../docs/internals/placement.md#groups)). Its experts keep their own records, so nothing
+changes in what a council stores or promises. Councils still decide without each other, and a rule of turns keeps them from picking the same members.
+
+## The problem
+
+[A row is to cross the network once for a group](messages-for-groups.md), which needs the group on one host. Neighbouring experts were dealt to different councils, and each council balanced only its own parts.
+That worked because a member had five experts in each of four councils. With groups a council has 26 to give to 80 members, so a member has none or one in each. If each council chose 26 at random, then by
+the binomial a tenth of the members would have three or four groups and a fifth none. If each chose the widest links, the widest would have four. The busiest hosts set everybody's rate.
+
+## One council for a group
+
+Part `p` is in council `p / size % councils`. Shards are dealt in runs of that size too, which needs no second number and costs a little evenness.
+
+The number of councils is part of all that a council signs, since a client checks by it that a certificate is from the part's own council. The group's size now takes the upper ten bits of that number.
+So a run without groups signs and stores the same bytes as before. We first made it a wider integer, which encodes the same for small values, but the golden files' samples are made from types, and changed.
+
+## Deciding without each other
+
+| option | verdict |
+| --- | --- |
+| One council places all groups | Its leader would poll every member, which is [what councils are there to avoid](four-thousand-members.md). Argued only. |
+| Only a member's first council gives it groups | A council is first for 20 ± 4 of 200 members, so one in twenty has under 13 and must give three. Heirs could be only a quarter of the holders. Argued only. |
+| Members report their groups, and councils pick the least loaded | All ten place in the same seconds, when every report says none. Right for failovers, and used for them. |
+| Members take turns by the clock, as they do for memory | A handover lasts longer than a turn, and its heir doesn't know that it is one. Argued only. |
+| **A member's k-th group is left to its k-th council** | Used for new groups. A council has about 40 places among first and second groups for its 26, so it seldom needs a third. |
+
+A host with too many would be relieved by all its councils at once. So it reports its groups as those before and after this council in its row, and each council counts only those up to its own.
+Then only the last sees it as overloaded. The same holds for a late host's limit.
+
+A false report of no groups elsewhere gains two groups in each council, about what a false count of councils gained before.
+
+## Results
+
+The scheduler's tests drive all ten of `loom`'s councils at once, with 200 members whose reports are up to a poll old. These are the rules alone, with no network.
+
+| seed | members with no group; one; two; three | moves after the first placement | shards of a wide link, beside one group; two |
+| --- | --- | --- | --- |
+| 1 | 5; 134; 61; 0 | 0 | 8.5; 6.3 |
+| 2 | 10; 124; 66; 0 | 0 | 9.2; 7.2 |
+| 3 | 1; 142; 57; 0 | 1 | 8.9; 7.1 |
+
+With the third seed one council had too few members, and gave one a third group, which moved after its first save. When a tenth crashed and came back, their 29 groups took 30 moves in all.
+
+**What went wrong on the way.**
+
+- **Second groups went to the widest links,** which also draw most shards: 7.8 beside two groups, and 4.7 beside one. Those members can train most, too. So for groups, links now rank alike from twice what a host needs.
+- **A calm swarm moved five groups.** A rule for hosts of a part or two compared a host with its council's mean, which is 1.3 ± 0.12 groups. It no longer applies to groups.
+- **That third group stayed,** since a council with few members has a high mean. The fair load is now the mean that members report, if that is lower.
+
+## Split groups
+
+A handover commits expert by expert, and an election or a death can stop it halfway. The rest then follows the experts with the highest epoch. Following the majority would move fewer bytes, but it would send
+an expert back to the host that could not start it or save it, for ever. An expert that has yet to start draws nobody, or one unreadable save would drag its group round the swarm.
+
+A member used to offer each council a quarter of its free memory, which on 4 GB is less than a group. It now offers each a whole group. Two may take the same room, and then it sheds one, as it does when its limit is lowered.
+If no host has room for a group, it runs in pieces.
+
+## The first placement
+
+It came 33 s after a crowd of 160 began to arrive, though half had joined within 8 s. A council waited for 8 s without any arrival, and for the last of its 80 members to test its link, so the slowest of 80 set the time.
+It now leaves out the last tenth, who may then have no group. **That is argued, and was not measured on 200 members.**
