@@ -1,7 +1,11 @@
 //! One expert: `y = relu(x · inputᵀ)² · outputᵀ`.
 
-use std::borrow::Cow;
+pub(crate) mod packed;
 
+use std::borrow::Cow;
+use std::sync::OnceLock;
+
+use self::packed::{PackedExpert, PackedFactors};
 use crate::kernels::matrix::{dot, root_mean_square, view};
 use crate::kernels::offload::{self, ExpertJob};
 use crate::kernels::product::{Group, Operand, Precision};
@@ -16,7 +20,12 @@ pub(crate) struct Expert<'a> {
     precision: Precision,
     /// What an accelerator would compute from.
     stored: Option<(&'a ModelSpec, &'a Quantized)>,
+    /// What the processor computes from instead, at a quarter of the precision.
+    packed: Option<&'a PackedWeights>,
 }
+
+/// One version's weights, from when a call first needs them packed.
+pub(crate) type PackedWeights = OnceLock<Option<PackedExpert>>;
 
 enum Weights<'a> {
     Floats(Cow<'a, [f32]>),
@@ -38,19 +47,23 @@ pub(crate) struct GradientFactors {
     dy: Vec<f32>,
     active: Vec<f32>,
     d_hidden: Vec<f32>,
+    packed: PackedFactors,
 }
 
 impl GradientFactors {
     pub fn is_full(&self, spec: &ModelSpec) -> bool {
         self.x.len() >= ROWS_BUFFERED * spec.expert_width
+            || self.packed.x.len() >= packed::ROWS_BUFFERED * spec.expert_width
     }
 
     /// Adds the buffered rows to `gradient`, and empties the buffer.
     pub fn add_to(&mut self, gradient: &mut [f32], spec: &ModelSpec) {
-        let (Self { x, dy, active, d_hidden }, width, hidden) =
-            (std::mem::take(self), spec.expert_width, spec.stored_hidden());
+        let (width, hidden) = (spec.expert_width, spec.stored_hidden());
+        let [x, dy, active, d_hidden] =
+            [&mut self.x, &mut self.dy, &mut self.active, &mut self.d_hidden].map(std::mem::take);
+        let (d_input, d_output) = gradient.split_at_mut(gradient.len() / 2);
+        self.packed.add_to(d_input, d_output, width, hidden);
         if !x.is_empty() {
-            let (d_input, d_output) = gradient.split_at_mut(hidden * width);
             Precision::Half.add_product(d_input, 1.0, view(&d_hidden, hidden).transpose(), view(&x, width));
             Precision::Half.add_product(d_output, 1.0, view(&dy, width).transpose(), view(&active, hidden));
         }
@@ -98,8 +111,25 @@ impl<'a> Expert<'a> {
         if bits == Bits::Full { Self { precision: Precision::Full, stored: None, ..self } } else { self }
     }
 
+    /// An answer that travels in under 8 `bits` is computed in 8, from these `packed` weights.
+    pub fn packed_for(self, bits: Bits, packed: &'a PackedWeights) -> Self {
+        Self { packed: (bits < Bits::Eight).then_some(packed), ..self.answering_in(bits) }
+    }
+
+    fn packed(&self) -> Option<&PackedExpert> {
+        let (spec, weights) = self.stored?;
+        self.packed?.get_or_init(|| PackedExpert::new(spec, weights)).as_ref()
+    }
+
     fn of(spec: &ModelSpec, weights: Weights<'a>, precision: Precision) -> Self {
-        Self { weights, width: spec.expert_width, hidden: spec.stored_hidden(), precision, stored: None }
+        Self {
+            weights,
+            width: spec.expert_width,
+            hidden: spec.stored_hidden(),
+            precision,
+            stored: None,
+            packed: None,
+        }
     }
 
     fn matrices(&self) -> [Operand<'_>; 2] {
@@ -115,7 +145,13 @@ impl<'a> Expert<'a> {
     }
 
     pub fn forward(&self, x: &[f32]) -> Vec<f32> {
-        let [y] = self.compute(x, None);
+        let offloaded = self.offload(x, None);
+        if offloaded.is_none()
+            && let Some(packed) = self.packed()
+        {
+            return packed.forward(x);
+        }
+        let [y] = self.results(offloaded, x, None);
         y
     }
 
@@ -127,30 +163,39 @@ impl<'a> Expert<'a> {
         row_weights: &[f32],
         factors: &mut GradientFactors,
     ) -> Vec<f32> {
-        let (Self { width, hidden, .. }, [dx, active, d_hidden]) = (self, self.compute(x, Some(dy)));
+        let offloaded = self.offload(x, Some(dy));
+        if offloaded.is_none()
+            && let Some(packed) = self.packed()
+        {
+            return packed.backward(x, dy, row_weights, &mut factors.packed);
+        }
+        let (hidden, [dx, active, d_hidden]) = (self.hidden, self.results(offloaded, x, Some(dy)));
+        let scales = row_scales([x, dy], self.width, row_weights, [&mut factors.x, &mut factors.dy]);
         with_simd(
             #[inline(always)]
             || {
-                let rows = x.chunks(*width).zip(dy.chunks(*width));
-                let hidden_rows = active.chunks(*hidden).zip(d_hidden.chunks(*hidden));
-                for (((x, dy), (active, d_hidden)), &weight) in rows.zip(hidden_rows).zip(row_weights) {
-                    let (x_size, dy_size) = (root_mean_square(x), root_mean_square(dy));
-                    if weight != 0.0 && x_size != 0.0 && dy_size != 0.0 {
-                        push_row(&mut factors.x, x_size.recip(), x);
-                        push_row(&mut factors.d_hidden, weight * x_size, d_hidden);
-                        push_row(&mut factors.dy, dy_size.recip(), dy);
-                        push_row(&mut factors.active, weight * dy_size, active);
-                    }
+                for (row, [active_scale, d_hidden_scale]) in scales {
+                    push_row(&mut factors.active, active_scale, &active[row * hidden..][..hidden]);
+                    push_row(&mut factors.d_hidden, d_hidden_scale, &d_hidden[row * hidden..][..hidden]);
                 }
             },
         );
         dx
     }
 
-    /// The results of an [`ExpertJob::Call`], wherever it runs.
-    fn compute<const N: usize>(&self, x: &[f32], dy: Option<&[f32]>) -> [Vec<f32>; N] {
-        let offer = |(spec, weights)| offload::offer(|id| ExpertJob::Call { spec, id, weights, x, dy });
-        let results = self.stored.and_then(offer).unwrap_or_else(|| self.on_processor(x, dy));
+    /// The results of an [`ExpertJob::Call`], if an accelerator takes it.
+    fn offload(&self, x: &[f32], dy: Option<&[f32]>) -> Option<Vec<Vec<f32>>> {
+        let (spec, weights) = self.stored?;
+        offload::offer(|id| ExpertJob::Call { spec, id, weights, x, dy })
+    }
+
+    fn results<const N: usize>(
+        &self,
+        offloaded: Option<Vec<Vec<f32>>>,
+        x: &[f32],
+        dy: Option<&[f32]>,
+    ) -> [Vec<f32>; N] {
+        let results = offloaded.unwrap_or_else(|| self.on_processor(x, dy));
         results.try_into().expect("a call has one result forward, and three backward")
     }
 
@@ -158,24 +203,53 @@ impl<'a> Expert<'a> {
         let (&Self { width, hidden, precision, .. }, [input, output]) = (self, self.matrices());
         let mut active = precision.product(view(x, width), input.transpose());
         let Some(dy) = dy else {
-            with_simd(
-                #[inline(always)]
-                || active.iter_mut().for_each(|value| *value = value.max(0.0).powi(2)),
-            );
+            activate(&mut active);
             return vec![precision.product(view(&active, hidden), output.transpose())];
         };
         let mut d_hidden = precision.product(view(dy, width), output);
-        with_simd(
-            #[inline(always)]
-            || {
-                for (active, d_hidden) in active.iter_mut().zip(&mut d_hidden) {
-                    *d_hidden *= 2.0 * active.max(0.0);
-                    *active = active.max(0.0).powi(2);
-                }
-            },
-        );
+        activate_backward(&mut active, &mut d_hidden);
         vec![precision.product(view(&d_hidden, hidden), input), active, d_hidden]
     }
+}
+
+fn activate(hidden: &mut [f32]) {
+    with_simd(
+        #[inline(always)]
+        || hidden.iter_mut().for_each(|value| *value = value.max(0.0).powi(2)),
+    );
+}
+
+/// Also turns the gradient of the activations into that of `hidden`.
+fn activate_backward(hidden: &mut [f32], gradient: &mut [f32]) {
+    with_simd(
+        #[inline(always)]
+        || {
+            for (value, gradient) in hidden.iter_mut().zip(gradient) {
+                *gradient *= 2.0 * value.max(0.0);
+                *value = value.max(0.0).powi(2);
+            }
+        },
+    );
+}
+
+/// Buffers the rows of `x` and `dy` that count, at unit size. Returns their indices, each with the scales of its `active`
+/// and its `d_hidden`.
+fn row_scales(
+    [x, dy]: [&[f32]; 2],
+    width: usize,
+    row_weights: &[f32],
+    [x_buffer, dy_buffer]: [&mut Vec<f32>; 2],
+) -> Vec<(usize, [f32; 2])> {
+    let mut scales = Vec::with_capacity(row_weights.len());
+    for (row, ((x, dy), &weight)) in x.chunks(width).zip(dy.chunks(width)).zip(row_weights).enumerate() {
+        let (x_size, dy_size) = (root_mean_square(x), root_mean_square(dy));
+        if weight != 0.0 && x_size != 0.0 && dy_size != 0.0 {
+            push_row(x_buffer, x_size.recip(), x);
+            push_row(dy_buffer, dy_size.recip(), dy);
+            scales.push((row, [weight * dy_size, weight * x_size]));
+        }
+    }
+    scales
 }
 
 #[inline(always)]
@@ -194,10 +268,10 @@ mod tests {
     use super::*;
     use crate::kernels::matrix::add_scaled;
 
-    fn assert_near(mut values: Vec<f32>, expected: &[f32]) {
+    fn assert_near(mut values: Vec<f32>, expected: &[f32], error_max: f32) {
         add_scaled(&mut values, -1.0, expected);
         let error = root_mean_square(&values[..expected.len()]) / root_mean_square(expected);
-        assert!(error < 2e-3, "{error}");
+        assert!(error < error_max, "{error}");
     }
 
     #[test]
@@ -226,13 +300,18 @@ mod tests {
         }
 
         [&mut x, &mut dy].into_iter().for_each(|rows| rows.resize((ROWS + 1) * width, 1e6));
-        let (expert, mut factors) = (Expert::stored(&spec, &stored), GradientFactors::default());
-        assert_near(expert.forward(&x), &y);
-        assert_near(expert.backward(&x, &dy, &[&[0.5; ROWS][..], &[1e-24]].concat(), &mut factors), &dx);
         let dots = Vec::from_iter(y.chunks(width).zip(dy.chunks(width)).map(|(y, dy)| dot(y, dy)));
-        assert_near(spec.output_dots(&x, &dx), &dots);
-        let mut sum = vec![0.0; gradient.len()];
-        factors.add_to(&mut sum, &spec);
-        assert_near(sum, &gradient);
+        assert_near(spec.output_dots(&x, &dx), &dots, 1e-4);
+        for (bits, error_max) in [(Bits::Eight, 2e-3), (Bits::Four, 0.04)] {
+            let (packed, mut factors) = (PackedWeights::new(), GradientFactors::default());
+            let expert = Expert::stored(&spec, &stored).packed_for(bits, &packed);
+            assert_near(expert.forward(&x), &y, error_max);
+            let row_weights = [&[0.5; ROWS][..], &[1e-24]].concat();
+            assert_near(expert.backward(&x, &dy, &row_weights, &mut factors), &dx, error_max);
+            let mut sum = vec![0.0; gradient.len()];
+            // The second time, the buffer is empty.
+            (0..2).for_each(|_| factors.add_to(&mut sum, &spec));
+            assert_near(sum, &gradient, error_max);
+        }
     }
 }

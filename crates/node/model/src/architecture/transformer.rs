@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::architecture::layout::Weight;
-use crate::kernels::device::{Attention, Device, Lookup, Mixer, Normed, WeightGradient};
+use crate::kernels::device::{Attention, Device, Lookup, Mixer, NOT_LEARNED, Normed, WeightGradient};
 use crate::{Batch, Trunk};
 
 /// Where the channels of the current token, and of each token before it, begin and end, in sixteenths of the width.
@@ -241,7 +241,8 @@ impl<D: Device> Transformer<'_, D> {
 
     /// A token outside the vocabulary is taken for its last, rather than read out of bounds.
     fn within_vocabulary(&self, tokens: impl Iterator<Item = u32>) -> Vec<u32> {
-        tokens.map(|token| token.min(self.work.trunk.spec.vocab as u32 - 1)).collect()
+        let last = self.work.trunk.spec.vocab as u32 - 1;
+        tokens.map(|token| if token == NOT_LEARNED { token } else { token.min(last) }).collect()
     }
 }
 

@@ -9,7 +9,7 @@ use hivemesh_ids::Fingerprint;
 use serde::{Deserialize, Serialize};
 
 use crate::codecs::eden;
-use crate::kernels::matrix::{add_scaled, root_mean_square};
+use crate::kernels::matrix::{add_scaled, root_mean_square, scale};
 use crate::kernels::simd::with_simd;
 use crate::stand_in::hollow::{Missing, stored_len};
 
@@ -282,6 +282,17 @@ pub(crate) fn dequantize_group(bytes: &[u8], group: &mut [f32]) {
     for (value, &code) in group.iter_mut().zip(&bytes[2..]) {
         *value = f32::from(code as i8) * scale;
     }
+}
+
+/// `factor` times these numbers.
+#[inline(always)]
+pub(crate) fn quantize_group(group: &[f32; GROUP_SIZE], factor: f32) -> [u8; 2 + GROUP_SIZE] {
+    let (mut bytes, mut values) = ([0; 2 + GROUP_SIZE], *group);
+    scale(&mut values, factor);
+    let scale = bf16::from_f32(max_abs(&values) / 127.0);
+    bytes[..2].copy_from_slice(&scale.to_le_bytes());
+    bytes[2..].copy_from_slice(&codes(&values, scale));
+    bytes
 }
 
 /// Each number's nearest code at this scale. It is the same on every processor.

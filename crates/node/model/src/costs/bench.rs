@@ -17,9 +17,9 @@ use crate::{
 
 /// Calls go round this many experts, as a host's do, so that their weights come from memory and not from a cache.
 const EXPERTS: u32 = 20;
-const ROWS: [usize; 7] = [1, 2, 4, 8, 16, 64, 256];
+const ROWS: [usize; 7] = [1, 4, 8, 16, 32, 64, 256];
 /// Each size of call has at least this many rows at each expert, since gradients are added up so many at a time.
-const ROWS_EACH: usize = crate::architecture::expert::ROWS_BUFFERED;
+const ROWS_EACH: usize = crate::architecture::expert::packed::ROWS_BUFFERED;
 const STEPS: usize = 5;
 /// A trainer's pull brings a few deltas.
 const DELTAS: [usize; 3] = [0, 1, 4];
@@ -169,17 +169,23 @@ fn time_experts(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Durati
     let (width, bits, mut rng) = (spec.expert_width, spec.precision(), spec.rng("bench", 0));
     let parts = (0..EXPERTS.min(spec.experts())).map(PartId);
     let mut experts = Vec::from_iter(parts.clone().map(|part| TrainablePart::initial(spec, part)));
+    let noisy_call = |rng: &mut _, rows: usize| {
+        let [x, dy] = [(); 2].map(|()| noise(rng, rows * width));
+        RowGradients { member: MEMBER, x, dy, answer_bits: bits.input_gradient }
+    };
     for expert in &mut experts {
         // This touches the gradient's pages, which a node does only once.
-        expert.backward(&noise(&mut rng, ROWS_EACH * width), &noise(&mut rng, ROWS_EACH * width));
+        expert.backward_batch([&noisy_call(&mut rng, ROWS_EACH)].into_iter());
     }
     for rows in ROWS {
         let [x, dy] = [bits.input, bits.output_gradient]
             .map(|bits| Quantized::new(&noise(&mut rng, rows * width), width, bits));
         for _ in 0..ROWS_EACH.div_ceil(rows) {
             for expert in &experts {
-                let forward = || Quantized::new(&expert.forward(&x.values()), width, bits.output);
-                watch.time(Kernel::ExpertForward, rows, forward);
+                watch.time(Kernel::ExpertForward, rows, || {
+                    let y = expert.forward_batch([(bits.output, &x.values()[..])].into_iter());
+                    Quantized::new(&y[0], width, bits.output)
+                });
             }
             for expert in &mut experts {
                 watch.time(Kernel::ExpertBackward, rows, || {
@@ -199,8 +205,13 @@ fn time_experts(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Durati
         // The first step touches the optimizer's pages.
         expert.step(TIMING);
         let base = expert.checkpoint();
-        expert.backward(&noise(&mut rng, 2 * ROWS_EACH * width), &noise(&mut rng, 2 * ROWS_EACH * width));
-        watch.time(Kernel::ExpertStep, 1, || expert.step(TIMING));
+        expert.backward_batch([&noisy_call(&mut rng, ROWS_EACH)].into_iter());
+        // The next call packs the new weights.
+        let row = noise(&mut rng, width);
+        watch.time(Kernel::ExpertStep, 1, || {
+            expert.step(TIMING);
+            expert.forward_batch([(bits.output, &row[..])].into_iter())
+        });
         let (base, new) = (Some(&base[..]), expert.checkpoint());
         let delta = watch.time(Kernel::SaveDiff, 1, || spec.diff(part, base, &new)).unwrap_or_default();
         _ = watch.time(Kernel::SavePatch, 1, || spec.patch(part, base, &delta));

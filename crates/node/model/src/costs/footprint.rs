@@ -3,6 +3,7 @@
 use hivemesh_ids::PartId;
 
 use crate::architecture::expert::ROWS_BUFFERED;
+use crate::kernels::product::ROUNDED_LEN_MIN;
 use crate::optimizer::preconditioner::Preconditioner;
 use crate::{ModelSpec, Sublayer};
 
@@ -30,7 +31,9 @@ impl Footprint {
         let factors = ROWS_BUFFERED * 2 * (spec.expert_width + spec.expert_hidden) * FLOAT;
         let matrices =
             spec.full_blocks(PartId(0)).into_iter().map(|matrix| block(matrix.len(), matrix.columns));
-        let expert = factors + matrices.sum::<usize>();
+        // A large one's weights are also packed, both ways round.
+        let packed = if spec.expert_params() >= ROUNDED_LEN_MIN { 2 * spec.expert_params() } else { 0 };
+        let expert = factors + packed + matrices.sum::<usize>();
         // A shard that travels as deltas also keeps a velocity.
         let velocity = |len| if crate::is_sent_whole(len) { 0 } else { len * FLOAT };
         let shards =

@@ -19,6 +19,9 @@ use crate::{LazyGradient, Mamba, ModelSpec, Pass, Quantized, ShardGradient};
 /// What a norm adds to the mean square.
 pub const NORM_EPSILON: f32 = 1e-6;
 
+/// A target that adds nothing to the loss, and whose row of the gradient is zero.
+pub const NOT_LEARNED: u32 = u32::MAX;
+
 /// No operation returns an error. A device that has failed gives NaN for all that is read from it, and a trainer drops
 /// a step that has any.
 pub trait Device: Send + 'static {
@@ -86,7 +89,7 @@ pub trait Device: Send + 'static {
         d_output: &Self::Tensor,
     ) -> (Self::Tensor, Self::Gradient);
 
-    /// The summed loss in nats, and the gradient of the logits.
+    /// The summed loss in nats, and the gradient of the logits. A target may be [`NOT_LEARNED`].
     fn cross_entropy(&self, logits: Self::Tensor, targets: &[u32]) -> (f32, Self::Tensor);
 }
 

@@ -3,7 +3,7 @@
 pub mod cpu;
 pub mod device;
 #[cfg(target_arch = "x86_64")]
-mod int16;
+mod integers;
 pub mod matrix;
 pub mod offload;
 pub mod product;

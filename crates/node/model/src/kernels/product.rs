@@ -1,10 +1,12 @@
-//! Large matrix products, of floats or of stored weights, at either of two precisions.
+//! Large matrix products, of floats or of stored weights, at one of three precisions.
 
 use faer::linalg::matmul::matmul;
 use faer::{Accum, MatMut, MatRef, Par};
 
 #[cfg(target_arch = "x86_64")]
-use super::int16::InstructionSet;
+use super::integers::InstructionSet;
+#[cfg(target_arch = "x86_64")]
+pub(crate) use super::integers::Packed;
 use super::matrix::view;
 use super::simd::with_simd;
 use super::threads;
@@ -14,7 +16,7 @@ use crate::{Bits, Quantized};
 /// Rounding costs more than it saves in a product of floats with a side shorter than this.
 const ROUNDED_SIDE_MIN: usize = 64;
 /// Nor does it pay if the result, or a matrix of weights, has fewer numbers than this.
-const ROUNDED_LEN_MIN: usize = 1 << 15;
+pub(crate) const ROUNDED_LEN_MIN: usize = 1 << 15;
 /// The rows that a thread takes at once in a product of floats.
 const FLOAT_ROWS: usize = 256;
 
@@ -25,12 +27,23 @@ pub(crate) enum Precision {
     Full,
     /// 16-bit integers where they are faster, for training. The error is under a thousandth of the result's size.
     Half,
+    /// 8-bit integers, for rows that are rounded far more coarsely on the wire. The error is under 2%, and has no bias.
+    Quarter,
+}
+
+/// Integers share a scale over so much of a product's depth. A panel and a strip then fit in the first-level cache.
+pub(crate) const BLOCK: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Side {
+    Left,
+    Right,
 }
 
 /// A stored scale and its codes.
 pub(crate) type Group = [u8; 2 + GROUP_SIZE];
 
-/// The right side of a product.
+/// One side of a product.
 #[derive(Clone, Copy)]
 pub(crate) enum Operand<'a> {
     Floats(MatRef<'a, f32>),
@@ -75,7 +88,7 @@ impl Precision {
             columns.is_multiple_of(GROUP_SIZE) && parts.clone().all(|part| part.bits() == Bits::Eight);
         let is_large = parts.clone().map(Quantized::width).sum::<usize>() >= ROUNDED_LEN_MIN;
         let rows = parts.flat_map(move |part| part.bytes().as_chunks().0.chunks(columns / GROUP_SIZE));
-        (is_whole_groups && is_large && self == Self::Half).then_some(rows)
+        (is_whole_groups && is_large && self != Self::Full).then_some(rows)
     }
 
     /// In row order.
@@ -114,7 +127,7 @@ impl Precision {
         match (right.into(), self.instruction_set()) {
             _ if rows == 0 => {}
             (Operand::Floats(right), _) if is_small => in_floats(result, accum, left, right, scale),
-            (right, Some(set)) => set.multiply(result, accum, left, right, scale),
+            (right, Some(set)) => set.multiply(self, (result, accum), [left.into(), right], scale),
             (Operand::Floats(right), None) => in_floats(result, accum, left, right, scale),
             (Operand::Codes { rows, is_transposed }, None) => {
                 codes_in_floats(result, accum, left, (rows, is_transposed), scale)
@@ -123,7 +136,7 @@ impl Precision {
     }
 
     fn instruction_set(self) -> Option<InstructionSet> {
-        InstructionSet::available().next().filter(|_| self == Self::Half)
+        InstructionSet::available().next().filter(|_| self != Self::Full)
     }
 }
 
@@ -171,7 +184,7 @@ fn codes_in_floats(
     }
 }
 
-/// Other processors multiply floats at either precision.
+/// Other processors multiply floats at any precision.
 #[cfg(not(target_arch = "x86_64"))]
 #[derive(Clone, Copy, Debug)]
 enum InstructionSet {}
@@ -182,7 +195,19 @@ impl InstructionSet {
         std::iter::empty()
     }
 
-    fn multiply(self, _: MatMut<f32>, _: Accum, _: MatRef<f32>, _: Operand, _: f32) {}
+    fn multiply(self, _: Precision, _: (MatMut<f32>, Accum), _: [Operand; 2], _: f32) {}
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+pub(crate) enum Packed {}
+
+#[cfg(not(target_arch = "x86_64"))]
+impl Packed {
+    pub fn new(_: Operand, _: Side, _: Precision) -> Option<Self> {
+        None
+    }
+
+    pub fn multiply(&self, _: MatMut<f32>, _: Accum, _: &Self, _: [usize; 2]) {}
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hivemesh_ids::{Fingerprint, PartId, PeerId};
 
 use crate::architecture::balance;
-use crate::architecture::expert::{Expert, GradientFactors};
+use crate::architecture::expert::{Expert, GradientFactors, PackedWeights};
 use crate::architecture::layout::Weight;
 use crate::codecs::checkpoint::{Checkpoint, CheckpointError};
 use crate::codecs::delta;
@@ -51,6 +51,7 @@ pub struct TrainablePart {
     served: Checkpoint,
     /// The hash of `served.weights`.
     fingerprint: Fingerprint,
+    packed: PackedWeights,
     optimizer: Optimizer,
     /// That of the master weights. The served ones catch up with it when they are published.
     age: Age,
@@ -88,6 +89,7 @@ impl TrainablePart {
             hyper,
             is_low_rank: spec.is_low_rank(served.part),
             fingerprint: served.weights.fingerprint(),
+            packed: PackedWeights::new(),
             optimizer: Optimizer::new(hyper, spec.blocks(served.part), &weights),
             age: served.age,
             unpublished: None,
@@ -142,7 +144,7 @@ impl TrainablePart {
 
     fn forward_in(&self, bits: Bits, x: &[f32]) -> Vec<f32> {
         charge(Kernel::ExpertForward, (x.len() / self.spec.expert_width) as f64);
-        let expert = Expert::stored(&self.spec, &self.served.weights).answering_in(bits);
+        let expert = Expert::stored(&self.spec, &self.served.weights).packed_for(bits, &self.packed);
         Vec::from_iter(x.chunks(self.rows_at_once() * self.spec.expert_width).map(|x| expert.forward(x)))
             .concat()
     }
@@ -216,7 +218,7 @@ impl TrainablePart {
 
     fn backward_weighted(&mut self, bits: Bits, x: &[f32], dy: &[f32], row_weights: &[f32]) -> Vec<f32> {
         charge(Kernel::ExpertBackward, row_weights.len() as f64);
-        let expert = Expert::stored(&self.spec, &self.served.weights).answering_in(bits);
+        let expert = Expert::stored(&self.spec, &self.served.weights).packed_for(bits, &self.packed);
         let (rows, mut dx) = (self.rows_at_once(), Vec::with_capacity(x.len()));
         let len = rows * self.spec.expert_width;
         for ((x, dy), row_weights) in x.chunks(len).zip(dy.chunks(len)).zip(row_weights.chunks(rows)) {
@@ -342,7 +344,10 @@ impl TrainablePart {
             _ => delta::apply_top_k(&mut stepped, &served.values(), aim, usize::MAX),
         }
         match stepped.check_row(self.served.weights.width()) {
-            Ok(()) => (self.fingerprint, self.served.weights) = (stepped.fingerprint(), stepped),
+            Ok(()) => {
+                (self.fingerprint, self.served.weights) = (stepped.fingerprint(), stepped);
+                self.packed.take();
+            }
             Err(_) => {
                 self.take_delta();
                 self.optimizer =
@@ -402,17 +407,19 @@ fn split<'a>(rows: Vec<f32>, calls: impl Iterator<Item = &'a [f32]> + Clone) -> 
     calls.map(|call| rest.by_ref().take(call.len()).collect()).collect()
 }
 
-/// Has `answer` take the exact calls apart from the rest, which floats would slow. The answers are in the calls' order.
+/// Has `answer` take the calls of each precision apart, so that the finer don't slow the rest. The answers are in the
+/// calls' order.
 fn by_precision<T, Answer>(
     calls: impl Iterator<Item = (Bits, T)> + Clone,
     mut answer: impl FnMut(Bits, Vec<T>) -> Vec<Answer>,
 ) -> Vec<Answer> {
-    let is_exact = |bits| bits == Bits::Full;
-    let [mut rounded, mut exact] = [Bits::Eight, Bits::Full].map(|class| {
-        let alike = calls.clone().filter(|&(bits, _)| is_exact(bits) == is_exact(class));
-        answer(class, alike.map(|(_, call)| call).collect()).into_iter()
+    const CLASSES: [Bits; 3] = [Bits::Four, Bits::Eight, Bits::Full];
+    let class_of = |bits| CLASSES.partition_point(|&class| class < bits);
+    let mut answers = [0, 1, 2].map(|class| {
+        let alike = calls.clone().filter(|&(bits, _)| class_of(bits) == class);
+        answer(CLASSES[class], alike.map(|(_, call)| call).collect()).into_iter()
     });
-    calls.filter_map(|(bits, _)| if is_exact(bits) { exact.next() } else { rounded.next() }).collect()
+    calls.filter_map(|(bits, _)| answers[class_of(bits)].next()).collect()
 }
 
 #[cfg(test)]

@@ -1,16 +1,16 @@
-//! Passes that are wide enough to be multiplied at half precision, and on several threads.
+//! Passes that are wide enough to be multiplied in integers, and on several threads.
 
 use hivemesh_model::{Batch, Bits, Cpu, ModelSpec, Pass, Quantized, Routes, Trunk};
 
 use crate::{dot, moved, noise, rng, tokens};
 
 /// The loss and each shard's gradient, with random weights, and experts that only scale what they are sent.
-fn learn(preset: &ModelSpec, place: impl FnOnce(Pass) -> Pass) -> (f32, Vec<Vec<f32>>) {
+fn learn(preset: &ModelSpec, width: usize, place: impl FnOnce(Pass) -> Pass) -> (f32, Vec<Vec<f32>>) {
     // Every token visits every expert, so that no rounding changes a choice.
     let spec = ModelSpec {
         vocab: 600,
-        width: 320,
-        heads: 4,
+        width,
+        heads: width / 128 * 2,
         head_width: 64,
         context: 150,
         expert_width: 128,
@@ -36,14 +36,19 @@ fn learn(preset: &ModelSpec, place: impl FnOnce(Pass) -> Pass) -> (f32, Vec<Vec<
 #[test]
 fn a_pass_that_learns_is_near_one_at_full_precision_and_the_same_on_any_number_of_threads() {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(3).build().unwrap();
-    for preset in ModelSpec::forms_of_preset("tiny").unwrap() {
-        let (half, full) = (learn(&preset, |pass| pass), learn(&preset, |pass| pass.on(Cpu::default())));
-        assert!((half.0 - full.0).abs() < 1e-3, "{} against {}", half.0, full.0);
-        for (shard, (half, full)) in half.1.iter().zip(&full.1).enumerate() {
-            let error = moved(half, -1.0, full);
-            let share = (dot(&error, &error) / dot(full, full)).sqrt();
-            assert!(share < 0.01, "shard {shard} is off by {share}");
+    // The wider has matrices that are multiplied in 8 bits.
+    for (width, loss_error_max, error_max) in [(320, 1e-3, 0.01), (512, 0.02, 0.15)] {
+        for preset in ModelSpec::forms_of_preset("tiny").unwrap() {
+            let rounded = learn(&preset, width, |pass| pass);
+            let full = learn(&preset, width, |pass| pass.on(Cpu::default()));
+            assert!((rounded.0 - full.0).abs() < loss_error_max, "{} against {}", rounded.0, full.0);
+            for (shard, (rounded, full)) in rounded.1.iter().zip(&full.1).enumerate() {
+                let error = moved(rounded, -1.0, full);
+                let share = (dot(&error, &error) / dot(full, full)).sqrt();
+                println!("{width} {share}");
+                assert!(share < error_max, "shard {shard} is off by {share}");
+            }
+            assert!(pool.install(|| learn(&preset, width, |pass| pass)) == rounded);
         }
-        assert!(pool.install(|| learn(&preset, |pass| pass)) == half);
     }
 }

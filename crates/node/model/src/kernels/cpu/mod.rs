@@ -12,12 +12,14 @@ use faer::MatRef;
 
 use self::gradient::Gradient;
 use self::mamba::{MambaBlock, MambaState};
-use super::device::{Attention, Device, Lookup, Mixer, NORM_EPSILON, Normed, StoredMatrix};
+use super::device::{Attention, Device, Lookup, Mixer, NORM_EPSILON, NOT_LEARNED, Normed, StoredMatrix};
 use super::matrix::{add_scaled, dot, scale, view};
 use super::product::{Operand, Precision};
 use super::simd::{softmax, with_simd};
 use super::threads;
 
+/// A narrower matrix gains little by 8 bits. Among those are the gates, whose rounding would change tokens' experts.
+const QUARTER_SIDE_MIN: usize = 512;
 /// A thread takes about so many numbers at once in an operation on single rows.
 const SHARE_LEN: usize = 1 << 16;
 
@@ -28,14 +30,20 @@ pub struct Cpu {
 }
 
 impl Cpu {
-    /// A pass that learns multiplies at half precision. One that scores or samples must match the exported model.
+    /// A pass that learns multiplies in integers. One that scores or samples must match the exported model.
     pub(crate) fn for_pass(requires_grad: bool) -> Self {
         Self { precision: if requires_grad { Precision::Half } else { Precision::Full } }
     }
 
-    fn product<'a>(&self, left: MatRef<f32>, right: impl Into<Operand<'a>>) -> Rows {
-        let right = right.into();
-        Rows::new(self.precision.product(left, right), right.columns())
+    /// That of the three products which a matrix of this shape takes part in.
+    fn precision_for(&self, [outputs, inputs]: [usize; 2]) -> Precision {
+        let is_large = outputs.min(inputs) >= QUARTER_SIDE_MIN;
+        if self.precision == Precision::Half && is_large { Precision::Quarter } else { self.precision }
+    }
+
+    fn product(&self, left: MatRef<f32>, right: Operand) -> Rows {
+        let precision = self.precision_for([left.ncols(), right.columns()]);
+        Rows::new(precision.product(left, right), right.columns())
     }
 
     fn with_operand<T>(&self, weights: StoredMatrix, work: impl FnOnce(Operand) -> T) -> T {
@@ -155,7 +163,7 @@ impl Device for Cpu {
     }
 
     fn weight_gradient(&self, x: &Rows, d_y: &Rows) -> Gradient {
-        Gradient::of_linear(self.precision, x.clone(), d_y.clone())
+        Gradient::of_linear(self.precision_for([d_y.columns, x.columns]), x.clone(), d_y.clone())
     }
 
     fn add_bias(&self, rows: &mut Rows, bias: StoredMatrix) {
@@ -241,6 +249,10 @@ impl Device for Cpu {
         let nats = logits.map_rows(
             #[inline(always)]
             |index, row| {
+                if targets[index] == NOT_LEARNED {
+                    row.fill(0.0);
+                    return 0.0;
+                }
                 let target = targets[index] as usize;
                 let (logit, log_sum_exp) = (row[target], softmax(row));
                 row[target] -= 1.0;

@@ -21,26 +21,32 @@ fn check(left: MatRef<f32>, right: Operand, floats: MatRef<f32>) {
     };
     let expected: Vec<f64> = (0..rows * columns).map(|at| entry(at / columns, at % columns)).collect();
     let size = (expected.iter().map(|value| value * value).sum::<f64>() / expected.len() as f64).sqrt();
-    for (accum, before) in [(Accum::Add, 1.0), (Accum::Replace, 0.0)] {
+    let cases = [(Accum::Add, 1.0), (Accum::Replace, 0.0)]
+        .into_iter()
+        .flat_map(|accum| [(accum, Precision::Half, 2e-3), (accum, Precision::Quarter, 0.12)]);
+    for ((accum, before), precision, worst) in cases {
         let mut first = None;
         for set in InstructionSet::available().map(Some).chain([None]) {
             let mut result = vec![1.0; expected.len()];
             let place = MatMut::from_row_major_slice_mut(&mut result, rows, columns);
             match (set, right) {
-                (Some(set), _) => set.multiply(place, accum, left, right, 2.0),
+                (Some(set), _) => set.multiply(precision, (place, accum), [left.into(), right], 2.0),
                 (None, Operand::Floats(right)) => in_floats(place, accum, left, right, 2.0),
                 (None, Operand::Codes { rows, is_transposed }) => {
                     codes_in_floats(place, accum, left, (rows, is_transposed), 2.0)
                 }
             }
+            let mut squares = 0.0;
             for (&value, expected) in result.iter().zip(&expected) {
                 let error = (f64::from(value) - before - expected).abs();
                 assert!(
-                    error < 2e-3 * size,
+                    error < worst * size,
                     "{set:?}, {:?} by {columns}: {value} for {expected}",
                     left.shape()
                 );
+                squares += (error / size).powi(2) / result.len() as f64;
             }
+            assert!(squares.sqrt() < 0.025, "{set:?}, {:?} by {columns}: {}", left.shape(), squares.sqrt());
             assert!(
                 set.is_none() || *first.get_or_insert(result.clone()) == result,
                 "{set:?} differs from the fastest"
@@ -51,7 +57,7 @@ fn check(left: MatRef<f32>, right: Operand, floats: MatRef<f32>) {
 
 #[test]
 fn floats_of_any_shape_and_order_give_the_plain_product_on_every_instruction_set() {
-    for (rows, depth, columns) in [(1, 1, 1), (7, 33, 17), (47, 300, 70), (130, 17, 530)] {
+    for (rows, depth, columns) in [(1, 1, 1), (7, 33, 17), (47, 300, 70), (130, 17, 530), (3, 1300, 2100)] {
         let (left, right) = (noise(rows * depth, 1), noise(depth * columns, 2));
         for order in 0..4 {
             let right = shaped(&right, depth, order % 2 == 1);
@@ -100,7 +106,19 @@ fn a_number_that_is_not_finite_spoils_its_own_row_and_no_other() {
     for (bad, is_transposed) in [(f32::NAN, false), (f32::NAN, true), (f32::INFINITY, false)] {
         let (mut left, right) = (noise(256 * 256, 6), noise(256 * 256, 7));
         left[3 * 257] = bad;
-        let result = Precision::Half.product(shaped(&left, 256, is_transposed), view(&right, 256));
-        assert!(result.iter().enumerate().all(|(at, value)| value.is_finite() == (at / 256 != 3)));
+        for precision in [Precision::Half, Precision::Quarter] {
+            let result = precision.product(shaped(&left, 256, is_transposed), view(&right, 256));
+            assert!(result.iter().enumerate().all(|(at, value)| value.is_finite() == (at / 256 != 3)));
+        }
     }
+}
+
+/// As in the gradient of the logits, whose rows add up to zero.
+#[test]
+fn small_numbers_beside_a_large_one_still_count_at_eight_bits() {
+    let row = |size: f32| (0..256).map(move |at| if at == 7 { -size } else { size / 255.0 * 0.8 });
+    let left = Vec::from_iter((0..256).flat_map(|index| row(1.0 + index as f32 / 1e3)));
+    let sums = Precision::Quarter.product(view(&left, 256), view(&[1.0; 256 * 256], 256));
+    let (found, expected) = (sums.iter().sum::<f32>() / 256.0, left.iter().sum::<f32>());
+    assert!((found / expected - 1.0).abs() < 0.1, "{found} for {expected}");
 }

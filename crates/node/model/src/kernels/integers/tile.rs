@@ -11,7 +11,8 @@ use std::ops::Range;
 
 use pulp::bytemuck::cast;
 
-use super::{Line, PANEL, STRIP, Target, UNROLLED, Upcoming, Vectors, pack};
+use super::{Line, PANEL, STRIP, Target, UNROLLED, Upcoming, Vectors, narrow, pack};
+use crate::kernels::product::{Precision, Side};
 
 #[derive(Clone, Copy, Debug)]
 pub(in crate::kernels) struct InstructionSet(Kind);
@@ -20,6 +21,7 @@ pub(in crate::kernels) struct InstructionSet(Kind);
 enum Kind {
     Avx512Vnni,
     AvxVnni,
+    Avx512,
     Avx2,
 }
 
@@ -30,6 +32,7 @@ impl InstructionSet {
         let kinds = [
             (Kind::Avx512Vnni, is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512vnni")),
             (Kind::AvxVnni, is_x86_feature_detected!("avxvnni")),
+            (Kind::Avx512, is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")),
             (Kind::Avx2, true),
         ];
         kinds.into_iter().filter_map(move |(kind, has_rest)| (has_avx2 && has_rest).then_some(Self(kind)))
@@ -46,27 +49,67 @@ impl InstructionSet {
         unsafe { pack::pack(source, vectors, depth, strips) }
     }
 
+    pub(super) fn narrow(self, wide: &[Line], vectors: usize, side: Side, panel: &mut [Line]) {
+        // SAFETY: `available` found AVX2 and FMA.
+        unsafe { narrow::narrow(wide, vectors, side, panel) }
+    }
+
     pub(super) fn multiply_panel(
         self,
+        precision: Precision,
         target: Target,
         panel: &[Line],
         strip: &[Line],
         upcoming: &mut Upcoming,
     ) {
+        let kernel = match (self.0, precision == Precision::Quarter) {
+            (Kind::Avx512Vnni, false) => avx512_vnni::multiply_panel,
+            (Kind::Avx512Vnni, true) => avx512_vnni_bytes::multiply_panel,
+            (Kind::AvxVnni, false) => avx_vnni::multiply_panel,
+            (Kind::AvxVnni, true) => avx_vnni_bytes::multiply_panel,
+            (Kind::Avx512, false) => avx512::multiply_panel,
+            (Kind::Avx512, true) => avx512_bytes::multiply_panel,
+            (Kind::Avx2, false) => avx2::multiply_panel,
+            (Kind::Avx2, true) => avx2_bytes::multiply_panel,
+        };
         // SAFETY: `available` found the features that each of these enables.
-        unsafe {
-            match self.0 {
-                Kind::Avx512Vnni => avx512_vnni::multiply_panel(target, panel, strip, upcoming),
-                Kind::AvxVnni => avx_vnni::multiply_panel(target, panel, strip, upcoming),
-                Kind::Avx2 => avx2::multiply_panel(target, panel, strip, upcoming),
-            }
-        }
+        unsafe { kernel(target, panel, strip, upcoming) }
     }
 }
 
-/// A tile has at most `$rows` rows. `$add_products` adds two products to each 32-bit lane.
+/// How a kernel's instructions add up their products.
+#[derive(PartialEq)]
+enum Sums {
+    /// Two of 16 bits into each 32-bit lane.
+    Words,
+    /// Four of 8 bits into each 32-bit lane, which begins with the left side's total correction.
+    Bytes,
+    /// Two of 8 bits into each 16-bit lane, which begins with the segment's correction and is widened at its end.
+    Segments,
+}
+
+/// One or two instructions that add the products of `$left` and `$right` to `$sums`. They are not intrinsics, since LLVM
+/// reorders those until it runs out of registers, and splits `vpdpwssd` in two.
+macro_rules! add_products {
+    ($class:ident, [$fused:literal], $sums:expr, $left:expr, $right:expr) => {
+        // SAFETY: it touches only its registers.
+        unsafe {
+            asm!(concat!($fused, " {}, {}, {}"), inout($class) $sums, in($class) $right, in($class) $left,
+                options(pure, nomem, nostack, preserves_flags))
+        }
+    };
+    ($class:ident, [$multiply:literal, $add:literal], $sums:expr, $left:expr, $right:expr) => {
+        // SAFETY: it touches only its registers.
+        unsafe {
+            asm!(concat!($multiply, " {3}, {1}, {2}"), concat!($add, " {0}, {0}, {3}"), inout($class) $sums,
+                in($class) $right, in($class) $left, out($class) _, options(pure, nomem, nostack, preserves_flags))
+        }
+    };
+}
+
+/// A tile has at most `$rows` rows.
 macro_rules! kernel {
-    ($name:ident, $features:literal, $register:ty, $rows:literal, $add_products:expr) => {
+    ($name:ident, $features:literal, $register:ty, $class:ident, $rows:literal, $sums:ident, $instructions:tt) => {
         mod $name {
             use super::*;
 
@@ -101,26 +144,55 @@ macro_rules! kernel {
                 upcoming: &mut Upcoming,
             ) -> usize {
                 target.prefetch(first_row..first_row + ROWS);
-                let (low, high) = strip.split_at(panel.len());
+                let (low, high) = strip.split_at(strip.len() / 2);
+                let (panel, corrections) = panel.split_at(low.len());
                 let (mut address, fetches) =
                     (upcoming.address, (upcoming.pace * ROWS).div_ceil(size_of::<Line>()));
+                let own = |line: &Line, row: usize| -> $register {
+                    cast([line.0.as_flattened().as_chunks::<ROWS>().0[first_row % PANEL / ROWS][row]; LANES])
+                };
                 let mut sums: [[$register; STRIP / LANES]; ROWS] = [cast([0; STRIP]); ROWS];
+                if Sums::$sums == Sums::Bytes {
+                    for row in 0..ROWS {
+                        sums[row].fill(own(&corrections[corrections.len() - 1], row));
+                    }
+                }
                 let [lefts, lows, highs] =
                     [panel, low, high].map(|panel| panel[1..].as_chunks::<UNROLLED>().0);
-                for ((left, low), high) in lefts.iter().zip(lows).zip(highs) {
+                for (segment, ((left, low), high)) in lefts.iter().zip(lows).zip(highs).enumerate() {
                     for _ in 0..fetches {
                         _mm_prefetch::<_MM_HINT_T1>(address);
                         address = address.wrapping_add(size_of::<Line>());
                     }
+                    let mut running = sums;
+                    if Sums::$sums == Sums::Segments {
+                        for row in 0..ROWS {
+                            running[row].fill(own(&corrections[segment], row));
+                        }
+                    }
                     for line in 0..UNROLLED {
-                        let left =
-                            &left[line].0.as_flattened().as_chunks::<ROWS>().0[first_row % PANEL / ROWS];
                         let right: [$register; STRIP / LANES] = cast([low[line].0, high[line].0]);
                         for row in 0..ROWS {
-                            let left: $register = cast([left[row]; LANES]);
+                            let left = own(&left[line], row);
                             for at in 0..STRIP / LANES {
-                                sums[row][at] = $add_products(sums[row][at], left, right[at]);
+                                add_products!($class, $instructions, running[row][at], left, right[at]);
                             }
+                        }
+                    }
+                    if Sums::$sums != Sums::Segments {
+                        sums = running;
+                        continue;
+                    }
+                    let ones: $register = cast([1_i16; 2 * LANES]);
+                    for row in 0..ROWS {
+                        for at in 0..STRIP / LANES {
+                            add_products!(
+                                $class,
+                                ["vpmaddwd", "vpaddd"],
+                                sums[row][at],
+                                ones,
+                                running[row][at]
+                            );
                         }
                     }
                 }
@@ -135,33 +207,14 @@ macro_rules! kernel {
     };
 }
 
-// These are not intrinsics, since LLVM reorders those until it runs out of registers, and splits `vpdpwssd` in two.
-kernel!(avx2, "avx2,fma", __m256i, 2, |mut sums: __m256i, left: __m256i, right: __m256i| {
-    // SAFETY: it touches only its registers.
-    unsafe {
-        asm!("vpmaddwd {3}, {1}, {2}", "vpaddd {0}, {0}, {3}", inout(ymm_reg) sums, in(ymm_reg) left,
-            in(ymm_reg) right, out(ymm_reg) _, options(pure, nomem, nostack, preserves_flags));
-    }
-    sums
-});
-
-kernel!(avx_vnni, "avx2,fma,avxvnni", __m256i, 2, |mut sums: __m256i, left: __m256i, right: __m256i| {
-    // SAFETY: it touches only its registers.
-    unsafe {
-        asm!("{{vex}} vpdpwssd {}, {}, {}", inout(ymm_reg) sums, in(ymm_reg) left, in(ymm_reg) right,
-            options(pure, nomem, nostack, preserves_flags));
-    }
-    sums
-});
-
-kernel!(avx512_vnni, "avx512f,avx512vnni", __m512i, 8, |mut sums: __m512i, left: __m512i, right: __m512i| {
-    // SAFETY: it touches only its registers.
-    unsafe {
-        asm!("vpdpwssd {}, {}, {}", inout(zmm_reg) sums, in(zmm_reg) left, in(zmm_reg) right,
-            options(pure, nomem, nostack, preserves_flags));
-    }
-    sums
-});
+kernel!(avx2, "avx2,fma", __m256i, ymm_reg, 2, Words, ["vpmaddwd", "vpaddd"]);
+kernel!(avx2_bytes, "avx2,fma", __m256i, ymm_reg, 2, Segments, ["vpmaddubsw", "vpaddw"]);
+kernel!(avx512, "avx512f,avx512bw", __m512i, zmm_reg, 8, Words, ["vpmaddwd", "vpaddd"]);
+kernel!(avx512_bytes, "avx512f,avx512bw", __m512i, zmm_reg, 4, Segments, ["vpmaddubsw", "vpaddw"]);
+kernel!(avx_vnni, "avx2,fma,avxvnni", __m256i, ymm_reg, 2, Words, ["{{vex}} vpdpwssd"]);
+kernel!(avx_vnni_bytes, "avx2,fma,avxvnni", __m256i, ymm_reg, 2, Bytes, ["{{vex}} vpdpbusd"]);
+kernel!(avx512_vnni, "avx512f,avx512vnni", __m512i, zmm_reg, 8, Words, ["vpdpwssd"]);
+kernel!(avx512_vnni_bytes, "avx512f,avx512vnni", __m512i, zmm_reg, 8, Bytes, ["vpdpbusd"]);
 
 impl Target<'_, '_> {
     /// The next strip's place in these rows.

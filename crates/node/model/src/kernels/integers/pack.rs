@@ -9,7 +9,7 @@ use pulp::bytemuck::cast;
 use super::{DEPTH, Line, PANEL, Rows, STRIP, Vectors, panel_len, pieces};
 use crate::codecs::quantized::GROUP_SIZE;
 use crate::kernels::matrix::dot;
-use crate::kernels::product::Group;
+use crate::kernels::product::{Group, Side};
 
 /// Every vector's norm. It leaves room for rounding, even if one number has all of it.
 const NORM: f32 = 32_000.0;
@@ -35,7 +35,7 @@ pub(super) fn pack(source: &Vectors, vectors: Range<usize>, depth: &Range<usize>
             }
         }
     } else {
-        let count = source.packed_at_once();
+        let count = source.packed_at_once(Side::Right);
         for (vectors, strip) in pieces(vectors, count).zip(strips.chunks_mut(count / PANEL * panel_len)) {
             match &source.rows {
                 Rows::Floats(rows) => float_columns(&rows[depth.clone()], vectors.start, strip),
@@ -247,7 +247,7 @@ fn rounded(values: __m256, factors: __m256) -> __m256i {
 
 #[inline]
 #[target_feature(enable = "avx2")]
-fn paired(even: __m256i, odd: __m256i) -> __m256i {
+pub(super) fn paired(even: __m256i, odd: __m256i) -> __m256i {
     _mm256_blend_epi16::<0b1010_1010>(even, _mm256_slli_epi32::<16>(odd))
 }
 
