@@ -2,7 +2,6 @@
 
 pub(crate) mod packed;
 
-use std::borrow::Cow;
 use std::sync::OnceLock;
 
 use self::packed::{PackedExpert, PackedFactors};
@@ -28,9 +27,8 @@ pub(crate) struct Expert<'a> {
 pub(crate) type PackedWeights = OnceLock<Option<PackedExpert>>;
 
 enum Weights<'a> {
-    Floats(Cow<'a, [f32]>),
-    /// Each matrix's rows.
-    Codes([Vec<&'a [Group]>; 2]),
+    Floats(&'a [f32]),
+    Stored(&'a Quantized),
 }
 
 /// Adding to the weights' gradient rewrites all of it, however few rows are added, so this many are buffered first.
@@ -88,22 +86,12 @@ impl ModelSpec {
 impl<'a> Expert<'a> {
     /// At full precision.
     pub fn new(spec: &ModelSpec, weights: &'a [f32]) -> Self {
-        Self::of(spec, Weights::Floats(weights.into()), Precision::Full)
+        Self::of(spec, Weights::Floats(weights), Precision::Full)
     }
 
     /// As a host serves it: at half precision, and from the 8-bit weights themselves if they are many.
     pub fn stored(spec: &'a ModelSpec, weights: &'a Quantized) -> Self {
-        let rows = |half: usize, columns| {
-            let rows = Precision::Half.stored_rows([weights].into_iter(), columns)?;
-            let count = weights.width() / columns / 2;
-            Some(rows.skip(half * count).take(count).collect())
-        };
-        let stored = Some((spec, weights));
-        let weights = match rows(0, spec.expert_width).zip(rows(1, spec.stored_hidden())) {
-            Some(matrices) => Weights::Codes(matrices.into()),
-            None => Weights::Floats(weights.values().into()),
-        };
-        Self { stored, ..Self::of(spec, weights, Precision::Half) }
+        Self { stored: Some((spec, weights)), ..Self::of(spec, Weights::Stored(weights), Precision::Half) }
     }
 
     /// For an answer that travels in `bits`. An exact one is computed in floats, and never by an accelerator, which may round.
@@ -132,16 +120,18 @@ impl<'a> Expert<'a> {
         }
     }
 
-    fn matrices(&self) -> [Operand<'_>; 2] {
-        match &self.weights {
-            Weights::Floats(values) => {
-                let (input, output) = values.split_at(values.len() / 2);
-                [view(input, self.width).into(), view(output, self.hidden).into()]
-            }
-            Weights::Codes(matrices) => {
-                matrices.each_ref().map(|rows| Operand::Codes { rows, is_transposed: false })
-            }
-        }
+    fn with_matrices<T>(&self, work: impl FnOnce([Operand; 2]) -> T) -> T {
+        let values = match self.weights {
+            Weights::Floats(values) => values,
+            Weights::Stored(weights) => match stored_matrices(weights, self.width, self.hidden) {
+                Some(both) => {
+                    return work(both.each_ref().map(|rows| Operand::Codes { rows, is_transposed: false }));
+                }
+                None => &weights.values(),
+            },
+        };
+        let (input, output) = values.split_at(values.len() / 2);
+        work([view(input, self.width).into(), view(output, self.hidden).into()])
     }
 
     pub fn forward(&self, x: &[f32]) -> Vec<f32> {
@@ -200,16 +190,28 @@ impl<'a> Expert<'a> {
     }
 
     pub fn on_processor(&self, x: &[f32], dy: Option<&[f32]>) -> Vec<Vec<f32>> {
-        let (&Self { width, hidden, precision, .. }, [input, output]) = (self, self.matrices());
-        let mut active = precision.product(view(x, width), input.transpose());
-        let Some(dy) = dy else {
-            activate(&mut active);
-            return vec![precision.product(view(&active, hidden), output.transpose())];
-        };
-        let mut d_hidden = precision.product(view(dy, width), output);
-        activate_backward(&mut active, &mut d_hidden);
-        vec![precision.product(view(&d_hidden, hidden), input), active, d_hidden]
+        let &Self { width, hidden, precision, .. } = self;
+        self.with_matrices(|[input, output]| {
+            let mut active = precision.product(view(x, width), input.transpose());
+            let Some(dy) = dy else {
+                activate(&mut active);
+                return vec![precision.product(view(&active, hidden), output.transpose())];
+            };
+            let mut d_hidden = precision.product(view(dy, width), output);
+            activate_backward(&mut active, &mut d_hidden);
+            vec![precision.product(view(&d_hidden, hidden), input), active, d_hidden]
+        })
     }
+}
+
+/// Each matrix's rows, unless they have to be dequantized to be multiplied.
+fn stored_matrices(weights: &Quantized, width: usize, hidden: usize) -> Option<[Vec<&[Group]>; 2]> {
+    let rows = |half: usize, columns| {
+        let rows = Precision::Half.stored_rows([weights].into_iter(), columns)?;
+        let count = weights.width() / columns / 2;
+        Some(rows.skip(half * count).take(count).collect())
+    };
+    Some([rows(0, width)?, rows(1, hidden)?])
 }
 
 fn activate(hidden: &mut [f32]) {

@@ -29,7 +29,13 @@ pub(crate) fn scale(values: &mut [f32], by: f32) {
     values.iter_mut().for_each(|value| *value *= by);
 }
 
+/// `sum = kept · sum + scale · values`
+pub(crate) fn blend(sum: &mut [f32], kept: f32, scale: f32, values: &[f32]) {
+    sum.iter_mut().zip(values).for_each(|(sum, value)| *sum = kept * *sum + scale * value);
+}
+
 /// Moves an exponential moving average toward `values`. The `rate` is `1 - β`.
+#[inline(always)]
 pub(crate) fn update_ema(mean: &mut [f32], rate: f32, values: &[f32]) {
     mean.iter_mut()
         .zip(values)
@@ -37,6 +43,7 @@ pub(crate) fn update_ema(mean: &mut [f32], rate: f32, values: &[f32]) {
 }
 
 /// An EMA that decays into denormal numbers slows arithmetic forty times, so tiny values become zero.
+#[inline(always)]
 pub(crate) fn flush_denormal(value: f32) -> f32 {
     if value.abs() < 1e-30 { 0.0 } else { value }
 }

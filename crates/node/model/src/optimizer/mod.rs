@@ -15,7 +15,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::architecture::layout::{Block, Weight};
-use crate::kernels::matrix::{add_scaled, dot, root_mean_square, scale, update_ema};
+use crate::kernels::matrix::{add_scaled, blend, dot, root_mean_square, scale, update_ema};
+use crate::kernels::simd::with_simd;
 use crate::optimizer::hyperparameters::{
     Hyperparameters, NESTEROV_WEIGHT, SECOND_MOMENT_HORIZON, WEIGHT_DECAY,
 };
@@ -162,15 +163,13 @@ impl Optimizer {
             let range = start..start + matrix.block.len();
             let learning_rate = lr_factor * self.hyper.learning_rate(&matrix.block, turnarounds);
             // Adam's steps don't add up to zero, so the head's bias would sink for ever, and its 8 bits grow coarse.
-            if matrix.block.columns > 1 || matches!(matrix.block.weight, Weight::HeadBias) {
-                scale(&mut self.master[range.clone()], 1.0 - lr_factor * WEIGHT_DECAY);
-            }
-            let direction = matrix.direction(&gradient[range.clone()], ema_rates);
-            add_scaled(&mut self.master[range.clone()], -learning_rate, &direction);
+            let decays = matrix.block.columns > 1 || matches!(matrix.block.weight, Weight::HeadBias);
+            let kept = if decays { 1.0 - lr_factor * WEIGHT_DECAY } else { 1.0 };
+            let (direction, factor) = matrix.direction(&gradient[range.clone()], ema_rates);
+            blend(&mut self.master[range.clone()], kept, -learning_rate * factor, &direction);
             if let Some(velocity) = &mut self.velocity {
                 let (velocity, rate) = (&mut velocity[range.clone()], -(-step_share).exp_m1());
-                scale(velocity, 1.0 - rate);
-                add_scaled(velocity, -rate * learning_rate / step_share, &direction);
+                blend(velocity, 1.0 - rate, -rate * learning_rate * factor / step_share, &direction);
             }
             start = range.end;
         }
@@ -204,27 +203,35 @@ impl MatrixState {
 
     /// Preconditions the momentum, normalizes it by Muon or Adam, and preconditions it again. That is steepest
     /// descent in the whitened inputs, so the learning rate bounds the change in the matrix's output.
-    fn direction(&mut self, gradient: &[f32], ema_rates: EmaRates) -> Vec<f32> {
+    /// Also returns a factor that the direction still lacks.
+    fn direction(&mut self, gradient: &[f32], ema_rates: EmaRates) -> (Vec<f32>, f32) {
         // A few thousand numbers at a time stay in the cache between these passes.
         let mut update = Vec::with_capacity(gradient.len());
-        for (momentum, gradient) in self.momentum.chunks_mut(2048).zip(gradient.chunks(2048)) {
-            let start = update.len();
-            update_ema(momentum, ema_rates.momentum, gradient);
-            update.extend_from_slice(momentum);
-            update_ema(&mut update[start..], NESTEROV_WEIGHT, gradient);
-        }
+        with_simd(
+            #[inline(always)]
+            || {
+                for (momentum, gradient) in self.momentum.chunks_mut(2048).zip(gradient.chunks(2048)) {
+                    let start = update.len();
+                    update_ema(momentum, ema_rates.momentum, gradient);
+                    update.extend_from_slice(momentum);
+                    update_ema(&mut update[start..], NESTEROV_WEIGHT, gradient);
+                }
+            },
+        );
         self.preconditioner.update(gradient, ema_rates.second_moment);
-        self.preconditioner.apply(&mut update);
-        match &mut self.second_moments {
+        let whitening = self.preconditioner.apply(&mut update);
+        let factor = match &mut self.second_moments {
             None => orthogonalize(&mut update, self.block.columns),
             Some(second_moments) => {
                 let mut gradient = gradient.to_vec();
-                self.preconditioner.apply(&mut gradient);
+                _ = self.preconditioner.apply(&mut gradient);
+                [&mut update, &mut gradient].into_iter().for_each(|rows| scale(rows, whitening));
                 row_wise_adam(&mut update, second_moments, &gradient, ema_rates.second_moment);
+                1.0
             }
-        }
-        self.preconditioner.apply(&mut update);
-        update
+        };
+        let factor = factor * self.preconditioner.apply(&mut update);
+        (update, factor)
     }
 }
 

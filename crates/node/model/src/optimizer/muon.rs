@@ -11,18 +11,18 @@ use crate::kernels::product::Precision;
 pub const NEWTON_SCHULZ: [f32; 3] = [3.4445, -4.7750, 2.0315];
 pub const ITERATIONS: usize = 4;
 
-/// Gives a matrix singular values that are all about equal, and entries with a root mean square of 1.
-pub(crate) fn orthogonalize(matrix: &mut Vec<f32>, columns: usize) {
+/// Gives a matrix singular values that are all about equal. Returns the factor that would give its entries a root mean
+/// square of 1.
+pub(crate) fn orthogonalize(matrix: &mut Vec<f32>, columns: usize) -> f32 {
     let squares = dot(matrix, matrix);
     if !squares.is_normal() {
-        return;
+        return 1.0;
     }
     scale(matrix, squares.sqrt().recip());
     let offloaded =
         offload::offer(|_| ExpertJob::NewtonSchulz { matrix, columns }).and_then(|mut one| one.pop());
     *matrix = offloaded.unwrap_or_else(|| iterate(matrix, columns, Precision::Half));
-    let size = root_mean_square(matrix);
-    scale(matrix, size.recip());
+    root_mean_square(matrix).recip()
 }
 
 /// The iterations work on the Gram matrix of the shorter side, so the long side is met only twice.
@@ -78,7 +78,8 @@ mod tests {
                 .iter()
                 .zip([50.0, 5.0, 0.5])
                 .for_each(|(direction, size)| add_scaled(&mut matrix, size, direction));
-            orthogonalize(&mut matrix, columns);
+            let factor = orthogonalize(&mut matrix, columns);
+            scale(&mut matrix, factor);
             let sizes = directions.map(|direction| dot(&direction, &matrix) / matrix.len() as f32);
             assert!(
                 sizes.iter().all(|size| (0.35..0.8).contains(size)) && dot(&sizes, &sizes) > 0.99,
@@ -93,7 +94,8 @@ mod tests {
             let mut matrix = vec![0.0; rows * columns];
             let diagonal = |index: usize| index * (columns + 1);
             (0..).zip([50.0, -5.0, 0.5]).for_each(|(index, value)| matrix[diagonal(index)] = value);
-            orthogonalize(&mut matrix, columns);
+            let factor = orthogonalize(&mut matrix, columns);
+            scale(&mut matrix, factor);
             let [strong, negative, faint] = [0, 1, 2].map(|index| matrix[diagonal(index)]);
             assert!(
                 [-negative, faint].iter().all(|value| (0.5..2.0).contains(&(value / strong))),

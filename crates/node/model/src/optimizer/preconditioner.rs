@@ -6,11 +6,17 @@
 //! learning rate, and all other directions learn slowly. The rows of a gradient are sums of inputs, so gradients
 //! alone show which directions those are, and a shard's owner sees nothing else.
 
-use faer::Mat;
+use faer::diag::DiagRef;
+use faer::linalg::matmul::triangular::{
+    self,
+    BlockStructure::{Rectangular, TriangularLower},
+};
+use faer::linalg::triangular_solve::solve_lower_triangular_in_place;
+use faer::{Accum, Mat, MatRef, Par, Side};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::kernels::matrix::{dot, scale, view};
+use crate::kernels::matrix::{add_scaled, dot, scale, view};
 use crate::kernels::product::Precision::Half;
 
 /// The directions that get a variance of their own. At full size, 24 and 64 were worse.
@@ -54,50 +60,106 @@ impl Preconditioner {
             return;
         }
         let gradient = view(gradient, columns);
-        let mut along = Half.product(gradient, self.basis.as_ref());
-        scale(&mut along, ema_rate / mean_variance);
-        let new = Half.product(gradient.transpose(), view(&along, rank));
-        let moved = |row, column| {
-            new[row * rank + column]
-                + self.basis[(row, column)] * ((1.0 - ema_rate) * self.variances[column] + SHIFT)
-        };
-        let qr = Mat::from_fn(columns, rank, moved).qr();
-        self.variances = qr.thin_R().diagonal().column_vector().iter().map(|length| length.abs()).collect();
-        self.basis = qr.compute_thin_Q();
+        let along = Half.product(gradient, self.basis.as_ref());
+        let mut moved = vec![0.0; rank * columns];
+        for ((moved, old), variance) in
+            moved.chunks_mut(columns).zip(self.basis.col_iter()).zip(&self.variances)
+        {
+            let old = old.try_as_col_major().expect("a `Mat` is in column order").as_slice();
+            add_scaled(moved, (1.0 - ema_rate) * variance + SHIFT, old);
+        }
+        Half.add_product(&mut moved, ema_rate / mean_variance, view(&along, rank).transpose(), gradient);
+        self.basis.copy_from(view(&moved, columns).transpose());
+        self.variances = orthonormalize(&mut self.basis);
     }
 
-    /// Multiplies rows by the covariance's inverse square root.
-    pub fn apply(&self, rows: &mut [f32]) {
-        self.scale_directions(rows, |variance| variance.sqrt().recip());
+    /// Multiplies rows by the covariance's inverse square root, except for a factor, which it returns.
+    #[must_use]
+    pub fn apply(&self, rows: &mut [f32]) -> f32 {
+        self.scale_directions(rows, |variance| variance.sqrt().recip())
     }
 
     pub fn times_covariance(&self, rows: &[f32]) -> Vec<f32> {
         let mut rows = rows.to_vec();
-        self.scale_directions(&mut rows, |variance| variance);
+        let factor = self.scale_directions(&mut rows, |variance| variance);
+        scale(&mut rows, factor);
         rows
     }
 
-    /// Scales rows along each eigenvector, by a function of its damped variance.
-    fn scale_directions(&self, rows: &mut [f32], factor: impl Fn(f32) -> f32) {
+    /// Scales rows along each eigenvector, by a function of its damped variance. The factor that all directions share is
+    /// left to the caller, who can often spare that pass over the rows.
+    fn scale_directions(&self, rows: &mut [f32], factor: impl Fn(f32) -> f32) -> f32 {
         let (columns, rank) = self.basis.shape();
         let rest =
             (columns as f32 - self.variances.iter().sum::<f32>()).max(0.0) / (columns - rank).max(1) as f32;
         let gain = |variance: f32| factor(variance.max(rest) + DAMPING);
         let corrections: Vec<f32> =
-            self.variances.iter().map(|&variance| gain(variance) - gain(rest)).collect();
+            self.variances.iter().map(|&variance| gain(variance) / gain(rest) - 1.0).collect();
         let basis = self.basis.as_ref();
         let mut along = Half.product(view(rows, columns), basis);
         for row in along.chunks_mut(rank) {
             row.iter_mut().zip(&corrections).for_each(|(along, correction)| *along *= correction);
         }
-        scale(rows, gain(rest));
         Half.add_product(rows, 1.0, view(&along, rank), basis.transpose());
+        gain(rest)
+    }
+}
+
+/// A QR decomposition in place, which returns the magnitudes of R's diagonal.
+///
+/// A basis that has moved for one step is still nearly orthogonal. Then the Cholesky factor of its Gram matrix gives R, at a
+/// fifth of the cost of Householder's reflections.
+fn orthonormalize(basis: &mut Mat<f32>) -> Vec<f32> {
+    /// The least share of a column's squared length that must be its own. The result's error is about 3e-7 over that.
+    const OWN_SHARE_MIN: f32 = 1e-3;
+    let mut gram = Mat::zeros(basis.ncols(), basis.ncols());
+    triangular::matmul(
+        &mut gram,
+        TriangularLower,
+        Accum::Replace,
+        basis.transpose(),
+        Rectangular,
+        &*basis,
+        Rectangular,
+        1.0,
+        Par::Seq,
+    );
+    let lengths =
+        |diagonal: DiagRef<f32>| Vec::from_iter(diagonal.column_vector().iter().map(|length| length.abs()));
+    let is_sound = |lower: MatRef<f32>| {
+        (0..gram.nrows()).all(|at| lower[(at, at)].powi(2) > OWN_SHARE_MIN * gram[(at, at)])
+    };
+    match gram.llt(Side::Lower) {
+        Ok(factor) if is_sound(factor.L()) => {
+            solve_lower_triangular_in_place(factor.L(), basis.as_mut().transpose_mut(), Par::Seq);
+            lengths(factor.L().diagonal())
+        }
+        _ => {
+            let qr = basis.qr();
+            *basis = qr.compute_thin_Q();
+            lengths(qr.thin_R().diagonal())
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn columns_become_orthonormal_however_alike_they_are() {
+        for common in [0.0, 3.0, 1e4] {
+            let mut rng = ChaCha8Rng::seed_from_u64(1);
+            let before = Mat::from_fn(300, 40, |_, column| {
+                (common + rng.random_range(-1.0..1.0f32)) / (1 + column * column) as f32
+            });
+            let mut basis = before.clone();
+            let lengths = orthonormalize(&mut basis);
+            assert!((basis.transpose() * &basis - Mat::<f32>::identity(40, 40)).norm_max() < 1e-4);
+            let upper = basis.transpose() * &before;
+            assert!((0..40).all(|at| (upper[(at, at)].abs() / lengths[at] - 1.0).abs() < 0.02), "{common}");
+        }
+    }
 
     #[test]
     fn what_all_rows_have_in_common_is_scaled_down_to_the_size_of_the_rest() {
@@ -113,7 +175,7 @@ mod tests {
             along.sum::<f32>() / dot(rows, rows)
         };
         assert!(common_share(&gradient) > 0.7);
-        preconditioner.apply(&mut gradient);
+        _ = preconditioner.apply(&mut gradient);
         assert!(common_share(&gradient) < 1.5 / COLUMNS as f32, "{}", common_share(&gradient));
     }
 }

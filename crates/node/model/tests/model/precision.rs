@@ -45,7 +45,6 @@ fn a_pass_that_learns_is_near_one_at_full_precision_and_the_same_on_any_number_o
             for (shard, (rounded, full)) in rounded.1.iter().zip(&full.1).enumerate() {
                 let error = moved(rounded, -1.0, full);
                 let share = (dot(&error, &error) / dot(full, full)).sqrt();
-                println!("{width} {share}");
                 assert!(share < error_max, "shard {shard} is off by {share}");
             }
             assert!(pool.install(|| learn(&preset, width, |pass| pass)) == rounded);

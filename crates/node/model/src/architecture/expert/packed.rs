@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use faer::{Accum, MatMut};
 
-use super::{Expert, Weights, activate, activate_backward, row_scales};
+use super::{activate, activate_backward, row_scales, stored_matrices};
 use crate::codecs::quantized::{GROUP_SIZE, quantize_group};
 use crate::kernels::matrix::view;
 use crate::kernels::product::{BLOCK, Group, Operand, Packed, Precision, Side};
@@ -38,10 +38,8 @@ pub(super) struct PackedFactors {
 impl PackedExpert {
     /// `None` for an expert that is too small to gain by it, and on a processor that multiplies only floats.
     pub fn new(spec: &ModelSpec, weights: &Quantized) -> Option<Self> {
-        let Expert { weights: Weights::Codes(matrices), width, hidden, .. } = Expert::stored(spec, weights)
-        else {
-            return None;
-        };
+        let (width, hidden) = (spec.expert_width, spec.stored_hidden());
+        let matrices = stored_matrices(weights, width, hidden)?;
         let both_ways = |rows| {
             let packed = |is_transposed| {
                 Packed::new(Operand::Codes { rows, is_transposed }, Side::Right, Precision::Quarter)
@@ -68,7 +66,7 @@ impl PackedExpert {
         y
     }
 
-    /// As [`Expert::backward`].
+    /// As [`super::Expert::backward`].
     pub(super) fn backward(
         &self,
         x: &[f32],

@@ -77,6 +77,11 @@ impl InstructionSet {
     }
 }
 
+#[inline(always)]
+fn segments(panel: &[Line]) -> &[[Line; UNROLLED]] {
+    panel[1..].as_chunks().0
+}
+
 /// How a kernel's instructions add up their products.
 #[derive(PartialEq)]
 enum Sums {
@@ -133,6 +138,11 @@ macro_rules! kernel {
                 }
             }
 
+            #[inline(always)]
+            fn broadcast<const ROWS: usize>(line: &Line, first_row: usize, row: usize) -> $register {
+                cast([line.0.as_flattened().as_chunks::<ROWS>().0[first_row % PANEL / ROWS][row]; LANES])
+            }
+
             /// Multiplies `ROWS` of the panel's rows by the whole strip, and returns that number.
             #[inline(never)]
             #[target_feature(enable = $features)]
@@ -148,17 +158,17 @@ macro_rules! kernel {
                 let (panel, corrections) = panel.split_at(low.len());
                 let (mut address, fetches) =
                     (upcoming.address, (upcoming.pace * ROWS).div_ceil(size_of::<Line>()));
-                let own = |line: &Line, row: usize| -> $register {
-                    cast([line.0.as_flattened().as_chunks::<ROWS>().0[first_row % PANEL / ROWS][row]; LANES])
-                };
                 let mut sums: [[$register; STRIP / LANES]; ROWS] = [cast([0; STRIP]); ROWS];
                 if Sums::$sums == Sums::Bytes {
                     for row in 0..ROWS {
-                        sums[row].fill(own(&corrections[corrections.len() - 1], row));
+                        sums[row].fill(broadcast::<ROWS>(
+                            &corrections[corrections.len() - 1],
+                            first_row,
+                            row,
+                        ));
                     }
                 }
-                let [lefts, lows, highs] =
-                    [panel, low, high].map(|panel| panel[1..].as_chunks::<UNROLLED>().0);
+                let (lefts, lows, highs) = (segments(panel), segments(low), segments(high));
                 for (segment, ((left, low), high)) in lefts.iter().zip(lows).zip(highs).enumerate() {
                     for _ in 0..fetches {
                         _mm_prefetch::<_MM_HINT_T1>(address);
@@ -167,13 +177,13 @@ macro_rules! kernel {
                     let mut running = sums;
                     if Sums::$sums == Sums::Segments {
                         for row in 0..ROWS {
-                            running[row].fill(own(&corrections[segment], row));
+                            running[row].fill(broadcast::<ROWS>(&corrections[segment], first_row, row));
                         }
                     }
                     for line in 0..UNROLLED {
                         let right: [$register; STRIP / LANES] = cast([low[line].0, high[line].0]);
                         for row in 0..ROWS {
-                            let left = own(&left[line], row);
+                            let left = broadcast::<ROWS>(&left[line], first_row, row);
                             for at in 0..STRIP / LANES {
                                 add_products!($class, $instructions, running[row][at], left, right[at]);
                             }
