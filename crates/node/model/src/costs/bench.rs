@@ -11,8 +11,10 @@ use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
 
 use crate::costs::kernel::{Costs, Kernel};
+use crate::kernels::matrix::{add_scaled, dot};
 use crate::{
-    Batch, ErrorFeedback, ModelSpec, Pass, Quantized, Routes, RowGradients, StepTiming, TrainablePart, Trunk,
+    Batch, Bits, Cpu, ErrorFeedback, ModelSpec, Pass, Quantized, Routes, RowGradients, StepTiming,
+    TrainablePart, Trunk,
 };
 
 /// Calls go round this many experts, as a host's do, so that their weights come from memory and not from a cache.
@@ -20,7 +22,9 @@ const EXPERTS: u32 = 20;
 const ROWS: [usize; 7] = [1, 4, 8, 16, 32, 64, 256];
 /// Each size of call has at least this many rows at each expert, since gradients are added up so many at a time.
 const ROWS_EACH: usize = crate::architecture::expert::packed::ROWS_BUFFERED;
-const STEPS: usize = 5;
+const STEPS: usize = 3;
+/// Those of the pass that is compared with one in floats.
+const COMPARED_TOKENS: usize = 128;
 /// A trainer's pull brings a few deltas.
 const DELTAS: [usize; 3] = [0, 1, 4];
 const SHARD_REPEATS: usize = 200;
@@ -61,7 +65,7 @@ pub struct TokenCost {
 pub struct DeviceSpeed {
     pub kind: String,
     pub trunk_tokens_per_s: f64,
-    /// How far its gradient is from the processor's, as a share of that. So it is 0 for the processor itself.
+    /// How far its gradient is from that in 32-bit floats, as a share of that.
     pub gradient_error: f64,
 }
 
@@ -97,6 +101,7 @@ impl Bench {
         Self::of(
             Costs { model: spec.clone(), shard_len, kernels, serial_share: None, card_speedup: None },
             gradients_s,
+            gradient_error(spec),
         )
     }
 
@@ -121,7 +126,7 @@ impl Bench {
         self.devices.push(card);
     }
 
-    fn of(costs: Costs, gradients_s: f64) -> Self {
+    fn of(costs: Costs, gradients_s: f64, gradient_error: f64) -> Self {
         let (spec, ms) =
             (&costs.model, |kernel, count| 1e3 * costs.seconds(kernel, count).unwrap_or(f64::NAN));
         let call = ms(Kernel::ExpertForward, USUAL_ROWS) + ms(Kernel::ExpertBackward, USUAL_ROWS);
@@ -132,8 +137,7 @@ impl Bench {
             experts: spec.visits_per_token() as f64 * call / USUAL_ROWS,
             optimizers: steps / TOKENS_PER_OPTIMIZER_STEP,
         };
-        let cpu =
-            DeviceSpeed { kind: "cpu".into(), trunk_tokens_per_s: 1e3 / each.trunk, gradient_error: 0.0 };
+        let cpu = DeviceSpeed { kind: "cpu".into(), trunk_tokens_per_s: 1e3 / each.trunk, gradient_error };
         let cpu_ms_per_token = each.trunk + each.experts + each.optimizers;
         Self { cpu_ms_per_token, ms_per_token: each, devices: vec![cpu], costs }
     }
@@ -202,8 +206,11 @@ fn time_experts(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Durati
         }
     }
     for (part, mut expert) in parts.zip(experts).take(STEPS) {
-        // The first step touches the optimizer's pages.
-        expert.step(TIMING);
+        // The first steps touch the optimizer's pages, and bring its preconditioner near the gradients.
+        for _ in 0..STEPS {
+            expert.backward_batch([&noisy_call(&mut rng, ROWS_EACH)].into_iter());
+            expert.step(TIMING);
+        }
         let base = expert.checkpoint();
         expert.backward_batch([&noisy_call(&mut rng, ROWS_EACH)].into_iter());
         // The next call packs the new weights.
@@ -255,8 +262,7 @@ fn time_shard(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration
 /// Returns the time of forming the weights' gradients, which is no stage's.
 fn time_trunk(spec: &ModelSpec, watch: &mut Stopwatch<impl Fn() -> Duration>) -> Duration {
     let (trunk, routes, mut rng) = (Trunk::initial(spec), Routes::full(spec), spec.rng("bench", 2));
-    let (width, bits) = (spec.expert_width, spec.precision());
-    let across_the_wire = |rows: &[f32], bits| Some(Quantized::new(rows, width, bits).values());
+    let bits = spec.precision();
     let mut warming = Stopwatch { cpu_time: &watch.cpu_time, laps: BTreeMap::new() };
     let (mut laps, mut gradients) = (BTreeMap::new(), Duration::ZERO);
     let form_gradients = |pass: &mut Pass| {
@@ -268,24 +274,54 @@ fn time_trunk(spec: &ModelSpec, watch: &mut Stopwatch<impl Fn() -> Duration>) ->
         let text = (0..=spec.context).map(|_| rng.random_range(0..spec.vocab as u32));
         let mut pass = Pass::begin(&trunk, Batch::new(text.collect(), spec.context));
         for _ in 0..spec.rounds {
-            warming.time(Kernel::TrunkForward, 1, || {
-                let visits = pass.dispatch(&routes);
-                pass.combine(visits.iter().map(|visit| across_the_wire(&visit.rows, bits.input)).collect());
-            });
+            warming.time(Kernel::TrunkForward, 1, || echo_forward(spec, &mut pass, &routes, bits.input));
         }
         warming.time(Kernel::TrunkLoss, 1, || pass.loss());
         gradients = form_gradients(&mut pass);
         for _ in 0..spec.rounds {
-            warming.time(Kernel::TrunkBackward, 1, || {
-                let sent = pass.output_gradients().into_iter();
-                pass.backward(sent.map(|rows| across_the_wire(&rows?, bits.output_gradient)).collect());
-            });
+            warming.time(Kernel::TrunkBackward, 1, || echo_backward(spec, &mut pass, bits.output_gradient));
             gradients += form_gradients(&mut pass);
         }
         laps = std::mem::take(&mut warming.laps);
     }
     watch.laps.extend(laps);
     gradients
+}
+
+/// Of the whole trunk's gradient, as the processor trains it.
+fn gradient_error(spec: &ModelSpec) -> f64 {
+    let (trunk, routes, mut rng) = (Trunk::initial(spec), Routes::full(spec), spec.rng("bench", 3));
+    let length = COMPARED_TOKENS.min(spec.context);
+    let batch = Batch::new((0..=length).map(|_| rng.random_range(0..spec.vocab as u32)).collect(), length);
+    let begin = || Pass::begin(&trunk, batch.clone());
+    let [mut usual, mut exact] = [begin(), begin().on(Cpu::default())].map(|mut pass| {
+        (0..spec.rounds).for_each(|_| echo_forward(spec, &mut pass, &routes, Bits::Full));
+        pass.loss();
+        (0..spec.rounds).for_each(|_| echo_backward(spec, &mut pass, Bits::Full));
+        pass
+    });
+    let (mut error, mut size) = (0.0, 0.0);
+    for ((_, mut usual), (_, exact)) in usual.take_gradients().zip(exact.take_gradients()) {
+        add_scaled(&mut usual, -1.0, &exact);
+        (error, size) = (error + f64::from(dot(&usual, &usual)), size + f64::from(dot(&exact, &exact)));
+    }
+    (error / size).sqrt()
+}
+
+/// A round with experts that send back what they get, across a wire of so many `bits`.
+fn echo_forward(spec: &ModelSpec, pass: &mut Pass, routes: &Routes, bits: Bits) {
+    let visits = pass.dispatch(routes);
+    pass.combine(
+        visits
+            .iter()
+            .map(|visit| Some(Quantized::new(&visit.rows, spec.expert_width, bits).values()))
+            .collect(),
+    );
+}
+
+fn echo_backward(spec: &ModelSpec, pass: &mut Pass, bits: Bits) {
+    let sent = pass.output_gradients().into_iter();
+    pass.backward(sent.map(|rows| Some(Quantized::new(&rows?, spec.expert_width, bits).values())).collect());
 }
 
 #[test]
