@@ -122,8 +122,7 @@ impl Precision {
         scale: f32,
     ) {
         let (rows, columns) = result.shape();
-        let is_small =
-            rows.min(columns).min(left.ncols()) < ROUNDED_SIDE_MIN || rows * columns < ROUNDED_LEN_MIN;
+        let is_small = !self.rounds([rows, left.ncols(), columns]);
         match (right.into(), self.instruction_set()) {
             _ if rows == 0 => {}
             (Operand::Floats(right), _) if is_small => in_floats(result, accum, left, right, scale),
@@ -132,6 +131,22 @@ impl Precision {
             (Operand::Codes { rows, is_transposed }, None) => {
                 codes_in_floats(result, accum, left, (rows, is_transposed), scale)
             }
+        }
+    }
+
+    /// Whether a product of floats of this shape gains by integers.
+    pub fn rounds(self, [rows, depth, columns]: [usize; 3]) -> bool {
+        self != Self::Full
+            && rows.min(columns).min(depth) >= ROUNDED_SIDE_MIN
+            && rows * columns >= ROUNDED_LEN_MIN
+    }
+
+    /// `matrix · matrixᵀ`. In integers it is exactly symmetric, so only half is computed.
+    pub fn gram(self, matrix: MatRef<f32>) -> Vec<f32> {
+        let (side, depth) = matrix.shape();
+        match self.instruction_set().filter(|_| self == Self::Half && self.rounds([side, depth, side])) {
+            Some(set) => set.gram(matrix),
+            None => self.product(matrix, matrix.transpose()),
         }
     }
 
@@ -196,6 +211,10 @@ impl InstructionSet {
     }
 
     fn multiply(self, _: Precision, _: (MatMut<f32>, Accum), _: [Operand; 2], _: f32) {}
+
+    fn gram(self, _: MatRef<f32>) -> Vec<f32> {
+        match self {}
+    }
 }
 
 #[cfg(not(target_arch = "x86_64"))]

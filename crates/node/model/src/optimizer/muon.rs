@@ -30,7 +30,7 @@ pub(crate) fn iterate(matrix: &[f32], columns: usize, precision: Precision) -> V
     let rows = view(matrix, columns);
     let is_wide = rows.nrows() <= columns;
     let wide = if is_wide { rows } else { rows.transpose() };
-    let root = inverse_square_root(precision.product(wide, wide.transpose()), wide.nrows(), precision);
+    let root = inverse_square_root(precision.gram(wide), wide.nrows(), precision);
     let root = view(&root, wide.nrows());
     if is_wide { precision.product(root, rows) } else { precision.product(rows, root) }
 }

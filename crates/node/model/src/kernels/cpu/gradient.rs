@@ -4,15 +4,14 @@
 //! round is on the wire. Nor is a gradient of the vocabulary's size ever whole in memory.
 
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::OnceLock;
+
+use faer::{Accum, MatMut};
 
 use super::{Rows, for_each_embedding};
 use crate::kernels::device::{Lookup, WeightGradient};
 use crate::kernels::matrix::add_scaled;
-use crate::kernels::product::Precision;
-
-/// So many rows are formed at once. Each product packs all of the input, which then takes a few percent of its time.
-const BLOCK_ROWS: usize = 2048;
+use crate::kernels::product::{Packed, Precision, Side};
 
 pub struct Gradient(Box<dyn Fn(Range<usize>) -> Vec<f32> + Send + Sync>);
 
@@ -27,17 +26,28 @@ impl Gradient {
         Self(Box::new(move |rows| values[rows].to_vec()))
     }
 
-    /// `d_yᵀ · x`, which is cheapest to read in order.
+    /// `d_yᵀ · x`. A shard's rows stay in the cache for whoever reads them, and `x` is packed once for all shards.
     pub(super) fn of_linear(precision: Precision, x: Rows, d_y: Rows) -> Self {
-        let last_block = Mutex::new((0..0, Vec::new()));
+        let packed = OnceLock::new();
         Self(Box::new(move |rows| {
-            let (block, values) = &mut *last_block.lock().expect("no reader has panicked");
-            if rows.start < block.start || rows.end > block.end {
-                *block = rows.start..rows.end.max(d_y.columns.min(rows.start + BLOCK_ROWS));
-                *values =
-                    precision.product(d_y.view().subcols(block.start, block.len()).transpose(), x.view());
-            }
-            values[(rows.start - block.start) * x.columns..][..rows.len() * x.columns].to_vec()
+            let left = d_y.view().subcols(rows.start, rows.len()).transpose();
+            let is_rounded = precision.rounds([d_y.columns, left.ncols(), x.columns]);
+            let right = packed
+                .get_or_init(|| is_rounded.then(|| Packed::new(x.view().into(), Side::Right, precision))?);
+            let Some((right, left)) = right
+                .as_ref()
+                .and_then(|right| Some((right, Packed::new(left.into(), Side::Left, precision)?)))
+            else {
+                return Precision::Full.product(left, x.view());
+            };
+            let mut values = vec![0.0; rows.len() * x.columns];
+            left.multiply(
+                MatMut::from_row_major_slice_mut(&mut values, rows.len(), x.columns),
+                Accum::Replace,
+                right,
+                [0, 0],
+            );
+            values
         }))
     }
 
@@ -57,8 +67,8 @@ impl Gradient {
 }
 
 #[test]
-fn rows_are_right_across_blocks_and_in_any_order() {
-    let (tokens, inputs, outputs) = (64, 96, 2 * BLOCK_ROWS + 70);
+fn rows_are_right_in_any_order() {
+    let (tokens, inputs, outputs) = (64, 96, 4166);
     let [x, d_y] = [inputs, outputs].map(|columns| {
         Rows::new((0..tokens * columns).map(|at| (at * at % 17) as f32 - 8.0).collect(), columns)
     });

@@ -15,7 +15,7 @@ mod tile;
 
 use std::ops::Range;
 
-use faer::{Accum, MatMut};
+use faer::{Accum, MatMut, MatRef};
 
 pub(super) use self::tile::InstructionSet;
 use super::product::{BLOCK as DEPTH, Group, Operand, Precision, Side};
@@ -226,6 +226,25 @@ impl InstructionSet {
             }
             _ => product.blocked(&mut rows),
         }
+    }
+
+    /// In 16 bits, where both sides are packed alike.
+    pub fn gram(self, matrix: MatRef<f32>) -> Vec<f32> {
+        let (side, vectors) = (matrix.nrows(), Vectors::of(matrix.into(), Side::Left));
+        let (mut gram, mut packed) =
+            (vec![0.0; side * side], Packed::empty(self, Side::Right, Precision::Half));
+        let mut rows = Vec::from_iter(gram.chunks_mut(side));
+        for depth in pieces(0..matrix.ncols(), DEPTH) {
+            packed.fill(&vectors, 0..side, depth);
+            for (own, rows) in pieces(0..side, STRIP).zip(rows.chunks_mut(STRIP)) {
+                let target = Target { rows, columns: 0..own.end, scale: 1.0, adds: true };
+                packed.multiply_rows(own.start, target, &packed, [0, 0]);
+            }
+        }
+        for row in 0..side {
+            (0..row).for_each(|column| gram[column * side + row] = gram[row * side + column]);
+        }
+        gram
     }
 }
 

@@ -113,6 +113,19 @@ fn a_number_that_is_not_finite_spoils_its_own_row_and_no_other() {
     }
 }
 
+#[test]
+fn a_gram_matrix_is_the_product_with_the_transpose() {
+    let values = noise(200 * 300, 8);
+    for matrix in [shaped(&values, 200, false), shaped(&values, 200, true)] {
+        let (gram, product) =
+            (Precision::Half.gram(matrix), Precision::Full.product(matrix, matrix.transpose()));
+        assert!(
+            gram.len() == product.len()
+                && gram.iter().zip(&product).all(|(a, b)| (a - b).abs() < 1e-3 * product[0])
+        );
+    }
+}
+
 /// As in the gradient of the logits, whose rows add up to zero.
 #[test]
 fn small_numbers_beside_a_large_one_still_count_at_eight_bits() {
