@@ -3,6 +3,7 @@
 use hivemesh_ids::PartId;
 
 use crate::architecture::expert::ROWS_BUFFERED;
+use crate::architecture::layout::Block;
 use crate::kernels::product::ROUNDED_LEN_MIN;
 use crate::optimizer::preconditioner::Preconditioner;
 use crate::{ModelSpec, Sublayer};
@@ -27,17 +28,15 @@ impl Footprint {
     pub fn of(spec: &ModelSpec) -> Self {
         // Three floats a weight: the master weights, the momentum and the gradient. And a byte each
         // for the quantized weights, the last save and a shard's deltas.
-        let block = |len: usize, columns| len * (3 * FLOAT + 3) + Preconditioner::bytes(columns);
+        let block = |block: &Block| block.len() * (3 * FLOAT + 3) + Preconditioner::bytes(block);
         let factors = ROWS_BUFFERED * 2 * (spec.expert_width + spec.expert_hidden) * FLOAT;
-        let matrices =
-            spec.full_blocks(PartId(0)).into_iter().map(|matrix| block(matrix.len(), matrix.columns));
+        let matrices = spec.full_blocks(PartId(0)).into_iter().map(|matrix| block(&matrix));
         // A large one's weights are also packed, both ways round.
         let packed = if spec.expert_params() >= ROUNDED_LEN_MIN { 2 * spec.expert_params() } else { 0 };
         let expert = factors + packed + matrices.sum::<usize>();
         // A shard that travels as deltas also keeps a velocity.
         let velocity = |len| if crate::is_sent_whole(len) { 0 } else { len * FLOAT };
-        let shards =
-            spec.shard_blocks().map(|shard| block(shard.len(), shard.columns) + velocity(shard.len()));
+        let shards = spec.shard_blocks().map(|shard| block(&shard) + velocity(shard.len()));
         let shard = shards.max().unwrap_or(0);
 
         // Two quantized copies of the trunk, and error feedback at two bytes a weight. Then the logits, and three

@@ -195,7 +195,7 @@ impl MatrixState {
     fn new(block: Block) -> Self {
         Self {
             momentum: vec![0.0; block.len()],
-            preconditioner: Preconditioner::new(block.columns),
+            preconditioner: Preconditioner::of(&block),
             second_moments: hyperparameters::uses_adam(block.weight).then(|| vec![0.0; block.rows.len()]),
             block,
         }

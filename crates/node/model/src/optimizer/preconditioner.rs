@@ -16,11 +16,14 @@ use faer::{Accum, Mat, MatRef, Par, Side};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::kernels::matrix::{add_matmul, add_scaled, dot, scale, view};
+use crate::architecture::layout::{Block, Weight};
+use crate::kernels::matrix::{add_scaled, dot, scale, view};
 use crate::kernels::product::Precision::Half;
 
 /// The directions that get a variance of their own. At full size, 24 and 64 were worse.
 const RANK: usize = 160;
+/// Experts learned no worse with 48, and their steps are most of the optimizers' time (journal/eight-bit-products.md).
+const EXPERT_RANK: usize = 64;
 
 /// Added to every variance, so that directions which hold only noise don't get enormous steps.
 const DAMPING: f32 = 0.03;
@@ -37,19 +40,28 @@ pub(crate) struct Preconditioner {
 }
 
 impl Preconditioner {
+    pub fn of(block: &Block) -> Self {
+        Self::with_rank(block.columns, Self::rank(block))
+    }
+
+    #[cfg(test)]
     pub fn new(columns: usize) -> Self {
-        let rank = Self::rank(columns);
+        Self::with_rank(columns, RANK.min(columns / 2))
+    }
+
+    fn with_rank(columns: usize, rank: usize) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(0);
         let basis = Mat::from_fn(columns, rank, |_, _| rng.random_range(-1.0..1.0f32)).qr().compute_thin_Q();
         Self { basis, variances: vec![0.0; rank] }
     }
 
-    pub fn bytes(columns: usize) -> usize {
-        columns * Self::rank(columns) * size_of::<f32>()
+    pub fn bytes(block: &Block) -> usize {
+        block.columns * Self::rank(block) * size_of::<f32>()
     }
 
-    fn rank(columns: usize) -> usize {
-        (columns / 2).clamp(1, RANK)
+    fn rank(block: &Block) -> usize {
+        let is_expert = matches!(block.weight, Weight::ExpertInput | Weight::ExpertOutput);
+        (block.columns / 2).clamp(1, if is_expert { EXPERT_RANK } else { RANK })
     }
 
     /// Updates the EMA with this gradient, by one subspace iteration.
@@ -67,19 +79,8 @@ impl Preconditioner {
             let old = old.try_as_col_major().expect("a `Mat` is in column order").as_slice();
             add_scaled(moved, (1.0 - ema_rate) * variance + SHIFT, old);
         }
-        let weight = ema_rate / mean_variance;
-        // Half of a narrow gradient's Gram matrix is less work than two products with the basis.
-        if columns <= 2 * rank && gradient.nrows() > 2 * columns {
-            add_matmul(
-                &mut moved,
-                weight,
-                self.basis.transpose(),
-                view(&Half.gram(gradient.transpose()), columns),
-            );
-        } else {
-            let along = Half.product(gradient, self.basis.as_ref());
-            Half.add_product(&mut moved, weight, view(&along, rank).transpose(), gradient);
-        }
+        let along = Half.product(gradient, self.basis.as_ref());
+        Half.add_product(&mut moved, ema_rate / mean_variance, view(&along, rank).transpose(), gradient);
         self.basis.copy_from(view(&moved, columns).transpose());
         self.variances = orthonormalize(&mut self.basis);
     }
