@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
 use hivemesh_protocol::calls::{Forward, ForwardReply};
+use hivemesh_protocol::feed::body_bytes;
 use hivemesh_protocol::provenance::{Pull, Served, ShardProof};
 use hivemesh_trust::OwnershipCertificate;
 
@@ -21,6 +22,8 @@ const EPOCHS_KEPT: usize = 4;
 pub(crate) struct Provenance {
     served: VecDeque<Arc<Served>>,
     certificates: VecDeque<(Version, OwnershipCertificate)>,
+    /// The size of the last answer to a pull.
+    bytes_pulled: usize,
 }
 
 pub(crate) type Provenances = BTreeMap<PartId, Provenance>;
@@ -42,7 +45,17 @@ impl Client {
             kept.truncate(SERVED_KEPT - 1);
             kept.push_front(served.clone());
         }
+        for (part, output) in pull.parts().into_iter().zip(&reply.results) {
+            if let Ok(output) = output {
+                all.entry(part).or_default().bytes_pulled = body_bytes(&output.body);
+            }
+        }
         Ok(reply)
+    }
+
+    /// How many bytes the owner last sent for the shard, whether deltas or the whole.
+    pub fn bytes_pulled(&self, part: PartId) -> usize {
+        self.shared.provenances.lock().get(&part).map_or(0, |provenance| provenance.bytes_pulled)
     }
 
     pub(crate) fn keep_certificate(&self, part: PartId, epoch: Version, certificate: &OwnershipCertificate) {

@@ -1,10 +1,14 @@
 //! Pulls of shards. Whatever travels, the caller is given the owner's weights, checked against their hash.
 
+mod feed;
+mod push;
+
 use std::sync::Arc;
 
 use hivemesh_ids::{Fingerprint, PartId};
-use hivemesh_model::{Bits, Kernel, Quantized, ShardDelta, stand_in};
+use hivemesh_model::{Bits, Kernel, Quantized, stand_in};
 use hivemesh_protocol::calls::{ForwardInput, ForwardItem, OutputBody};
+use hivemesh_protocol::feed::body_bytes;
 
 use crate::forward::ForwardCall;
 use crate::{Answer, CallError, Client, Replies};
@@ -59,24 +63,21 @@ pub(crate) fn weights_of(
     len: usize,
     named: Fingerprint,
 ) -> Result<Quantized, CallError> {
-    let deltas = if let OutputBody::Deltas(deltas) = &body { deltas.len() } else { 0 };
+    // No honest owner sends more than the whole would take, and applying more could hold up this thread.
+    let is_brief = |base: &&Quantized| body_bytes(&body) <= base.wire_bytes();
+    let weights = applied(&body, base.filter(is_brief), len, named);
+    weights.ok_or_else(|| CallError::Invalid("the owner sent other weights than it named; pull again".into()))
+}
+
+fn applied(body: &OutputBody, base: Option<&Quantized>, len: usize, named: Fingerprint) -> Option<Quantized> {
+    let deltas = if let OutputBody::Deltas(deltas) = body { deltas.len() } else { 0 };
     stand_in::charge_shard(Kernel::ShardPull, deltas as f64, len);
     let weights = match body {
-        OutputBody::Whole(weights) => Some(weights),
-        OutputBody::Sums(..) => None,
-        // No honest owner sends more than the whole would take, and applying more could hold up this thread.
-        OutputBody::Deltas(deltas) => {
-            let base = base
-                .filter(|base| deltas.iter().map(ShardDelta::wire_bytes).sum::<usize>() <= base.wire_bytes());
-            deltas
-                .iter()
-                .try_fold(base.cloned(), |mut weights, delta| {
-                    delta.apply(weights.as_mut()?).ok().map(|()| weights)
-                })
-                .flatten()
-        }
+        OutputBody::Whole(weights) => weights.clone(),
+        OutputBody::Sums(..) => return None,
+        OutputBody::Deltas(deltas) => deltas
+            .iter()
+            .try_fold(base?.clone(), |mut weights, delta| delta.apply(&mut weights).ok().map(|()| weights))?,
     };
-    let weights =
-        weights.filter(|weights| weights.check_weights(len).is_ok() && weights.fingerprint() == named);
-    weights.ok_or_else(|| CallError::Invalid("the owner sent other weights than it named; pull again".into()))
+    Some(weights).filter(|weights| weights.check_weights(len).is_ok() && weights.fingerprint() == named)
 }

@@ -5,22 +5,22 @@ use hivemesh_protocol::trunk::{delta_bytes_per_s, is_sent_whole};
 
 use crate::Host;
 
-/// Every trainer pulls every delta, so among thousands they would fill a slow owner's uplink. They keep to this share
-/// of it, and the served weights then lag further.
+/// Where no trainer has room to relay, thousands follow the owner itself, and would fill a slow uplink. Deltas keep to
+/// this share of it, and the served weights then lag further.
 const UPLINK_SHARE: f64 = 0.3;
 /// However many claim to train, a shard keeps this much of its usual rate.
 const KEPT_MIN: f64 = 1.0 / 16.0;
 
 impl Host {
     /// `None` for a part that isn't pulled as deltas.
-    pub(crate) fn delta_rate(&self, id: PartId, trainers: usize) -> Option<f64> {
+    pub(crate) fn delta_rate(&self, id: PartId, recipients: usize) -> Option<f64> {
         let usual = |id: PartId| {
             let share = self.shard_shares.get(id.0.checked_sub(self.spec.experts())? as usize)?;
             Some(share * delta_bytes_per_s())
         };
         let own = usual(id).filter(|_| !is_sent_whole(self.spec.shard_len(id)))?;
         let all: f64 = self.parts.lock().keys().filter_map(|&id| usual(id)).sum();
-        Some(own * share_kept(all * trainers as f64, self.net.uplink_bytes_per_s() as f64))
+        Some(own * share_kept(all * recipients as f64, self.net.uplink_bytes_per_s() as f64))
     }
 }
 

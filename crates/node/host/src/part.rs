@@ -3,6 +3,7 @@
 mod cadence;
 mod expert;
 mod shard;
+mod taken_pushes;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,6 +21,9 @@ use tokio::sync::{Notify, OwnedMutexGuard};
 
 use self::cadence::Cadence;
 pub use self::expert::{BackwardVisit, ForwardResult, ForwardVisit, QueuedBackward, QueuedForward, Taken};
+use self::shard::Latest;
+pub use self::shard::PushOrigin;
+use self::taken_pushes::TakenPushes;
 use crate::admission::USAGE_HALF_LIFE;
 use crate::batcher::Batcher;
 use crate::delta_log::DeltaLog;
@@ -53,6 +57,9 @@ pub struct Part {
     pub waypoints: Mutex<Waypoints>,
     /// For a shard that is too large to send whole at every pull. Saves read it without waiting for `state`.
     pub log: Option<Arc<Mutex<DeltaLog>>>,
+    /// What a shard's followers are sent, and what wakes those that are waiting.
+    latest: Arc<Mutex<Latest>>,
+    pub published: Notify,
     _memory: Reservation,
 }
 
@@ -87,6 +94,10 @@ pub struct TrainingState {
     pub version: Version,
     pub weights: Fingerprint,
     log: Option<Arc<Mutex<DeltaLog>>>,
+    latest: Arc<Mutex<Latest>>,
+    pub taken_pushes: TakenPushes,
+    /// What a shard's deltas may take, in bytes a second.
+    delta_rate: Option<f64>,
     /// The gradients that the next version will list.
     pending: Vec<(CallId, Version)>,
     /// For each of those that the optimizer has yet to apply, how many of its steps late it came.
@@ -136,6 +147,7 @@ impl Part {
             recent_bytes: 0.0,
         };
         let log = log.map(|log| Arc::new(Mutex::new(log)));
+        let latest = Arc::<Mutex<Latest>>::default();
         let state = TrainingState {
             size_mark: SizeMark::of(&trainable),
             cadence: Cadence::new(!trainable.is_low_rank(), now),
@@ -143,6 +155,9 @@ impl Part {
             version,
             weights,
             log: log.clone(),
+            latest: latest.clone(),
+            taken_pushes: TakenPushes::default(),
+            delta_rate: None,
             pending: Vec::new(),
             unapplied: Vec::new(),
             pending_visits: 0,
@@ -161,6 +176,8 @@ impl Part {
             backwards: Batcher::default(),
             waypoints: Mutex::default(),
             log,
+            latest,
+            published: Notify::new(),
             _memory: memory,
         }
     }
@@ -236,11 +253,11 @@ impl Part {
         {
             state.trainable.set_start_mark(start.mark.0);
         }
+        state.budget_delta(world.now());
         state.trainable.publish();
         state.version = parent.next();
         state.weights = state.trainable.fingerprint();
         let interval = world.since(std::mem::replace(&mut state.cadence.published_at, world.now()));
-        state.log_delta(interval, world);
 
         if state.size_mark.as_mut().is_some_and(|mark| mark.has_doubled(&state.trainable)) {
             let checkpoint = state.checkpoint();
@@ -252,10 +269,16 @@ impl Part {
         world.record(Event::Step { part, parent, version, weights, gradients: &gradients, visits });
         world.meter().count("visits_hosted", "", visits);
 
+        if !state.trainable.is_expert() {
+            state.note_published(interval, world);
+        }
+
         let mut summary = self.summary.lock();
         summary.version = version;
         summary.bias = state.trainable.bias();
         summary.rows_learned = state.trainable.rows_learned();
+        drop(summary);
+        self.published.notify_waiters();
     }
 }
 

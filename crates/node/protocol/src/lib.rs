@@ -1,9 +1,11 @@
 //! What callers and hosts say to each other, directly ([`calls`]) and through the DHT ([`listing`]).
 
 pub mod calls;
+pub mod feed;
 pub mod listing;
 pub mod programs;
 pub mod provenance;
+pub mod push;
 mod recent_numbers;
 pub mod trunk;
 

@@ -58,6 +58,21 @@ impl Served {
         Self { host, shards: shards_in(parts, reply), signature }
     }
 
+    /// An owner signs each version that it publishes once, for all its followers.
+    pub fn sign_one(host: &Identity, part: PartId, version: Version, weights: Fingerprint) -> Signature {
+        host.sign(DOMAIN, &statement(&[(part, version, weights)]))
+    }
+
+    pub fn of_one(
+        host: PeerId,
+        part: PartId,
+        version: Version,
+        weights: Fingerprint,
+        signature: Signature,
+    ) -> Self {
+        Self { host, shards: vec![(part, version, weights)], signature }
+    }
+
     pub fn is_genuine(&self) -> bool {
         verify(self.host, DOMAIN, &statement(&self.shards), &self.signature)
     }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{CallError, Client, Gradient, Replies};
+use hivemesh_client::{CallError, Client, Replies};
 use hivemesh_ids::PartId;
 use hivemesh_world::World;
 
@@ -71,10 +71,6 @@ pub fn least_wait(client: &Client, experts: impl Iterator<Item = PartId>) -> Dur
         experts.filter(|&expert| client.owner(expert).is_some_and(|host| client.net().is_relayed(host)));
     let farthest = relayed.filter_map(|expert| client.round_trip(expert)).max().unwrap_or_default();
     farthest.clamp(ROUND_TRIP_MAX, 2 * ROUND_TRIP_MAX).mul_f32(ROUND_GRACE)
-}
-
-pub fn describe_gradient(gradient: &Gradient) -> (PartId, usize) {
-    (gradient.ticket.part, gradient.payload.wire_bytes())
 }
 
 /// How long the whole round may take, given that `share` of its rows were back after `elapsed`.

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codecs::quantized::{MAGNITUDE_MAX, max_abs};
 use crate::kernels::matrix::{add_matmul, add_scaled, dot, flush_denormal, matmul, scale, view};
-use crate::stand_in::charge_shard;
-use crate::{Bits, DequantizeError, Kernel, Quantized};
+use crate::kernels::simd::with_simd;
+use crate::stand_in::{charge_shard, hollow};
+use crate::{Bits, DequantizeError, Kernel, LazyGradient, Quantized};
 
 /// The share of the residual that is added to the next gradient. It is under 1, since old gradients mislead.
 const RESIDUAL_DECAY: f32 = 0.97;
@@ -30,7 +31,7 @@ const VECTOR_ROW: usize = 64;
 pub struct ShardGradient {
     /// How many tokens the gradient sums over.
     pub tokens: u32,
-    /// How many versions before its ticket's the oldest of it was computed. The owner counts that as staleness.
+    /// How many versions before its own the oldest of it was computed. The owner counts that as staleness.
     pub residual_age: u8,
     numbers: Encoding,
 }
@@ -119,7 +120,7 @@ impl ShardGradient {
 
     /// The whole gradient, if it is `len` numbers that are finite and of a sane size.
     pub fn decompress(&self, len: usize) -> Result<Vec<f32>, DequantizeError> {
-        if let Some(gradient) = crate::stand_in::hollow::made_up_gradient(len) {
+        if let Some(gradient) = hollow::made_up_gradient(len) {
             return Ok(gradient);
         }
         let misshapen = DequantizeError::Misshapen { width: len };
@@ -136,11 +137,11 @@ impl ShardGradient {
                     (left.dequantize(left.width())?, right.dequantize(right.width())?);
                 let gradient =
                     matmul(view(&left_values, left.width()).transpose(), view(&right_values, right.width()));
-                if max_abs(&gradient) <= MAGNITUDE_MAX {
-                    Ok(gradient)
-                } else {
-                    Err(DequantizeError::Enormous)
-                }
+                let largest = with_simd(
+                    #[inline(always)]
+                    || max_abs(&gradient),
+                );
+                if largest <= MAGNITUDE_MAX { Ok(gradient) } else { Err(DequantizeError::Enormous) }
             }
             _ => Err(misshapen),
         }
@@ -215,33 +216,64 @@ impl ErrorFeedback {
         self.age_max = versions;
     }
 
+    /// Adds a gradient to the residual, so that a later push carries it. That takes far less than compressing it.
+    pub fn hold(&mut self, gradient: &LazyGradient, len: usize, version: Version) {
+        charge_shard(Kernel::ShardAccumulate, 1.0, len);
+        if !hollow::is_on()
+            && let Some((sum, _)) = self.with_residual(gradient.values(), version)
+        {
+            self.keep(sum);
+        }
+    }
+
     /// Compresses the sum of the residual and a gradient over `tokens` to about `bytes`. A sum that no owner would
     /// accept gives `None` and clears the residual, since it would spoil every later push too.
     /// `version` is that of the weights which the gradient was computed from.
     pub fn compress(
         &mut self,
-        mut gradient: Vec<f32>,
+        gradient: Vec<f32>,
         version: Version,
         tokens: u32,
         bytes: usize,
     ) -> Option<ShardGradient> {
         charge_shard(Kernel::ShardCompress, 1.0, gradient.len());
+        let (mut sum, residual_age) = self.with_residual(gradient, version)?;
+        let push = ShardGradient::compress(bytes, &sum, self.columns, tokens);
+        push.subtract_from(&mut sum);
+        self.keep(sum);
+        Some(push.with_residual_age(residual_age))
+    }
+
+    /// Also returns how many versions before `version` the oldest of the sum was computed.
+    fn with_residual(&mut self, mut gradient: Vec<f32>, version: Version) -> Option<(Vec<f32>, u8)> {
         let (decay, residual_age) = self.age.admit(version, self.age_max);
         self.residual.resize(gradient.len(), 0);
         let widen = |residual: u16| f32::from_bits(u32::from(residual) << 16);
-        let residual = &mut self.residual;
-        gradient.iter_mut().zip(&*residual).for_each(|(value, &residual)| *value += decay * widen(residual));
-        if max_abs(&gradient).partial_cmp(&MAGNITUDE_MAX).is_none_or(|order| order.is_gt()) {
+        let largest = with_simd(
+            #[inline(always)]
+            || {
+                for (value, &residual) in gradient.iter_mut().zip(&self.residual) {
+                    *value += decay * widen(residual);
+                }
+                max_abs(&gradient)
+            },
+        );
+        if largest.partial_cmp(&MAGNITUDE_MAX).is_none_or(|order| order.is_gt()) {
             self.age = ResidualAge::default();
             return None;
         }
-        let push = ShardGradient::compress(bytes, &gradient, self.columns, tokens);
-        push.subtract_from(&mut gradient);
-        // Cutting off the low bits is quick, and rounds toward zero, so that what decays reaches it.
-        residual
-            .iter_mut()
-            .zip(gradient)
-            .for_each(|(residual, value)| *residual = (flush_denormal(value).to_bits() >> 16) as u16);
-        Some(push.with_residual_age(residual_age))
+        Some((gradient, residual_age))
+    }
+
+    /// Cutting off the low bits is quick, and rounds toward zero, so that what decays reaches it.
+    fn keep(&mut self, left: Vec<f32>) {
+        with_simd(
+            #[inline(always)]
+            || {
+                for (residual, &value) in self.residual.iter_mut().zip(&left) {
+                    *residual = (flush_denormal(value).to_bits() >> 16) as u16;
+                }
+            },
+        );
     }
 }

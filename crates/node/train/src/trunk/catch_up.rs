@@ -16,34 +16,43 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use hivemesh_client::{Answer, Backpressure, CachedShard, CallError, ShardPull};
+use hivemesh_client::{Backpressure, CachedShard, CallError, ShardPull};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Quantized;
 use hivemesh_net::Class;
-use hivemesh_protocol::trunk::{AskProof, Borrow, delta_bytes_per_s};
+use hivemesh_protocol::trunk::{AskProof, Borrow, delta_bytes_per_s, is_sent_whole};
 use hivemesh_world::Task;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::copies::Published;
 use super::reference::{DISTANCE_MOVED, Reference};
 use super::{ShardState, TrunkExchange};
 use crate::SavedParts;
 
 /// The pause between checks of the copies, and between attempts to fetch one.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// Until some shard has been seen trained, lenders are asked only this often for one that has no owner:
-/// while a swarm forms, none has anything.
+/// Until some shard has been seen trained, lenders are asked only this often for one that has no owner, and for only so
+/// many in that time: while a swarm forms, none has anything.
 const UNTRAINED_PAUSE: Duration = Duration::from_secs(5);
+const UNTRAINED_BORROWS_MAX: usize = 64;
+/// A trainer takes some seconds to meet all the owners. So it takes none for absent until it has met no new one for this long:
+/// a loan or a save is the whole shard, where its owner may need to send nothing.
+const OWNERS_AWAITED: Duration = Duration::from_secs(4);
 /// An owner that would not send a shard is asked again after this many lenders have been.
 const LENDERS_PER_OWNER: u32 = 12;
 /// So many pulls in a row that can't be served in time suggest that none can.
 const UNSERVED_PULLS_MAX: u32 = 2;
 /// Enough shards of the largest size to fill 50 Mbps at a round trip of a second.
 const TRANSFERS_MAX: usize = 48;
-/// Before training has begun an owner only confirms the initial weights, so this many pulls count as one transfer.
-const CONFIRMATIONS_PER_TRANSFER: usize = 8;
+/// An owner sends a young shard as a few deltas from the initial weights, so up to this many pulls count as one transfer.
+const PULLS_PER_TRANSFER: usize = 8;
+/// For each answer.
+const SHARE_SENT_EMA_RATE: f64 = 0.25;
+/// While answers are under half of a shard, a pull that fails is made again so many times before lenders are asked for all of it.
+const CHEAP_RETRIES: u32 = 4;
 const BORROW_TIMEOUT: Duration = Duration::from_secs(4);
 /// So many peers are asked at once who has an absent shard. A proof takes a few kilobytes.
 const PROOFS_ASKED: usize = 32;
@@ -64,10 +73,11 @@ struct CatchUp {
     exchange: Arc<TrunkExchange>,
     transfers: Semaphore,
     backpressure: Backpressure,
-    /// Whether the last shard that was pulled was unchanged, as at a run's start. The next pull then reserves no
-    /// bytes of the link.
-    was_unchanged: AtomicBool,
+    /// An EMA of an answer's size, as a share of its whole shard's. A pull reserves that much of the link.
+    share_sent: Mutex<f64>,
     is_trained: AtomicBool,
+    /// When a shard that it has no copy of last turned out to have an owner.
+    met_owner_at: Mutex<Instant>,
     /// The last peer that lent a shard promptly. Until it fails, it is asked every other time, since few peers may be trainers.
     lender: Mutex<Option<PeerId>>,
     save_failed_at: Mutex<Option<Instant>>,
@@ -92,15 +102,14 @@ struct Loan {
 /// Lends our copies to others, and fetches again those that fall behind, for as long as it is polled.
 pub async fn run(exchange: Arc<TrunkExchange>) {
     lend(&exchange);
-    let (backpressure, transfers) = (
-        Backpressure::new(exchange.client.clone()),
-        Semaphore::new(TRANSFERS_MAX * CONFIRMATIONS_PER_TRANSFER),
-    );
+    let (backpressure, transfers) =
+        (Backpressure::new(exchange.client.clone()), Semaphore::new(TRANSFERS_MAX * PULLS_PER_TRANSFER));
     let catch_up = Arc::new(CatchUp {
+        met_owner_at: Mutex::new(exchange.client.world().now()),
         exchange,
         transfers,
         backpressure,
-        was_unchanged: false.into(),
+        share_sent: Mutex::new(1.0),
         is_trained: false.into(),
         lender: Mutex::default(),
         save_failed_at: Mutex::default(),
@@ -153,7 +162,9 @@ impl CatchUp {
         let (mut lenders_left, mut borrowed_at) = (0, client.world().now());
         let (mut was_lent, mut save_due) = (false, client.world().now());
         let began = client.world().now();
-        let mut unserved_pulls = 0;
+        let (mut unserved_pulls, mut cheap_retries, mut was_met) = (0, 0, false);
+        let is_asked_early =
+            (part.0 as usize).is_multiple_of(self.exchange.shards.len().div_ceil(UNTRAINED_BORROWS_MAX));
         loop {
             let (is_behind, held) = {
                 let mut copy = shard.copy.lock();
@@ -163,11 +174,26 @@ impl CatchUp {
                 (copy.is_behind(client.epoch(part)), copy.held.clone())
             };
             let has_owner = client.round_trip(part).is_some();
+            if has_owner && !std::mem::replace(&mut was_met, true) && shard.copy.lock().version().is_none() {
+                *self.met_owner_at.lock() = client.world().now();
+            }
+            if !was_met && client.world().since(*self.met_owner_at.lock()) < OWNERS_AWAITED {
+                client.world().sleep(RETRY_PAUSE).await;
+                continue;
+            }
             let may_be_lent = self.is_trained.load(Ordering::Relaxed)
-                || client.world().since(borrowed_at) >= UNTRAINED_PAUSE;
+                || (is_asked_early && client.world().since(borrowed_at) >= UNTRAINED_PAUSE);
             if is_behind && has_owner && lenders_left == 0 {
                 lenders_left = LENDERS_PER_OWNER;
                 if let Err(error) = self.pull(part, shard, held, Source::Own).await {
+                    if error != CallError::Rationed
+                        && *self.share_sent.lock() < 0.5
+                        && cheap_retries < CHEAP_RETRIES
+                    {
+                        (lenders_left, cheap_retries) = (0, cheap_retries + 1);
+                        client.world().sleep(RETRY_PAUSE).await;
+                        continue;
+                    }
                     let is_unserved =
                         matches!(error, CallError::Busy | CallError::Congested | CallError::Timeout);
                     unserved_pulls += u32::from(is_unserved);
@@ -209,48 +235,49 @@ impl CatchUp {
         held: CachedShard,
         source: Source,
     ) -> Result<(), CallError> {
-        let (client, base, is_borrowed) = (&self.exchange.client, held.fingerprint, source != Source::Own);
+        let (client, is_borrowed) = (&self.exchange.client, source != Source::Own);
         let lent =
             if let Source::Lender(lender) = source { Some((lender, held.weights.clone())) } else { None };
         let mut turn = self.take_turn().await;
-        let was_unchanged = self.was_unchanged.load(Ordering::Relaxed);
-        if was_unchanged && !self.is_trained.load(Ordering::Relaxed) {
-            drop(turn.as_mut().and_then(|turn| turn.split(CONFIRMATIONS_PER_TRANSFER - 1)));
-        }
-        let is_small = is_borrowed || was_unchanged;
-        let pull = ShardPull {
-            part,
-            held: Some(held),
-            expected_bytes: if is_small { 0 } else { shard.whole_bytes() },
-        };
+        let share = *self.share_sent.lock();
+        let unneeded = ((1.0 - share) * PULLS_PER_TRANSFER as f64) as usize;
+        drop(turn.as_mut().and_then(|turn| turn.split(unneeded.min(PULLS_PER_TRANSFER - 1))));
+        let expected_bytes = if is_borrowed { 0 } else { (share * shard.whole_bytes() as f64) as usize };
+        let pull = ShardPull { part, held: Some(held), expected_bytes };
+        let asked = client.world().now();
         let answer = client.pull_streamed(vec![pull]).all().await.pop().unwrap_or(Err(CallError::Timeout));
         self.exchange.note_pull(answer.as_ref().err());
-        let answer = answer?;
+        let (owner, answer) = answer.map(|answer| (answer.ticket.host, Published::from(answer)))?;
         self.is_trained.fetch_or(answer.version.step > 0, Ordering::Relaxed);
-        if !is_borrowed {
-            self.was_unchanged.store(answer.weights == base, Ordering::Relaxed);
+        // A small shard always comes whole, which says nothing of the others, unless it has yet to change.
+        if !is_borrowed && (!is_sent_whole(shard.len) || answer.version.step == 0) {
+            let sent = if is_sent_whole(shard.len) { 0 } else { client.bytes_pulled(part) };
+            let mean = &mut *self.share_sent.lock();
+            *mean += SHARE_SENT_EMA_RATE * ((sent as f64 / shard.whole_bytes() as f64).min(1.0) - *mean);
         }
         if self.exchange.saves.is_some() && shard.copy.lock().lacks_reference(&answer) {
-            self.find_reference(part, shard, &answer, lent).await;
+            let is_another = |&(lender, _): &(PeerId, _)| {
+                client.net().member_behind(lender) != client.net().member_behind(owner)
+            };
+            self.find_reference(part, shard, &answer, lent.filter(is_another).map(|(_, lent)| lent)).await;
         }
         let copy = &mut *shard.copy.lock();
         if !self.exchange.doubts(part, copy, &answer) {
-            copy.take_late_answer(answer, client.world().now());
+            copy.take_answer(answer, asked, client.world().now());
         }
         Ok(())
     }
 
-    /// For a first answer: the `lent` copy if another member's agrees with it, or else the save.
+    /// For a first answer: the copy that another member has `lent` if that agrees with it, or else the save.
     async fn find_reference(
         &self,
         part: PartId,
         shard: &ShardState,
-        answer: &Answer<Quantized>,
-        lent: Option<(PeerId, Arc<Quantized>)>,
+        answer: &Published,
+        lent: Option<Arc<Quantized>>,
     ) {
         let (client, draw) = (&self.exchange.client, self.exchange.draw());
-        if let Some((lender, lent)) = lent
-            && client.net().member_behind(lender) != client.net().member_behind(answer.ticket.host)
+        if let Some(lent) = lent
             && Reference::new(&lent, 0, draw).distance(&answer.output, 0.0) <= DISTANCE_MOVED
         {
             return shard.copy.lock().set_reference(&lent, answer.version, draw);
@@ -275,7 +302,7 @@ impl CatchUp {
             let mut pause = REFERENCE_PAUSE_MIN;
             let mut due = moved.min().map(|(_, part)| part);
             if due.is_none() && world.since(turn_came) >= UNMOVED_RENEWED_EVERY {
-                let is_in_use = |(_, shard): &(_, &ShardState)| shard.copy.lock().updated > turn_came;
+                let is_in_use = |(_, shard): &(_, &ShardState)| shard.copy.lock().heard > turn_came;
                 due = in_turn.next().filter(is_in_use).map(|(&part, _)| part);
                 turn_came = world.now();
             }
@@ -322,6 +349,7 @@ impl CatchUp {
         if was_prompt {
             *self.lender.lock() = Some(lender);
         }
+        self.is_trained.fetch_or(version.step > 0, Ordering::Relaxed);
         let held = CachedShard::new(weights);
         if self.exchange.saves.is_none() {
             shard.copy.lock().take_lent(version, &held, client.world().now());
@@ -399,7 +427,7 @@ impl CatchUp {
     }
 
     async fn take_turn(&self) -> Option<SemaphorePermit<'_>> {
-        let turn = self.transfers.acquire_many(CONFIRMATIONS_PER_TRANSFER as u32).await.ok();
+        let turn = self.transfers.acquire_many(PULLS_PER_TRANSFER as u32).await.ok();
         while self.exchange.is_congested() {
             self.exchange.client.world().sleep(RETRY_PAUSE).await;
         }

@@ -3,22 +3,47 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{Answer, CachedShard, Ticket};
+use hivemesh_client::{Answer, CachedShard};
 use hivemesh_ids::{Fingerprint, Version};
 use hivemesh_model::Quantized;
+use hivemesh_net::Signature;
+use hivemesh_protocol::feed::{Change, NEWS_AWAITED};
 use hivemesh_protocol::provenance::Served;
 
 use super::reference::{DISTANCE_MOVED, Reference, YOUNG_STEPS};
+
+/// A version's weights as its owner has given them, by a pull or down a tree.
+#[derive(Clone)]
+pub struct Published {
+    pub output: Arc<Quantized>,
+    pub version: Version,
+    pub weights: Fingerprint,
+}
+
+impl From<Answer<Quantized>> for Published {
+    fn from(Answer { output, version, weights, .. }: Answer<Quantized>) -> Self {
+        Self { output: output.into(), version, weights }
+    }
+}
 
 pub struct ShardCopy {
     pub held: CachedShard,
     provenance: Provenance,
     /// The owner's word for the last answer that was kept.
     pub served: Option<Arc<Served>>,
-    /// From a pull that no step was waiting for. It is for exactly these weights.
-    spare_ticket: Option<Ticket>,
+    /// Its latest deltas, if this trainer relays it.
+    pub relayed: Option<Box<(Change, Signature)>>,
+    /// When it was last known to be the newest version, by its owner's word or a relay's.
+    pub heard: Instant,
+    /// Its source can't bring it up to date, or has not.
+    pub needs_pull: bool,
+    /// A version that its owner is known to have reached, and since when.
+    awaited: Option<(Version, Instant)>,
+    /// The last of those did not come in time.
+    pub was_late: bool,
     /// The owner knows no delta from these weights, and would not send the whole.
     pub needs_whole: bool,
+    /// When its owner last answered a pull.
     pub updated: Instant,
     /// When its owner last sent other weights than it had.
     pub changed: Instant,
@@ -56,6 +81,10 @@ const JUMP_MIN: f32 = 1.2;
 const JUMP_WITHIN_STEPS: u64 = 128;
 /// While there are no saves to go by, the reference follows the copy no more often than this.
 const FOLLOWED_EVERY: Duration = Duration::from_secs(30);
+/// A source has answered twice in this time.
+const CURRENT_FOR: Duration = NEWS_AWAITED.saturating_mul(2);
+/// A version has come down a tree by then: each of two hops may take a pause of a second, and a round trip.
+const LATE_AFTER: Duration = Duration::from_secs(4);
 /// An owner that has answered no pull in this time is complained of. It is longer than a failover.
 const UNANSWERED_MAX: Duration = Duration::from_secs(60);
 
@@ -86,7 +115,11 @@ impl ShardCopy {
             held: CachedShard::new(weights),
             provenance: Provenance::Seed,
             served: None,
-            spare_ticket: None,
+            relayed: None,
+            heard: now,
+            needs_pull: false,
+            awaited: None,
+            was_late: false,
             needs_whole: false,
             updated: now,
             changed: now,
@@ -115,6 +148,32 @@ impl ShardCopy {
     /// The version that its owner has confirmed.
     pub fn confirmed(&self) -> Option<Version> {
         if let Provenance::Owner(version) = self.provenance { Some(version) } else { None }
+    }
+
+    /// Whether following keeps it up to date.
+    pub fn is_current(&self, now: Instant) -> bool {
+        self.confirmed().is_some() && !self.needs_pull && !self.is_in_doubt && now < self.heard + CURRENT_FOR
+    }
+
+    pub fn note_unchanged(&mut self, now: Instant) {
+        if !self.needs_pull {
+            (self.heard, self.missed) = (now, None);
+        }
+    }
+
+    /// The copy should soon be no more than `lag_allowed` behind that version.
+    pub fn note_owner_reached(&mut self, version: Version, lag_allowed: u64, now: Instant) {
+        self.awaited
+            .get_or_insert((Version { step: version.step.saturating_sub(lag_allowed), ..version }, now));
+    }
+
+    pub fn check_lateness(&mut self, now: Instant) {
+        let Some((version, since)) = self.awaited else { return };
+        let has_come = self.version() >= Some(version);
+        if has_come || now >= since + LATE_AFTER {
+            (self.awaited, self.was_late) = (None, !has_come);
+            self.needs_pull |= !has_come;
+        }
     }
 
     /// A trainer that has wanted nothing for a while, as in a pause, begins to count afresh.
@@ -165,11 +224,11 @@ impl ShardCopy {
 
     /// Whether the answer can't be judged without a newer reference. If it begins an epoch, the copy is given up, since
     /// a rollback has thrown those weights away.
-    pub fn lacks_reference(&mut self, answer: &Answer<Quantized>) -> bool {
+    pub fn lacks_reference(&mut self, answer: &Published) -> bool {
         let distance = || self.reference.distance(&answer.output, self.initial_size);
         let is_new_epoch = |ours: Version| ours < answer.version && !ours.same_epoch(answer.version);
         if self.confirmed().is_some_and(is_new_epoch) && distance() > self.reference.distance_max {
-            (self.provenance, self.spare_ticket, self.is_unknown) = (Provenance::Seed, None, true);
+            (self.provenance, self.is_unknown) = (Provenance::Seed, true);
             return true;
         }
         self.is_unknown && distance() > DISTANCE_MOVED
@@ -177,7 +236,7 @@ impl ShardCopy {
 
     /// Whether the answer has jumped from the copy, or is far from the reference, as a slow drift leaves it. A new epoch
     /// may begin from a snapshot, and weights near zero change at any step.
-    pub fn doubts(&mut self, answer: &Answer<Quantized>, draw: usize, now: Instant) -> bool {
+    pub fn doubts(&mut self, answer: &Published, draw: usize, now: Instant) -> bool {
         if self.is_doubt_given_up {
             self.believe_for_now(&answer.output, draw, now);
             return false;
@@ -202,28 +261,29 @@ impl ShardCopy {
         is_doubted
     }
 
-    /// Keeps the owner's answer unless a newer one has overtaken it, and returns its weights.
-    pub fn take_answer(&mut self, answer: Answer<Quantized>, now: Instant) -> (Arc<Quantized>, Ticket) {
-        let weights = Arc::new(answer.output);
-        if !matches!(self.provenance, Provenance::Owner(version) if version > answer.version) {
-            if self.held.fingerprint != answer.weights {
-                self.changed = now;
-            }
-            let held = CachedShard { weights: weights.clone(), fingerprint: answer.weights };
-            (self.held, self.provenance, self.spare_ticket) = (held, Provenance::Owner(answer.version), None);
-            (self.needs_whole, self.is_in_doubt, self.updated, self.asked) = (false, false, now, now);
-            self.has_save_left = false;
+    /// Keeps the owner's answer to a pull that was `asked` then, unless a newer version has overtaken it.
+    pub fn take_answer(&mut self, answer: Published, asked: Instant, now: Instant) {
+        if self.confirmed() <= Some(answer.version) {
+            self.take(answer, now);
+            (self.needs_whole, self.is_in_doubt, self.asked) = (false, false, now);
         }
-        self.missed = None;
-        (weights, answer.ticket)
+        (self.heard, self.updated, self.needs_pull, self.missed) = (self.heard.max(asked), now, false, None);
     }
 
-    /// The same, and keeps the ticket for the next step whose own pull fails.
-    pub fn take_late_answer(&mut self, answer: Answer<Quantized>, now: Instant) {
-        let (_, ticket) = self.take_answer(answer, now);
-        if self.provenance == Provenance::Owner(ticket.version) {
-            self.spare_ticket = Some(ticket);
+    /// Keeps a newer version that has come down a tree.
+    pub fn take_change(&mut self, published: Published, served: Served, now: Instant) {
+        self.take(published, now);
+        (self.served, self.needs_pull) = (Some(served.into()), false);
+        self.note_unchanged(now);
+    }
+
+    fn take(&mut self, Published { output, version, weights }: Published, now: Instant) {
+        if self.held.fingerprint != weights {
+            self.changed = now;
         }
+        (self.held, self.provenance) =
+            (CachedShard { weights: output, fingerprint: weights }, Provenance::Owner(version));
+        self.has_save_left = false;
     }
 
     pub fn take_lent(&mut self, version: Version, held: &CachedShard, now: Instant) {
@@ -237,20 +297,13 @@ impl ShardCopy {
         let is_better = self.confirmed().is_some() || self.version() < Some(version);
         if self.provenance == Provenance::Seed || (self.is_in_doubt && is_better && !self.has_save_left) {
             (self.held, self.provenance, self.updated) = (held.clone(), Provenance::Lender(version), now);
-            self.spare_ticket = None;
         }
-    }
-
-    /// For a step whose pull failed. Without a ticket, that step pushes no gradient to this shard.
-    pub fn fall_back(&mut self) -> (Arc<Quantized>, Option<Ticket>) {
-        (self.held.weights.clone(), self.spare_ticket.take())
     }
 }
 
 #[cfg(test)]
 #[allow(clippy::disallowed_methods, reason = "any instant will do")]
 mod tests {
-    use hivemesh_ids::{CallId, ClientId, PartId, PeerId};
     use hivemesh_model::Bits;
 
     use super::*;
@@ -259,76 +312,66 @@ mod tests {
         Quantized::new(&[step as f32], 1, Bits::Eight)
     }
 
-    fn answer(step: u64) -> Answer<Quantized> {
-        let (id, version) =
-            (CallId { client: ClientId(1), number: step }, Version { generation: 0, epoch: 1, step });
-        let ticket = Ticket {
-            part: PartId(0),
-            id,
-            version,
-            host: PeerId([0; 32]),
-            number: step,
-            len: 1,
-            visited: Vec::new(),
-        };
-        Answer { weights: weights(step).fingerprint(), output: weights(step), version, ticket }
+    fn answer(step: u64) -> Published {
+        let version = Version { generation: 0, epoch: 1, step };
+        Published { weights: weights(step).fingerprint(), output: weights(step).into(), version }
     }
 
     #[test]
-    fn a_ticket_goes_with_the_weights_that_it_was_issued_for_and_to_one_step_only() {
+    fn a_copy_keeps_the_newest_version_with_its_own_weights() {
         let now = Instant::now();
         let mut copy = ShardCopy::initial(weights(0).into(), now, 0);
-        let used = |(weights, ticket): (Arc<Quantized>, Option<Ticket>)| {
-            ((*weights).clone(), ticket.map(|it| it.number))
-        };
-        copy.take_late_answer(answer(5), now);
-        copy.take_late_answer(answer(4), now);
-        let (overtaken, ticket) = copy.take_answer(answer(3), now);
-        assert_eq!(used((overtaken, Some(ticket))), (weights(3), Some(3)));
-        assert_eq!(
-            [copy.fall_back(), copy.fall_back()].map(used),
-            [(weights(5), Some(5)), (weights(5), None)]
-        );
+        [5, 4, 3].into_iter().for_each(|step| copy.take_answer(answer(step), now, now));
+        assert_eq!((copy.confirmed(), &*copy.held.weights), (Some(answer(5).version), &weights(5)));
+    }
 
-        copy.take_late_answer(answer(6), now);
-        copy.take_answer(answer(7), now);
-        assert_eq!(used(copy.fall_back()), (weights(7), None));
+    #[test]
+    fn a_source_that_says_nothing_has_changed_is_not_believed_once_the_owner_has_moved_on() {
+        let (now, mut copy) = (Instant::now(), ShardCopy::initial(weights(0).into(), Instant::now(), 0));
+        copy.take_answer(answer(5), now, now);
+        copy.note_owner_reached(answer(6).version, 0, now);
+        let is_current_after = |waited: Duration| {
+            copy.check_lateness(now + waited);
+            copy.note_unchanged(now + waited);
+            copy.is_current(now + waited)
+        };
+        assert_eq!([LATE_AFTER / 2, LATE_AFTER].map(is_current_after), [true, false]);
     }
 
     #[test]
     fn an_owner_cannot_turn_a_shard_round_slowly_or_by_skipping_versions() {
         let (now, mut saved) = (Instant::now(), answer(100));
-        saved.output = weights(1);
+        saved.output = weights(1).into();
         for (steps, turn) in [(1, 0.01), (1000, 2.0)] {
             let mut copy = ShardCopy::initial(weights(1).into(), now, 0);
             copy.set_reference(&saved.output, saved.version, 0);
-            copy.take_answer(saved.clone(), now);
+            copy.take_answer(saved.clone(), now, now);
             for call in 1..200_u8 {
                 let weight = 1.0 - turn * f32::from(call);
                 let output = Quantized::new(&[weight], 1, Bits::Eight);
-                let lie = Answer { output, ..answer(100 + steps * u64::from(call)) };
+                let lie = Published { output: Arc::new(output), ..answer(100 + steps * u64::from(call)) };
                 if !copy.doubts(&lie, 0, now) {
                     assert!(weight > 0.0, "it trains on {weight} where 1 is saved");
-                    copy.take_answer(lie, now);
+                    copy.take_answer(lie, now, now);
                 }
             }
             copy.take_saved(saved.version, &CachedShard::new(weights(1).into()), now);
-            assert_eq!(*copy.fall_back().0, weights(1));
+            assert_eq!(*copy.held.weights, weights(1));
         }
     }
 
     #[test]
     fn a_trainer_keeps_its_copy_if_it_is_the_saves_that_turn_round() {
         let (now, opposite) = (Instant::now(), Quantized::new(&[-1.0], 1, Bits::Eight));
-        let served = |step, output| Answer { output, ..answer(step) };
+        let served = |step, output| Published { output: Arc::new(output), ..answer(step) };
         let mut copy = ShardCopy::initial(weights(1).into(), now, 0);
         copy.set_reference(&weights(1), answer(100).version, 0);
-        copy.take_answer(served(100, weights(1)), now);
+        copy.take_answer(served(100, weights(1)), now, now);
         for step in 101..104 {
             copy.set_reference(&opposite, answer(step).version, 0);
             assert!(copy.doubts(&served(step, weights(1)), 0, now));
             copy.take_saved(answer(step).version, &CachedShard::new(opposite.clone().into()), now);
-            assert_eq!(*copy.fall_back().0, weights(1), "its gradients would be unlike the others'");
+            assert_eq!(*copy.held.weights, weights(1), "its gradients would be unlike the others'");
         }
         assert!(!copy.doubts(&served(104, opposite), 0, now), "the owner serves what it has saved");
     }
@@ -338,12 +381,12 @@ mod tests {
     #[should_panic(expected = "it trains on the false save")]
     fn known_bug_a_newcomer_does_not_train_on_a_false_save() {
         let (now, opposite) = (Instant::now(), Quantized::new(&[-1.0], 1, Bits::Eight));
-        let served = Answer { output: weights(1), ..answer(100) };
+        let served = Published { output: weights(1).into(), ..answer(100) };
         let mut copy = ShardCopy::initial(weights(0).into(), now, 0);
         copy.set_reference(&opposite, served.version, 0);
         assert!(copy.doubts(&served, 0, now));
         copy.take_saved(served.version, &CachedShard::new(opposite.clone().into()), now);
-        assert!(copy.version().is_none() || *copy.fall_back().0 != opposite, "it trains on the false save");
+        assert!(copy.version().is_none() || *copy.held.weights != opposite, "it trains on the false save");
     }
 
     /// An honest shard must be believed then, and moves in the same way. See `journal/bug-shard-owners.md`.
@@ -354,11 +397,13 @@ mod tests {
         copy.set_reference(&weights(1), answer(100).version, 0);
         for call in 1..200_u8 {
             let (weight, now) = (1.0 - 0.01 * f32::from(call), began + Duration::from_secs(call.into()));
-            let lie =
-                Answer { output: Quantized::new(&[weight], 1, Bits::Eight), ..answer(100 + u64::from(call)) };
+            let lie = Published {
+                output: Quantized::new(&[weight], 1, Bits::Eight).into(),
+                ..answer(100 + u64::from(call))
+            };
             if !copy.doubts(&lie, 0, now) {
                 assert!(weight > 0.0, "it trains on false weights");
-                copy.take_answer(lie, now);
+                copy.take_answer(lie, now, now);
             }
             copy.follow_own_copy(0, now);
         }
@@ -371,8 +416,8 @@ mod tests {
             (ShardCopy::initial(weights(0).into(), now, 0), CachedShard::new(weights(9).into()));
         assert!(copy.is_behind(None));
         copy.take_lent(boast, &lent, now);
-        assert_eq!((copy.version(), copy.fall_back().1), (Some(boast), None));
-        copy.take_answer(answer(1), now);
+        assert_eq!((copy.version(), copy.confirmed()), (Some(boast), None));
+        copy.take_answer(answer(1), now, now);
         copy.take_lent(boast, &lent, now);
         assert_eq!(*copy.held.weights, weights(1));
     }

@@ -1,48 +1,48 @@
-//! The trunk's exchange: each stage of a step pulls its shards while the one before runs, and pushes their
-//! gradients as soon as it has them.
+//! The trunk's exchange: this trainer's copy of every shard, and its pushes (`docs/internals/trunk.md`).
 //!
-//! So the trunk travels while the step waits for experts anyway, and the head, which is used last and
-//! finished first, has a turnaround of one round however deep the model is.
+//! A large trunk is followed all the time (`follow.rs`), and each stage of a step takes the copies as they are. Otherwise a
+//! stage pulls its shards while the one before runs. It pushes their gradients as soon as it has them (`pushes.rs`). So the
+//! head, which is used last and finished first, has a turnaround of one round however deep the model is.
 
 pub mod catch_up;
 mod congestion;
 mod copies;
+mod follow;
 mod on_device;
 mod push_size;
+mod pushes;
 mod reference;
+mod relay;
+mod repair;
 mod residual;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{Answer, CallError, Client, Gradient, Payload, Replies, ShardPull, Ticket};
+use hivemesh_client::{Answer, CallError, Client, Replies, ShardPull};
 use hivemesh_ids::PartId;
-use hivemesh_model::{Batch, Bits, ErrorFeedback, LazyGradient, Pass, Quantized, Trunk};
+use hivemesh_model::{Batch, Bits, ErrorFeedback, Pass, Quantized, Trunk};
+use hivemesh_protocol::feed::VERSIONS_SKIPPED_MAX;
 use hivemesh_protocol::trunk::{delta_bytes_per_s, is_sent_whole};
 use parking_lot::Mutex;
 use rand::Rng as _;
 
 use self::congestion::Congestion;
-use self::copies::ShardCopy;
+use self::copies::{Published, ShardCopy};
+pub use self::pushes::ShardTickets;
+use self::pushes::{Basis, PushTimes};
+use self::relay::Followers;
 use self::residual::ResidualLife;
-use crate::accelerator::Hardware;
 use crate::fault_hook::FaultHook;
 use crate::memory::TrainerMemory;
 use crate::rollbacks::RollbackWatch;
 use crate::round;
 use crate::{Instalments, SavedParts};
 
-const REFRESH_AFTER: Duration = Duration::from_secs(12);
-/// A multiple of the deltas' own rate. It must gain on them, and twice their rate is half of the narrowest downlink.
-const REFRESH_RATE: f64 = 1.3;
 /// An owner publishes about once a turnaround, which is seldom longer than this.
 const VERSION_TIME_MAX: Duration = Duration::from_secs(20);
-const REFRESH_EVERY: Duration = Duration::from_secs(1);
-
-/// A ticket is spent once, so a push is safe to send again.
-const PUSH_ATTEMPTS: usize = 3;
-const PUSH_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct TrunkExchange {
     client: Client,
@@ -61,12 +61,19 @@ pub struct TrunkExchange {
     saves: Option<SavedParts>,
     /// The shards whose answers have been doubted, for a spot check.
     jumped: Mutex<BTreeSet<PartId>>,
+    is_following: AtomicBool,
+    followers: Mutex<Followers>,
+    /// An EMA.
+    step_time: Mutex<Option<Duration>>,
+    /// For each stage.
+    push_times: Vec<Mutex<PushTimes>>,
 }
 
 struct ShardState {
     pub len: usize,
     /// Of the trunk's bytes.
     share: f64,
+    is_low_rank: bool,
     pub copy: Mutex<ShardCopy>,
     feedback: Mutex<ErrorFeedback>,
     residual_life: Mutex<ResidualLife>,
@@ -80,12 +87,14 @@ pub struct PendingPulls {
     began: Instant,
 }
 
-/// A ticket for each of a stage's shards whose weights came from its owner.
-pub type ShardTickets = BTreeMap<PartId, Ticket>;
-
 impl ShardState {
     pub fn whole_bytes(&self) -> usize {
         Quantized::bytes_for(1, self.len, Bits::Eight)
+    }
+
+    /// How many versions a followed copy may stay behind.
+    fn lag_allowed(&self) -> u64 {
+        if is_sent_whole(self.len) { VERSIONS_SKIPPED_MAX } else { 0 }
     }
 }
 
@@ -109,6 +118,7 @@ impl TrunkExchange {
                     ShardState {
                         len: spec.shard_len(part),
                         share,
+                        is_low_rank: spec.is_low_rank(part),
                         copy,
                         feedback: ErrorFeedback::new(columns).into(),
                         residual_life: ResidualLife::new(spec.is_low_rank(part), draw + part.0 as usize)
@@ -125,7 +135,7 @@ impl TrunkExchange {
                 trunk,
             )
         };
-        let (shards, stages, trunk) = client.world().compute(build).await;
+        let (shards, stages, trunk): (_, Vec<_>, _) = client.world().compute(build).await;
         let congestion = Congestion::new(now).into();
         Self {
             rollbacks: RollbackWatch::starting(client.rollback().0, now).into(),
@@ -133,6 +143,7 @@ impl TrunkExchange {
             shards,
             memory,
             congestion,
+            push_times: Vec::from_iter(stages.iter().map(|_| Mutex::default())),
             stages,
             template: Mutex::new(trunk),
             instalments,
@@ -140,6 +151,9 @@ impl TrunkExchange {
             fault_hook,
             saves,
             jumped: Mutex::default(),
+            is_following: false.into(),
+            followers: Mutex::default(),
+            step_time: Mutex::default(),
         }
     }
 
@@ -162,10 +176,25 @@ impl TrunkExchange {
         Pass::forward_only(&self.template.lock(), batch)
     }
 
-    /// Asks for a stage's shards, except those whose owners are not answering or that are being fetched whole.
+    fn is_following(&self) -> bool {
+        self.is_following.load(Ordering::Relaxed)
+    }
+
+    /// A few copies that are behind are left to their repair. During a rollback only an owner's own answer shows which
+    /// side a copy is from.
+    fn is_followed(&self, stage: usize, now: Instant) -> bool {
+        let (parts, is_current) =
+            (&self.stages[stage], |part: &&PartId| self.shards[part].copy.lock().is_current(now));
+        self.is_following()
+            && 2 * parts.iter().filter(is_current).count() > parts.len()
+            && self.side().is_some()
+    }
+
+    /// Asks for a stage's shards unless they are followed, except those whose owners are not answering or that are being
+    /// fetched whole.
     pub fn pull(&self, stage: usize) -> PendingPulls {
         let began = self.client.world().now();
-        let mut parts = self.stages[stage].clone();
+        let mut parts = if self.is_followed(stage, began) { Vec::new() } else { self.stages[stage].clone() };
         let is_catching_up = |part| {
             let shard: &ShardState = &self.shards[&part];
             !is_sent_whole(shard.len) && shard.copy.lock().is_behind(self.client.epoch(part))
@@ -177,40 +206,7 @@ impl TrunkExchange {
         PendingPulls { stage, parts, replies, began }
     }
 
-    /// Pulls the copies that have gone longest without, if that is over [`REFRESH_AFTER`]. The deltas are the
-    /// same bytes whenever they come, but a slow trainer's would pile up between its steps until no
-    /// pull could bring them in time.
-    pub async fn keep_fresh(self: Arc<Self>, is_training: impl Fn() -> bool) {
-        let world = self.client.world();
-        let large: Vec<_> = self.shards.iter().filter(|(_, shard)| !is_sent_whole(shard.len)).collect();
-        while !large.is_empty() {
-            world.sleep(REFRESH_EVERY).await;
-            let (now, mut due) = (world.now(), Vec::new());
-            for &(&part, shard) in large.iter().filter(|_| is_training() && !self.is_congested()) {
-                let copy = shard.copy.lock();
-                if now >= copy.asked + REFRESH_AFTER && !copy.is_behind(self.client.epoch(part)) {
-                    due.extend(self.client.round_trip(part).map(|_| (copy.asked, part)));
-                }
-            }
-            due.sort();
-            let (mut room, mut pulls) =
-                (REFRESH_RATE * delta_bytes_per_s() * REFRESH_EVERY.as_secs_f64(), Vec::new());
-            for (_, part) in due {
-                if room > 0.0 {
-                    let pull = self.pull_of(part, now);
-                    room -= pull.expected_bytes as f64;
-                    pulls.push(pull);
-                }
-            }
-            let parts = pulls.iter().map(|pull| pull.part).collect();
-            let (exchange, replies) = (self.clone(), self.client.pull_streamed(pulls));
-            world.spawn(async move {
-                exchange.keep_late_answers(parts, replies, |error| exchange.note_pull(error)).await;
-            });
-        }
-    }
-
-    /// Only for pulls that no step waits for.
+    /// Only for pulls and followers' requests that no step waits for.
     pub fn note_pull(&self, error: Option<&CallError>) {
         self.congestion.lock().note_pull(self.client.world().now(), error == Some(&CallError::Timeout));
     }
@@ -224,15 +220,15 @@ impl TrunkExchange {
         copy.asked = now;
         // A delta is for all the time since the last, however many pulls have found nothing new meanwhile.
         let since = |time| now.saturating_duration_since(time);
-        let time = since(copy.changed).min(since(copy.updated) + VERSION_TIME_MAX);
+        let time = since(copy.changed).min(since(copy.heard) + VERSION_TIME_MAX);
         let deltas = delta_bytes_per_s() * shard.share * time.as_secs_f64();
         let expected_bytes =
             shard.whole_bytes().min(if is_sent_whole(shard.len) { usize::MAX } else { deltas as usize });
         ShardPull { part, held: Some(copy.held.clone()), expected_bytes }
     }
 
-    /// Waits for most of the pulls, and gives `pass` the stage's weights. Where a pull has not
-    /// returned, those are the last that we had.
+    /// Waits for most of the pulls, and gives `pass` the stage's weights. Where no pull has
+    /// returned, those are the copies that we have.
     pub async fn load(
         self: &Arc<Self>,
         pulls: PendingPulls,
@@ -255,43 +251,61 @@ impl TrunkExchange {
         .results;
         let mut results: BTreeMap<_, _> = parts.iter().copied().zip(results).collect();
 
-        let mut tickets = ShardTickets::new();
+        let (now, mut bases) = (world.now(), BTreeMap::new());
+        let (mut unread, mut times) = (Vec::new(), Vec::new());
         for (place, &part) in self.stages[stage].iter().enumerate() {
             let mut copy = self.shards[&part].copy.lock();
-            let mut result = results.remove(&part).flatten();
-            result.take_if(|result| result.as_ref().is_ok_and(|answer| self.doubts(part, &mut copy, answer)));
-            let (weights, ticket) = match result {
-                Some(Ok(answer)) => {
-                    if place == answer.ticket.number as usize % self.stages[stage].len() {
+            let (was_pulled, result) = (results.contains_key(&part), results.remove(&part).flatten());
+            copy.needs_whole |= matches!(result, Some(Err(CallError::Rationed)));
+            let answer =
+                result.and_then(Result::ok).map(|answer| (answer.ticket.id, Published::from(answer)));
+            let weights = match answer.filter(|(_, answer)| !self.doubts(part, &mut copy, answer)) {
+                Some((id, answer)) => {
+                    if place == id.number as usize % self.stages[stage].len() {
                         let drift = answer.output.distance_from(&copy.held.weights);
                         world.meter().observe("trunk_drift_percent", 100.0 * f64::from(drift));
                     }
-                    let (weights, ticket) = copy.take_answer(answer, world.now());
-                    (weights, Some(ticket))
+                    bases.insert(part, Basis { id, version: answer.version, as_of: began });
+                    let weights = answer.output.clone();
+                    copy.take_answer(answer, began, now);
+                    weights
                 }
-                failure => {
-                    copy.needs_whole |= matches!(failure, Some(Err(CallError::Rationed)));
-                    copy.note_missed(world.now());
-                    copy.fall_back()
+                None => {
+                    let is_followed = self.is_following() && copy.is_current(now);
+                    if was_pulled || !is_followed {
+                        copy.note_missed(now);
+                    }
+                    let has_owner = self.client.round_trip(part).is_some();
+                    if let Some(version) = copy.confirmed().filter(|_| has_owner && !copy.is_in_doubt) {
+                        unread.push((part, version, copy.held.clone()));
+                        let followed = now.checked_sub(self.follow_pause()).filter(|_| is_followed);
+                        times.push(followed.unwrap_or(copy.heard));
+                    }
+                    copy.held.weights.clone()
                 }
             };
             // Every copy was checked as it came, so neither of these can fail.
             if pass
-                .load_shard(part, weights.clone())
-                .and(self.template.lock().load_shard(part, weights))
-                .is_ok()
+                .load_shard(part, weights)
+                .and(self.template.lock().load_shard(part, copy.held.weights.clone()))
+                .is_err()
             {
-                tickets.extend(ticket.map(|ticket| (part, ticket)));
+                bases.remove(&part);
             }
         }
+        for ((id, as_of), (part, version, _)) in
+            self.client.read_copies(&unread).into_iter().zip(times).zip(unread)
+        {
+            bases.extend(id.map(|id| (part, Basis { id, version, as_of })));
+        }
         let exchange = self.clone();
-        world.spawn(async move { exchange.keep_late_answers(parts, replies, |_| ()).await });
-        tickets
+        world.spawn(async move { exchange.keep_late_answers(parts, replies, began, |_| ()).await });
+        ShardTickets { stage, loaded: now, bases }
     }
 
     /// Whether the answer is too unlike our copy, or what others have, to be trained on. An owner that sends some trainers false weights makes
     /// their gradients false, and has them accused. If it is not, the owner's signature is kept for the copy.
-    fn doubts(&self, part: PartId, copy: &mut ShardCopy, answer: &Answer<Quantized>) -> bool {
+    fn doubts(&self, part: PartId, copy: &mut ShardCopy, answer: &Published) -> bool {
         let is_doubted = self.is_unlike_the_rest(part, copy, answer);
         if !is_doubted && copy.confirmed() <= Some(answer.version) {
             copy.served = self.client.served(part, answer.version, answer.weights);
@@ -299,7 +313,7 @@ impl TrunkExchange {
         is_doubted
     }
 
-    fn is_unlike_the_rest(&self, part: PartId, copy: &mut ShardCopy, answer: &Answer<Quantized>) -> bool {
+    fn is_unlike_the_rest(&self, part: PartId, copy: &mut ShardCopy, answer: &Published) -> bool {
         if self.saves.is_none() {
             return false;
         }
@@ -312,6 +326,13 @@ impl TrunkExchange {
             self.jumped.lock().insert(part);
         }
         is_doubted
+    }
+
+    /// Counts a job's processor time for the report.
+    fn timed<T>(&self, label: &'static str, job: impl FnOnce() -> T) -> T {
+        let (result, spent) = self.client.world().timed(0.0, job);
+        self.client.world().meter().count("job_cpu_us", label, spent.as_micros() as u64);
+        result
     }
 
     fn draw(&self) -> usize {
@@ -337,91 +358,19 @@ impl TrunkExchange {
         &self,
         parts: Vec<PartId>,
         mut replies: Replies<Answer<Quantized>>,
+        asked: Instant,
         note: impl Fn(Option<&CallError>),
     ) {
         while let Some(arrival) = replies.next().await {
             for (position, result) in arrival {
                 note(result.as_ref().err());
                 let mut copy = self.shards[&parts[position]].copy.lock();
-                match result {
+                match result.map(Published::from) {
                     Ok(answer) if self.doubts(parts[position], &mut copy, &answer) => {}
-                    Ok(answer) => copy.take_late_answer(answer, self.client.world().now()),
+                    Ok(answer) => copy.take_answer(answer, asked, self.client.world().now()),
                     Err(error) => copy.needs_whole |= error == CallError::Rationed,
                 }
             }
-        }
-    }
-
-    /// Sends a stage's gradients, which sum over `tokens`. The step doesn't wait for it.
-    pub fn push(
-        self: &Arc<Self>,
-        hardware: Hardware,
-        gradients: Vec<(PartId, LazyGradient)>,
-        tickets: ShardTickets,
-        tokens: usize,
-    ) {
-        let (exchange, compressor) = (self.clone(), self.clone());
-        let compress = move || compressor.compress(gradients, tickets, tokens);
-        self.client.world().spawn(async move {
-            let push =
-                async { exchange.deliver(hardware.compute(exchange.client.world(), compress).await).await };
-            hardware.until_failure(push).await;
-        });
-    }
-
-    fn compress(
-        &self,
-        gradients: Vec<(PartId, LazyGradient)>,
-        mut tickets: ShardTickets,
-        tokens: usize,
-    ) -> Vec<Gradient> {
-        let mut compressed = self.compress_on_device(&gradients, &tickets, tokens);
-        let compress = |(part, gradient): (PartId, LazyGradient)| {
-            let (ticket, shard) = (tickets.remove(&part)?, &self.shards[&part]);
-            let on_processor = || {
-                let (gradient, bytes) = (gradient.values(), self.push_bytes(part, tokens));
-                let (gradient, tokens) = self.fault_hook.shard_gradient(gradient, tokens);
-                let mut feedback = shard.feedback.lock();
-                feedback.keep_for(shard.residual_life.lock().age_max(ticket.version));
-                feedback.compress(gradient, ticket.version, tokens as u32, bytes)
-            };
-            let payload = Payload::Shard(compressed.remove(&part).unwrap_or_else(on_processor)?);
-            Some(Gradient { ticket, payload: self.fault_hook.payload(payload, shard.len, shard.len) })
-        };
-        gradients.into_iter().filter_map(compress).collect()
-    }
-
-    async fn deliver(&self, mut pushes: Vec<Gradient>) {
-        pushes.iter().filter_map(residual::event).for_each(|event| self.client.world().record(event));
-        for _ in 0..PUSH_ATTEMPTS {
-            let mut results = self
-                .instalments
-                .send(&self.client, pushes.clone(), round::describe_gradient, Client::backward_quantized)
-                .all()
-                .await
-                .into_iter();
-            pushes.retain(|push| {
-                let result = results.next();
-                let staleness = match &result {
-                    Some(Ok(ack)) => Some(ack.staleness),
-                    Some(Err(CallError::Stale)) => Some(u8::MAX),
-                    _ => None,
-                };
-                if let Some(staleness) = staleness {
-                    self.shards[&push.ticket.part].residual_life.lock().note_push(staleness);
-                }
-                matches!(
-                    result,
-                    Some(Err(CallError::Busy
-                        | CallError::Congested
-                        | CallError::Starved
-                        | CallError::Timeout))
-                ) && self.client.round_trip(push.ticket.part).is_some()
-            });
-            if pushes.is_empty() {
-                return;
-            }
-            self.client.world().sleep(PUSH_RETRY_PAUSE).await;
         }
     }
 }

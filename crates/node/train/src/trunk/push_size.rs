@@ -1,5 +1,7 @@
 //! How many bytes a shard's gradient is compressed to. `journal/richer-pushes.md` has what they buy.
 
+use std::time::Duration;
+
 use hivemesh_ids::PartId;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_model::ModelSpec;
@@ -8,21 +10,44 @@ use super::TrunkExchange;
 
 /// A step pushes one byte of the trunk's gradient for this many numbers of the residual stream that go to experts. They are
 /// counted before the projection down, since narrower experts leave the trunk's gradient as large.
-const NUMBERS_PER_PUSHED_BYTE: usize = 8;
+const NUMBERS_PER_PUSHED_BYTE: usize = 4;
 /// Enough for all of `tiny`'s trunk at 4 bits.
 const PUSHED_BYTES_MIN: usize = 96_000;
 /// What one push from every member may bring a shard's owner. Where thousands add up, each need send little.
 const SWARMS_BYTES_MAX: usize = 4_000_000;
+/// Where the link binds, a byte of pushes teaches as much as a byte of rows at about this share of it
+/// (`journal/sharing-the-bytes.md`).
+const UPLINK_SHARE_MAX: f64 = 0.2;
+/// Until a stage has been pushed twice.
+const INTERVAL_GUESS: Duration = Duration::from_secs(5);
+
+/// What one step knows of the size of a stage's pushes.
+#[derive(Clone, Copy)]
+pub(super) struct PushSize {
+    /// The step's own.
+    pub tokens: usize,
+    /// Those that a large shard's push sums over, unless the step's gradient is held.
+    pub summed: Option<usize>,
+    /// The usual time between two of those.
+    pub interval: Option<Duration>,
+}
 
 impl TrunkExchange {
-    pub(super) fn push_bytes(&self, part: PartId, tokens: usize) -> usize {
-        push_bytes(self.client.spec(), self.shards[&part].share, tokens, self.client.hosts())
+    /// The push's tokens and bytes. A small shard's gradient is never held, since it steps too often to wait.
+    pub(super) fn push_size(&self, part: PartId, size: PushSize) -> Option<(usize, usize)> {
+        let (shard, uplink) = (&self.shards[&part], self.client.net().uplink_bytes_per_s() as f64);
+        let tokens = if shard.is_low_rank { size.summed? } else { size.tokens };
+        let interval_s = size.interval.unwrap_or(INTERVAL_GUESS).as_secs_f64();
+        let affordable =
+            if shard.is_low_rank { (UPLINK_SHARE_MAX * uplink * interval_s) as usize } else { usize::MAX };
+        Some((tokens, push_bytes(self.client.spec(), shard.share, tokens, self.client.hosts(), affordable)))
     }
 }
 
-fn push_bytes(spec: &ModelSpec, share: f64, tokens: usize, hosts: usize) -> usize {
+/// `affordable` is for the whole trunk.
+fn push_bytes(spec: &ModelSpec, share: f64, tokens: usize, hosts: usize, affordable: usize) -> usize {
     let share_of = |bytes: usize| (bytes as f64 * share) as usize;
-    share_of(tokens * spec.visits_per_token() * spec.width / NUMBERS_PER_PUSHED_BYTE)
+    share_of(affordable.min(tokens * spec.visits_per_token() * spec.width / NUMBERS_PER_PUSHED_BYTE))
         .min(scaled(SWARMS_BYTES_MAX) / hosts.max(1))
         .max(share_of(scaled(PUSHED_BYTES_MIN)))
 }
@@ -34,13 +59,16 @@ fn frequent_tokens_get_the_largest_pushes_until_their_owner_would_drown() {
     assert!((shares.iter().sum::<f64>() - 1.0).abs() < 1e-9);
     // The head's first and last shards, which the bias's 16 follow, and the embedding's first.
     let head = shares.len() - 16 - 256;
-    let kilobytes =
-        |hosts| [head, head + 255, 0].map(|shard| push_bytes(&spec, shares[shard], 1024, hosts) / 1000);
+    let kilobytes = |hosts| {
+        [head, head + 255, 0].map(|shard| push_bytes(&spec, shares[shard], 512, hosts, usize::MAX) / 1000)
+    };
     assert_eq!([20, 200, 4000].map(kilobytes), [[31, 2, 10], [20, 2, 10], [1, 1, 1]]);
 }
 
 #[test]
 fn a_sequence_of_loom_pushes_as_much_in_either_architecture() {
-    let bytes = [ModelSpec::loom(), ModelSpec::loom_nemotron_h()].map(|spec| push_bytes(&spec, 0.5, 1024, 1));
-    assert_eq!(bytes, [1 << 21; 2]);
+    let bytes = [ModelSpec::loom(), ModelSpec::loom_nemotron_h()]
+        .map(|spec| push_bytes(&spec, 0.5, 1024, 1, usize::MAX));
+    assert_eq!(bytes, [1 << 22; 2]);
+    assert_eq!(push_bytes(&ModelSpec::loom(), 0.5, 1024, 1, 1_000_000), 500_000, "on a narrow link");
 }

@@ -3,9 +3,9 @@
 //! Whatever is cleared is never learned, so it is kept for as long as the bound on staleness allows, with room for
 //! the push's own delay (`journal/keeping-the-residual.md`).
 
-use hivemesh_client::{Gradient, Payload};
-use hivemesh_ids::Version;
+use hivemesh_ids::{CallId, ClientId, Version};
 use hivemesh_protocol::STALENESS_MAX;
+use hivemesh_protocol::push::ShardPush;
 use hivemesh_world::history::Event;
 
 /// A residual is cleared once in this many versions. The other six are for a push that is later than those before it.
@@ -41,11 +41,10 @@ impl ResidualLife {
 }
 
 /// What a history needs to judge a push's residual, if it has one.
-pub fn event(Gradient { ticket, payload }: &Gradient) -> Option<Event<'static>> {
-    let Payload::Shard(push) = payload else { return None };
-    let oldest =
-        Version { step: ticket.version.step.saturating_sub(push.residual_age.into()), ..ticket.version };
-    (push.residual_age > 0).then_some(Event::Residual { part: ticket.part, id: ticket.id, oldest })
+pub fn event(client: ClientId, push: &ShardPush) -> Option<Event<'static>> {
+    let (&ShardPush { part, number, version, .. }, age) = (push, push.gradient.residual_age);
+    let oldest = Version { step: version.step.saturating_sub(age.into()), ..version };
+    (age > 0).then_some(Event::Residual { part, id: CallId { client, number }, oldest })
 }
 
 #[cfg(test)]

@@ -1,5 +1,8 @@
 //! Keeping trainers' copies of a large trunk: deltas, failovers, newcomers and absent owners.
 
+mod pushes;
+mod trees;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
