@@ -98,6 +98,9 @@ pub fn drive(shared: Arc<SharedEngine>, socket: Arc<dyn Socket>) -> impl Future<
                 break false;
             }
         };
+        if drained && packets > 0 {
+            engine.note_socket_emptied();
+        }
         engine.unread_since = engine.unread_since.or(Some(began)).filter(|_| !drained);
         engine.unread_since.into_iter().for_each(|since| shared.world.note_lag(since));
         full_turns = if drained { 0 } else { (full_turns + 1) % TURNS_BEFORE_TIMERS };

@@ -81,6 +81,10 @@ impl Engine {
         self.transport.now = now;
     }
 
+    pub fn note_socket_emptied(&mut self) {
+        self.transport.link.down.emptied(self.transport.now);
+    }
+
     /// Does each layer's periodic work. Call it before reading a packet, so that a sleep is noticed first.
     pub fn tick_if_due(&mut self) {
         if self.transport.now < self.tick_due {

@@ -23,7 +23,7 @@ const OWN_SHARE_MAX: f64 = 0.95;
 const SECONDS_TO_BEGIN: u32 = 3;
 /// How long backing off goes on after the queue has gone. TCP mostly takes less to fill it again after a loss.
 const HOLD: Duration = Duration::from_secs(5);
-/// It goes on beyond that while the queue is coming back: this share is late, and it rises by so much each second.
+/// It goes on beyond that while the queue is coming back: this share is late, and it has risen by so much in two seconds.
 const LATE_SHARE_RETURNING: f64 = 0.5;
 const RISE_MIN: f64 = 0.03;
 
@@ -43,8 +43,8 @@ pub struct StandingQueue {
     acks: u32,
     late_acks: u32,
     late: AffectedConnections,
-    /// In the second before.
-    late_share: f64,
+    /// In the last second, and the one before.
+    late_shares: [f64; 2],
     seconds: u32,
     /// The link's rates before the queue appeared. They soon fall to what others' traffic leaves.
     rates: [f64; 2],
@@ -76,7 +76,9 @@ impl StandingQueue {
             self.until = Some(now + HOLD);
         }
         // Only now, so that the last second of the hold counts too.
-        let rise = late_share - std::mem::replace(&mut self.late_share, late_share);
+        let [last, before] = self.late_shares;
+        self.late_shares = [late_share, last];
+        let rise = late_share - last.min(before);
         let is_returning = late_share >= LATE_SHARE_RETURNING && rise >= RISE_MIN;
         self.until.take_if(|until| *until <= now && !is_returning);
     }

@@ -1,6 +1,7 @@
 //! Learns the downlink's rate from how fast packets arrive, and shares it out: replies reserve room
 //! before their requests leave, and long transfers are granted what is left.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::affected::AffectedConnections;
@@ -20,6 +21,8 @@ const STARTUP_GAIN: f64 = 1.3;
 /// The estimate is rising if it has grown by this factor in one of the last so many seconds.
 const STARTUP_GROWTH: f64 = 1.02;
 const STARTUP_SECONDS: u32 = 2;
+/// Something queues if this share of acknowledgements is late.
+const STARTUP_LATE_SHARE_MAX: f64 = 0.25;
 /// Peers' requests are negligible below this share of the link. It is more than the DHT asks of a node, and less than
 /// one full-size call a second.
 const REQUESTS_SHARE_NEGLIGIBLE: f64 = 0.02;
@@ -40,7 +43,8 @@ const CALLS_EWMA_WEIGHT: f64 = 0.125;
 
 const SLOT: Duration = Duration::from_millis(32);
 const SLOTS: usize = 16;
-const SHORT_WINDOW: usize = 4;
+/// A rate is measured over at least this long.
+const WINDOW_MIN: Duration = Duration::from_millis(128);
 /// Added to every window, for jitter.
 const MARGIN: Duration = Duration::from_millis(16);
 /// Acknowledgements that are all this late have stood in a queue, perhaps ours.
@@ -70,6 +74,10 @@ pub struct Downlink {
     arrived: [usize; SLOTS],
     granted: [usize; SLOTS],
     slot_ends: Instant,
+    /// When the socket was lately found empty, a slot or more apart, and the bytes that had been read by then. What has
+    /// been read since must have arrived since, however long it then waited for the processor.
+    emptied: VecDeque<(Instant, u64)>,
+    read_bytes: u64,
     second: Second,
     /// Moving averages in bytes a second: of peers' requests, and of all that keeps to no grant.
     requests_rate: f64,
@@ -112,6 +120,8 @@ impl Downlink {
             arrived: [0; SLOTS],
             granted: [0; SLOTS],
             slot_ends: now + SLOT,
+            emptied: VecDeque::new(),
+            read_bytes: 0,
             second: Second::default(),
             requests_rate: 0.0,
             calls_rate: 0.0,
@@ -138,6 +148,24 @@ impl Downlink {
         self.advance(now);
         self.arrived[0] += bytes;
         self.second.bytes += bytes;
+        self.read_bytes += bytes as u64;
+    }
+
+    /// The last packet that has arrived has just been read.
+    pub fn emptied(&mut self, now: Instant) {
+        if self.emptied.back().is_some_and(|&(last, _)| now < last + SLOT) {
+            return;
+        }
+        for &(then, read_then) in &self.emptied {
+            let rate =
+                (self.read_bytes - read_then) as f64 / ((now - then).max(WINDOW_MIN) + MARGIN).as_secs_f64();
+            self.estimate.sample(rate);
+            self.second.best_rate = self.second.best_rate.max(rate);
+        }
+        if self.emptied.len() == SLOTS {
+            self.emptied.pop_front();
+        }
+        self.emptied.push_back((now, self.read_bytes));
     }
 
     /// Says that `bytes` of what just arrived were sent at a granted rate.
@@ -154,6 +182,10 @@ impl Downlink {
             self.late.note(now, connection);
         }
         self.late_share += LATE_EWMA_WEIGHT * (f64::from(u8::from(queued > CONGESTED)) - self.late_share);
+        // The next tick would be too late, as replies have reserved a round trip ahead.
+        if self.late_share > STARTUP_LATE_SHARE_MAX {
+            self.rising_ticks = 0;
+        }
         if self.late_share > LATE_SHARE_FULL && self.late.were_several(now) {
             self.full_at = Some(now);
         }
@@ -246,7 +278,7 @@ impl Downlink {
         let has_grown = self.estimate.rate() > self.last_estimate * STARTUP_GROWTH;
         self.last_estimate = self.estimate.rate();
         self.rising_ticks = match has_grown {
-            _ if late_acks * 4 > acks || self.share < 1.0 => 0,
+            _ if self.late_share > STARTUP_LATE_SHARE_MAX || self.share < 1.0 => 0,
             true => STARTUP_SECONDS,
             false => self.rising_ticks.saturating_sub(1),
         };
@@ -274,10 +306,6 @@ impl Downlink {
         if now < self.slot_ends {
             return;
         }
-        let rate = f64::max(rate_over(&self.arrived[..SHORT_WINDOW]), rate_over(&self.arrived));
-        self.estimate.sample(rate);
-        self.second.best_rate = self.second.best_rate.max(rate);
-
         let passed = ((now - self.slot_ends).as_micros() / SLOT.as_micros()) as usize + 1;
         self.slot_ends = if passed < SLOTS { self.slot_ends + SLOT * passed as u32 } else { now + SLOT };
         for slots in [&mut self.arrived, &mut self.granted] {
@@ -285,15 +313,6 @@ impl Downlink {
             slots[..passed.min(SLOTS)].fill(0);
         }
     }
-}
-
-/// A process that was kept from its socket reads a backlog in one slot, so the fullest slot is
-/// counted as no fuller than the next.
-fn rate_over(slots: &[usize]) -> f64 {
-    let (most, next) =
-        slots.iter().fold((0, 0), |(most, next), &bytes| (bytes.max(most), bytes.min(most).max(next)));
-    let bytes = slots.iter().sum::<usize>() - most + next;
-    bytes as f64 / (SLOT * slots.len() as u32 + MARGIN).as_secs_f64()
 }
 
 #[cfg(test)]

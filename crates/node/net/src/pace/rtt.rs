@@ -24,6 +24,7 @@ pub struct Rtt {
     /// The least samples of the last base period and of this one.
     base: [Duration; 2],
     base_began: Instant,
+    least: Duration,
 }
 
 impl Rtt {
@@ -38,6 +39,7 @@ impl Rtt {
             samples: 0,
             base: [unknown; 2],
             base_began: now,
+            least: unknown,
         }
     }
 
@@ -52,6 +54,11 @@ impl Rtt {
     /// LEDBAT's base delay. It is like the minimum, but slower to mistake a standing queue for a new route.
     pub fn base(&self) -> Duration {
         self.base[0].min(self.base[1])
+    }
+
+    /// The least sample since the route was chosen. On a busy link even ten minutes may pass without an empty queue.
+    pub fn least(&self) -> Duration {
+        self.least
     }
 
     /// By how much the minimum may be too high. A trainer calls its hosts in the same order every
@@ -72,7 +79,7 @@ impl Rtt {
         self.samples = self.samples.saturating_add(1);
         self.least_own_queue = self.least_own_queue.min(own_queue);
         self.period_least = self.period_least.min(took);
-        self.min = self.min.min(took);
+        (self.min, self.least) = (self.min.min(took), self.least.min(took));
         if now - self.base_began > BASE_PERIOD {
             (self.base, self.base_began) = ([self.base[1], took], now);
         }

@@ -6,7 +6,7 @@
 //! through the best peer is exact.
 //!
 //! A connection's minimum round trip follows changes of route, and so it can mistake a queue for one. Bounds through
-//! it are then too high. So the estimate never passes what the base delays prove, which only a long time raises
+//! it are then too high. So the estimate never passes what the least round trips ever seen prove
 //! (journal/estimates-past-the-link.md).
 
 use std::time::{Duration, Instant};
@@ -42,7 +42,7 @@ const REVIEW_SLOTS: u64 = 4;
 
 pub struct Uplink {
     estimate: RateEstimate,
-    /// The best bound that base delays have given.
+    /// The best bound that the least round trips have given.
     proven: f64,
     pub bursts: BurstRate,
     limit: Option<f64>,
@@ -67,7 +67,7 @@ struct SendSlot {
     queue: Duration,
     acked: usize,
     by_minimum: Departures,
-    by_base: Departures,
+    by_least: Departures,
     /// Some were acknowledged on a connection whose minimum RTT isn't known, so `passed` is no bound.
     untimed: bool,
     least_queued: Option<Duration>,
@@ -180,7 +180,7 @@ impl Uplink {
             let beyond = |least| rtt.min_error().map(|error| (now - sent).saturating_sub(least) + error);
             let queued = beyond(rtt.min());
             queued.inspect(|&queued| slot.by_minimum.note(sent + queued));
-            beyond(rtt.base()).inspect(|&queued| slot.by_base.note(sent + queued));
+            beyond(rtt.least()).inspect(|&queued| slot.by_least.note(sent + queued));
             slot.connection = connection;
             slot.relayed += if is_relayed { quic_bytes + HEADER_BYTES } else { 0 };
             slot.untimed |= queued.is_none();
@@ -192,7 +192,7 @@ impl Uplink {
             let first = current.saturating_sub(2 * SLOTS_A_SECOND);
             let bound = self.best_bound(first, current, |slot| slot.by_minimum);
             if bound > self.proven {
-                self.proven = self.proven.max(self.best_bound(first, current, |slot| slot.by_base));
+                self.proven = self.proven.max(self.best_bound(first, current, |slot| slot.by_least));
             }
             self.estimate.sample(bound.min(self.proven));
         }

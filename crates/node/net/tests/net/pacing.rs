@@ -276,3 +276,29 @@ fn the_use_of_the_uplink_includes_headers_and_acknowledgements() {
         assert!((0.85..1.15).contains(&(up.others * up.bytes_per_s / sent)), "{up:?}, and it sent {sent}");
     });
 }
+
+#[test]
+fn packets_that_have_waited_for_a_slow_reader_do_not_make_the_downlink_seem_faster() {
+    for cpu in [1.0, 0.1] {
+        run(1, |bed| async move {
+            bed.set_links(Links { rtt_ms: 100.0..=400.0, ..Links::HOME });
+            let (reader, senders) = (Node::new(&bed), nodes(&bed, 6));
+            reader.machine.set_mbps(50.0, 20.0);
+            reader.meet(&senders).await;
+            reader.machine.set_cpu(cpu);
+            let transfers =
+                join_all(senders.iter().map(|one| one.echo::<BULK>(&reader, 12_000_000, 0, s(60.0))));
+            let stalls = async {
+                for _ in 0..10 {
+                    bed.sleep(s(2.0)).await;
+                    reader.machine.pause(false);
+                    bed.sleep(s(0.3)).await;
+                    reader.machine.resume();
+                }
+            };
+            tokio::select! { _ = transfers => {}, () = stalls => {} }
+            let believed = mbps(reader.net.downlink_bytes_per_s());
+            assert!((18.0..20.5).contains(&believed), "believes {believed} of 20 Mbps");
+        });
+    }
+}
