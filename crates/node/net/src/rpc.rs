@@ -49,6 +49,11 @@ pub enum Purpose {
 impl Purpose {
     pub const ALL: [Self; 6] = [Self::Calls, Self::Trunk, Self::Saves, Self::Dht, Self::Custody, Self::Relay];
 
+    /// Whether nothing is lost if a message takes a round trip longer. Such messages have no parity.
+    pub(crate) fn can_be_late(self) -> bool {
+        matches!(self, Self::Trunk | Self::Saves)
+    }
+
     /// Its label in the `bytes_sent` and `bytes_received` counters.
     pub fn name(self) -> &'static str {
         match self {

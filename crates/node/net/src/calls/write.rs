@@ -27,6 +27,8 @@ const UNFLUSHED_BYTES_MAX: usize = 4096;
 const PARITY_BACKLOG_MAX: Duration = Duration::from_millis(300);
 /// On an uplink that is fuller than this, parity takes room from calls, and has to be worth its bytes.
 const PARITY_FREE_SHARE: f64 = 0.4;
+/// QUIC alone takes about this many round trips over a call whose last packet is lost.
+const TIMEOUTS_TO_REPAIR: u32 = 4;
 /// A caller sets the rate of its long replies. If the backlog counted those that take less than this share of the
 /// uplink, one caller could keep it long, and everyone else refused, at next to no cost.
 const TRICKLE_SHARE: f64 = 0.25;
@@ -201,8 +203,11 @@ impl CallLayer {
         }
 
         let unsent = self.exchanges.get(&key)?.unsent.as_ref()?;
-        let needs_parity = self.needs_parity(transport, unsent, connection, time_left);
+        let can_be_late = class == Class::Bulk || self.exchanges.get(&key)?.method?.purpose.can_be_late();
+        let needs_parity = !can_be_late && self.needs_parity(transport, unsent, connection, time_left);
+        let is_patient = can_be_late && time_left > connection.ack_timeout() * TIMEOUTS_TO_REPAIR;
         let (bytes, outcome) = self.write_quantum(transport, key, needs_parity)?;
+        transport.connections.get_mut(key.0)?.note_written(is_patient);
 
         transport.connections.mark_dirty(key.0);
         match outcome {
@@ -231,9 +236,6 @@ impl CallLayer {
         time_left: Duration,
     ) -> bool {
         let packets = unsent.body_bytes.div_ceil(QUIC_PACKET_BYTES - 50);
-        if unsent.class == Class::Bulk {
-            return packets >= PARITY_PACKETS_MIN && unsent.body.len() <= QUANTUM_BYTES;
-        }
         if self.time_to_send(transport, unsent.class, 0) > PARITY_BACKLOG_MAX {
             return packets >= PARITY_GROUP / 2;
         }

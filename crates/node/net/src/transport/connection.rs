@@ -101,6 +101,8 @@ pub(super) struct Sending {
     pub flush_due: Option<Instant>,
     /// The next burst is followed by parity.
     pub with_parity: bool,
+    /// Whether all that has been written for the next burst can wait for QUIC to repair it. `None` if nothing has.
+    pub is_patient: Option<bool>,
     pub tails: UnackedTails,
     pub has_sent_datagrams: bool,
     /// Whether the table lists this connection as having packets to send, and when its timer is set for.
@@ -237,6 +239,11 @@ impl Connection {
     /// Has the next burst followed by parity.
     pub fn request_parity(&mut self) {
         self.sending.with_parity = true;
+    }
+
+    /// A burst of nothing but patient messages has no tail kept.
+    pub fn note_written(&mut self, is_patient: bool) {
+        self.sending.is_patient = Some(is_patient && self.sending.is_patient != Some(false));
     }
 
     /// Notes an `ObservedAddress`, and returns whether it is the newest. One that was sent to an address which we had

@@ -239,6 +239,7 @@ impl ConnectionTable {
     pub fn send_control(&mut self, number: ConnectionNumber, message: &ControlMessage) {
         let Some(connection) = self.get_mut(number) else { return };
         let Some(id) = connection.quic.streams().open(Dir::Uni) else { return };
+        connection.note_written(false);
         let (mut stream, bytes) = (connection.quic.send_stream(id), encode(message));
         let _ = stream.set_priority(1);
         if stream.write(&bytes) != Ok(bytes.len()) || stream.finish().is_err() {

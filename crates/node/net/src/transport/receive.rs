@@ -115,7 +115,8 @@ impl Transport {
         }
         connection.transfers.count(report.acked.iter().map(|(_, bytes)| bytes).sum(), report.lost_bytes);
         // A small retransmission gets parity, as there is no time to lose it again. After heavy loss we add nothing.
-        connection.sending.with_parity |= (1..=TAIL_PACKETS * QUIC_PACKET_BYTES).contains(&report.lost_bytes);
+        connection.sending.with_parity |= !connection.purpose.can_be_late()
+            && (1..=TAIL_PACKETS * QUIC_PACKET_BYTES).contains(&report.lost_bytes);
         report.lost_bytes > 0
     }
 }

@@ -158,6 +158,11 @@ impl Transport {
     fn keep_tail(&mut self, number: ConnectionNumber, packets: &[&[u8]]) {
         let Some(connection) = self.connections.get_mut(number) else { return };
         connection.sending.with_parity = false;
+        if connection.sending.is_patient.take() == Some(true)
+            && !packets.iter().any(|packet| is_handshake(packet))
+        {
+            return;
+        }
         let ack_timeout = connection.ack_timeout() + self.link.up.delay(self.now, 0);
         if connection.peer().is_some() {
             let is_hasty = connection.handshake.is_bootstrap

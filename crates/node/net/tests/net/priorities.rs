@@ -117,3 +117,23 @@ fn replies_soon_find_out_a_downlink_that_is_far_faster_than_the_first_guess() {
         assert!((85..=100).contains(&mbps), "it believes {mbps} Mbps after 12 s");
     });
 }
+
+#[test]
+fn transfers_have_no_parity_and_repeat_no_tails_behind_a_peer_that_is_slow_to_acknowledge() {
+    run(1, |bed| async move {
+        let (node, peers) = star(&bed, 1, 0.0).await;
+        bed.sleep(s(5.0)).await;
+        let before = node.net.world().meter().readings();
+        for _ in 0..20 {
+            let stall = async {
+                peers[0].machine.pause(false);
+                bed.sleep(s(0.3)).await;
+                peers[0].machine.resume();
+            };
+            join(node.echo::<BULK>(&peers[0], 20_000, 0, s(30.0)), stall).await.0.unwrap();
+        }
+        bed.sleep(s(1.0)).await;
+        let spent = node.net.world().meter().readings().since(&before);
+        assert_eq!(["parity", "repeated_tails"].map(|kind| spent.counter("overhead_bytes", kind)), [0, 0]);
+    });
+}
