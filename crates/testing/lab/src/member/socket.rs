@@ -13,7 +13,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use hivemesh_links::{Access, Endpoint, Envelope, Host, Internet};
-use hivemesh_world::{PACKET_BYTES_MAX, Socket};
+use hivemesh_world::Socket;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
@@ -41,9 +41,13 @@ struct PacketHeader {
     from: SocketAddr,
     to: SocketAddr,
     arrives: Duration,
+    bytes: usize,
 }
 
-const DATAGRAM_BYTES_MAX: usize = PACKET_BYTES_MAX + 64;
+/// A burst to one peer shares datagrams, since a real socket gives the system a whole burst at once too. macOS sends
+/// none that is much larger.
+const DATAGRAM_BYTES_MAX: usize = 9000;
+const HEADER_BYTES_MAX: usize = 72;
 
 pub struct ShapedSocket {
     host: Host,
@@ -60,6 +64,8 @@ struct ShapedLink {
     drained: Duration,
     drain_gap: Duration,
     lateness: Lateness,
+    /// The one that is being written or read.
+    datagram: Vec<u8>,
 }
 
 impl ShapedSocket {
@@ -83,6 +89,7 @@ impl ShapedSocket {
             drained: clock.now(),
             drain_gap: DRAIN_GAP_MIN,
             lateness: Lateness::new(processor),
+            datagram: vec![0; DATAGRAM_BYTES_MAX],
         };
         Ok(Self { host, udp, addresses, clock, link: Mutex::new(link) })
     }
@@ -112,32 +119,42 @@ impl ShapedSocket {
         std::mem::take(&mut self.link.lock().lateness.tally)
     }
 
-    fn post(&self, Envelope { host, from, to, arrives }: Envelope, packet: &[u8]) {
-        let mut datagram = [0; DATAGRAM_BYTES_MAX];
-        let header = PacketHeader { token: self.addresses.token, from, to, arrives };
-        let header_bytes = postcard::to_slice(&header, &mut datagram).expect("a label is short").len();
-        let datagram = &mut datagram[..header_bytes + packet.len()];
-        datagram[header_bytes..].copy_from_slice(packet);
-        if let Some(address) = self.addresses.reach(host) {
-            let _lost_like_any_packet = self.udp.send_to(datagram, address);
+    fn post<'a>(&self, datagram: &mut [u8], packets: impl Iterator<Item = (Envelope, &'a [u8])>) {
+        let send = |host, datagram: &[u8]| {
+            if let Some(address) = self.addresses.reach(host) {
+                let _lost_like_any_packet = self.udp.send_to(datagram, address);
+            }
+        };
+        let (mut receiver, mut filled) = (None, 0);
+        for (Envelope { host, from, to, arrives }, packet) in packets {
+            let is_full = filled + HEADER_BYTES_MAX + packet.len() > datagram.len();
+            if let Some(last) = receiver.replace(host).filter(|&last| last != host || is_full || !toggle(10)) {
+                send(last, &datagram[..std::mem::take(&mut filled)]);
+            }
+            let header = PacketHeader { token: self.addresses.token, from, to, arrives, bytes: packet.len() };
+            filled += postcard::to_slice(&header, &mut datagram[filled..]).expect("a label is short").len();
+            datagram[filled..][..packet.len()].copy_from_slice(packet);
+            filled += packet.len();
         }
+        receiver.into_iter().for_each(|last| send(last, &datagram[..filled]));
     }
 
     fn drain(&self, link: &mut ShapedLink, now: Duration) {
-        let (mut datagram, mut count) = ([0; DATAGRAM_BYTES_MAX], 0);
+        let mut count = 0;
         loop {
-            let bytes = match self.udp.recv(&mut datagram) {
+            let bytes = match self.udp.recv(&mut link.datagram) {
                 Ok(bytes) => bytes,
                 // Windows reports here that some earlier packet met a closed port.
                 Err(error) if error.kind() == io::ErrorKind::ConnectionReset => continue,
                 Err(_) => break,
             };
-            count += 1;
-            if let Ok((PacketHeader { token, from, to, arrives }, packet)) =
-                postcard::take_from_bytes(&datagram[..bytes])
+            let mut unread = &link.datagram[..bytes];
+            while let Ok((PacketHeader { token, from, to, arrives, bytes }, rest)) = postcard::take_from_bytes(unread)
                 && token == self.addresses.token
+                && let Some((packet, rest)) = rest.split_at_checked(bytes)
             {
                 link.endpoint.accept(Envelope { host: self.host, from, to, arrives }, packet.into());
+                (unread, count) = (rest, count + 1);
             }
         }
         let elapsed = now.saturating_sub(std::mem::replace(&mut link.drained, now));
@@ -149,19 +166,31 @@ impl ShapedSocket {
     }
 }
 
+
+#[allow(clippy::disallowed_methods)]
+fn toggle(period: u64) -> bool {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / period % 2 == 1
+}
+
 impl Socket for ShapedSocket {
     fn send(&self, to: SocketAddr, packet: &[u8]) {
-        let ShapedLink { internet, endpoint, .. } = &mut *self.link.lock();
-        for envelope in endpoint.send(internet, self.clock.now(), to, packet.len()) {
-            self.post(envelope, packet);
-        }
+        let ShapedLink { internet, endpoint, datagram, .. } = &mut *self.link.lock();
+        let copies = endpoint.send(internet, self.clock.now(), to, packet.len());
+        self.post(datagram, copies.into_iter().map(|envelope| (envelope, packet)));
+    }
+
+    fn send_batch(&self, to: SocketAddr, packets: &[u8], packet_bytes: usize) {
+        let (now, ShapedLink { internet, endpoint, datagram, .. }) = (self.clock.now(), &mut *self.link.lock());
+        let shape = |packet| {
+            endpoint.send(internet, now, to, <[u8]>::len(packet)).into_iter().map(move |envelope| (envelope, packet))
+        };
+        self.post(datagram, packets.chunks(packet_bytes).flat_map(shape));
     }
 
     fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
-        let ShapedLink { internet, endpoint, .. } = &mut *self.link.lock();
-        for envelope in endpoint.send_aside(internet, self.clock.now(), to, packet.len()) {
-            self.post(envelope, packet);
-        }
+        let ShapedLink { internet, endpoint, datagram, .. } = &mut *self.link.lock();
+        let copies = endpoint.send_aside(internet, self.clock.now(), to, packet.len());
+        self.post(datagram, copies.into_iter().map(|envelope| (envelope, packet)));
     }
 
     fn poll_recv(
@@ -226,7 +255,8 @@ mod tests {
             .unwrap()
         });
         let sent = clock.now();
-        (0..200).for_each(|number| sender.send(receiver.local_addr(), &[number; 97]));
+        (0..50).for_each(|number| sender.send(receiver.local_addr(), &[number; 97]));
+        sender.send_batch(receiver.local_addr(), &Vec::from_iter((50..200).flat_map(|number| [number; 97])), 97);
         sender.set_internet(Internet::new(1, Path::clean([200.0; 2])));
         sender.send(receiver.local_addr(), &[200; 97]);
 
