@@ -58,12 +58,6 @@ impl Drop for StopOnDrop {
     }
 }
 
-
-#[allow(clippy::disallowed_methods)]
-fn toggle(period: u64) -> bool {
-    std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / period % 2 == 1
-}
-
 pub fn drive(shared: Arc<SharedEngine>, socket: Arc<dyn Socket>) -> impl Future<Output = ()> + Send {
     let mut armed = shared.world.now();
     let mut timer = shared.world.timer(armed);
@@ -119,7 +113,7 @@ pub fn drive(shared: Arc<SharedEngine>, socket: Arc<dyn Socket>) -> impl Future<
         requests.drain(..).for_each(|request| shared.serve(request));
         if drained && packets > 0 {
             // Interrupt moderation: under a cap, packets are read several at a time.
-            rest_until = shared.world.coalesce(began + if toggle(5) { Duration::from_millis(4) } else { Duration::from_nanos(1) });
+            rest_until = shared.world.coalesce(began + Duration::from_nanos(1));
         }
         if due != armed {
             timer.reset(due);

@@ -128,7 +128,7 @@ impl ShapedSocket {
         let (mut receiver, mut filled) = (None, 0);
         for (Envelope { host, from, to, arrives }, packet) in packets {
             let is_full = filled + HEADER_BYTES_MAX + packet.len() > datagram.len();
-            if let Some(last) = receiver.replace(host).filter(|&last| last != host || is_full || !toggle(10)) {
+            if let Some(last) = receiver.replace(host).filter(|&last| last != host || is_full) {
                 send(last, &datagram[..std::mem::take(&mut filled)]);
             }
             let header = PacketHeader { token: self.addresses.token, from, to, arrives, bytes: packet.len() };
@@ -149,7 +149,8 @@ impl ShapedSocket {
                 Err(_) => break,
             };
             let mut unread = &link.datagram[..bytes];
-            while let Ok((PacketHeader { token, from, to, arrives, bytes }, rest)) = postcard::take_from_bytes(unread)
+            while let Ok((PacketHeader { token, from, to, arrives, bytes }, rest)) =
+                postcard::take_from_bytes(unread)
                 && token == self.addresses.token
                 && let Some((packet, rest)) = rest.split_at_checked(bytes)
             {
@@ -166,23 +167,18 @@ impl ShapedSocket {
     }
 }
 
-
-#[allow(clippy::disallowed_methods)]
-fn toggle(period: u64) -> bool {
-    std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / period % 2 == 1
-}
-
 impl Socket for ShapedSocket {
     fn send(&self, to: SocketAddr, packet: &[u8]) {
         let ShapedLink { internet, endpoint, datagram, .. } = &mut *self.link.lock();
         let copies = endpoint.send(internet, self.clock.now(), to, packet.len());
-        self.post(datagram, copies.into_iter().map(|envelope| (envelope, packet)));
+        self.post(datagram, copies.map(|envelope| (envelope, packet)));
     }
 
     fn send_batch(&self, to: SocketAddr, packets: &[u8], packet_bytes: usize) {
-        let (now, ShapedLink { internet, endpoint, datagram, .. }) = (self.clock.now(), &mut *self.link.lock());
+        let (now, ShapedLink { internet, endpoint, datagram, .. }) =
+            (self.clock.now(), &mut *self.link.lock());
         let shape = |packet| {
-            endpoint.send(internet, now, to, <[u8]>::len(packet)).into_iter().map(move |envelope| (envelope, packet))
+            endpoint.send(internet, now, to, <[u8]>::len(packet)).map(move |envelope| (envelope, packet))
         };
         self.post(datagram, packets.chunks(packet_bytes).flat_map(shape));
     }
@@ -190,7 +186,7 @@ impl Socket for ShapedSocket {
     fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
         let ShapedLink { internet, endpoint, datagram, .. } = &mut *self.link.lock();
         let copies = endpoint.send_aside(internet, self.clock.now(), to, packet.len());
-        self.post(datagram, copies.into_iter().map(|envelope| (envelope, packet)));
+        self.post(datagram, copies.map(|envelope| (envelope, packet)));
     }
 
     fn poll_recv(
@@ -256,7 +252,11 @@ mod tests {
         });
         let sent = clock.now();
         (0..50).for_each(|number| sender.send(receiver.local_addr(), &[number; 97]));
-        sender.send_batch(receiver.local_addr(), &Vec::from_iter((50..200).flat_map(|number| [number; 97])), 97);
+        sender.send_batch(
+            receiver.local_addr(),
+            &Vec::from_iter((50..200).flat_map(|number| [number; 97])),
+            97,
+        );
         sender.set_internet(Internet::new(1, Path::clean([200.0; 2])));
         sender.send(receiver.local_addr(), &[200; 97]);
 
