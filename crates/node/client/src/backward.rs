@@ -138,9 +138,6 @@ impl Client {
         let exchange = || async {
             let reply = match to {
                 Destination::Shards(_) => self.net().call(host, &Push(request.clone()), deadline).await?,
-                _ if *crate::forward::units::IS_ON => {
-                    self.backward_in_units(host, &request, deadline).await?
-                }
                 _ => self.net().call_expecting(host, &request, reply_bytes, deadline).await?,
             };
             Ok(reply.results)

@@ -356,13 +356,6 @@ impl Client {
                 true => {
                     self.net().call_expecting(host, &ProgramForward(request), reply_bytes, deadline).await
                 }
-                false
-                    if *crate::forward::units::IS_ON
-                        && !request.fair_rows.is_empty()
-                        && !request.items.is_empty() =>
-                {
-                    self.forward_in_units(host, request, deadline).await
-                }
                 false => self.net().call_expecting(host, &request, reply_bytes, deadline).await,
             }
         };
@@ -397,72 +390,5 @@ impl Client {
     fn output_len(&self, item: &ForwardItem) -> usize {
         let width = self.spec().expert_width;
         item.input.rows().map_or_else(|| self.spec().shard_len(item.part), |rows| rows.rows(width) * width)
-    }
-}
-
-pub(crate) mod units {
-    //! A trial: each visit goes as a datagram of its own (journal/rounds-of-datagrams.md).
-
-    use std::sync::LazyLock;
-    use std::time::Instant;
-
-    use hivemesh_ids::PeerId;
-    use hivemesh_net::{CallError, Resend, Unit};
-    use hivemesh_protocol::calls::{Backward, BackwardReply, Forward, ForwardReply, Refusal};
-
-    use crate::Client;
-
-    pub static IS_ON: LazyLock<bool> = LazyLock::new(|| std::env::var("HIVEMESH_TRIAL_UNITS").is_ok());
-
-    impl Client {
-        /// What is not rows goes beside them, as a keepalive.
-        pub(crate) async fn forward_in_units(
-            &self,
-            host: PeerId,
-            mut head: Forward,
-            deadline: Instant,
-        ) -> Result<ForwardReply, CallError> {
-            let bare =
-                Forward { fair_rows: vec![(255, 0.0)], pace: None, swarm_tokens: None, ..self.keepalive() };
-            let mut first_number = head.first_number;
-            let units = Vec::from_iter(std::mem::take(&mut head.items).into_iter().map(|item| {
-                let parts = item.parts().count();
-                let reply_bytes =
-                    item.input.rows().map_or(0, |rows| self.reply_bytes(rows)) + 13 * parts + 40;
-                let request = Forward { first_number, items: vec![item], ..bare.clone() };
-                first_number += parts as u64;
-                Unit::new(host, &request, reply_bytes)
-            }));
-            let mut results = vec![Err(Refusal::Expired); units.len()];
-            let mut round = self.net().round(units, Resend::Never, deadline);
-            let mut head =
-                self.net().round(vec![Unit::new(host, &head, 1100)], Resend::UntilAnswered, deadline);
-            for (position, reply) in round.next(usize::MAX).await {
-                match reply {
-                    Ok(mut reply) => results[position] = reply.results.pop().ok_or(CallError::Malformed)?,
-                    Err(CallError::Lost) => {}
-                    Err(error) => return Err(error),
-                }
-            }
-            let notice = head.give_up().pop().and_then(|(_, reply)| reply.ok()).map(|reply| reply.notice);
-            Ok(ForwardReply { results, notice: notice.unwrap_or_default() })
-        }
-
-        pub(crate) async fn backward_in_units(
-            &self,
-            host: PeerId,
-            request: &Backward,
-            deadline: Instant,
-        ) -> Result<BackwardReply, CallError> {
-            let units = Vec::from_iter(request.items.iter().map(|item| {
-                let reply_bytes = item.gradient.rows().map_or(0, |rows| self.reply_bytes(rows)) * 5 / 4 + 20;
-                Unit::new(host, &Backward { items: vec![item.clone()], ..*request }, reply_bytes)
-            }));
-            let mut replies = self.net().round(units, Resend::UntilAnswered, deadline).next(usize::MAX).await;
-            replies.sort_by_key(|&(position, _)| position);
-            let result = |(_, reply): (_, Result<BackwardReply, _>)| reply.ok()?.results.pop();
-            let results = replies.into_iter().map(result).collect::<Option<_>>().ok_or(CallError::Timeout)?;
-            Ok(BackwardReply { results })
-        }
     }
 }

@@ -55,12 +55,9 @@ impl<Call, Answer> Batcher<Call, Answer> {
     ) -> Result<Answer, Refusal> {
         let (answer, mut answered) = oneshot::channel();
         self.queue.lock().waiting.push_back(Waiting { call, rows, answer });
-        static IN_UNITS: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("HIVEMESH_TRIAL_UNITS").is_ok());
-        let siblings = (*IN_UNITS && !gap.is_zero()).then(|| world.now() + Duration::from_millis(8));
         loop {
             let turn = async {
-                let due = self.queue.lock().last_began.map(|began| began + gap).max(siblings);
+                let due = self.queue.lock().last_began.map(|began| began + gap);
                 if let Some(due) = due.filter(|&due| due > world.now() + WAIT_MIN) {
                     world.sleep_until(due).await;
                 }

@@ -36,9 +36,6 @@ impl Host {
         });
         let results = self.answer_visits(admitted, visits).await;
         self.count_answers(&results, &costs);
-        if message.fair_rows == [(255, 0.0)] {
-            return ForwardReply { results, notice: Default::default() };
-        }
         ForwardReply { results, notice: self.notice(&message.certificates_wanted, message.bookmarks.clone()) }
     }
 

@@ -45,8 +45,7 @@ impl Host {
         let appetite = self.load_notice().appetite();
         let by_layer =
             BTreeMap::from_iter(message.fair_rows.iter().map(|&(layer, rows)| (usize::from(layer), rows)));
-        let experts = if message.fair_rows == [(255, 0.0)] { 0 } else { self.spec.experts() };
-        for (&id, OwnedPart { part, .. }) in self.parts.lock().range(..PartId(experts)) {
+        for (&id, OwnedPart { part, .. }) in self.parts.lock().range(..PartId(self.spec.experts())) {
             let Some(rows) =
                 by_layer.get(&self.spec.layer_of(id)).filter(|rows| **rows > 0.0 && rows.is_finite())
             else {

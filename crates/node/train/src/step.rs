@@ -218,11 +218,7 @@ impl<'a> Step<'a> {
             .compute(move || {
                 let host_of = &|PartId(expert)| *hosts.get(expert as usize)?;
                 let gathering = if has_groups {
-                    Gathering {
-                        host_of,
-                        rows_max: std::env::var("HIVEMESH_TRIAL_ROWS")
-                            .map_or(VISIT_ROWS_MAX, |rows| rows.parse().unwrap_or(1)),
-                    }
+                    Gathering { host_of, rows_max: VISIT_ROWS_MAX }
                 } else {
                     Gathering::ALONE
                 };

@@ -235,12 +235,6 @@ impl CallLayer {
         connection: &Connection,
         time_left: Duration,
     ) -> bool {
-        static FROM_MS: std::sync::LazyLock<u128> = std::sync::LazyLock::new(|| {
-            std::env::var("HIVEMESH_TRIAL_PARITY_FROM_MS").map_or(0, |ms| ms.parse().unwrap_or(0))
-        });
-        if connection.rtt().min().as_millis() < *FROM_MS {
-            return false;
-        }
         let packets = unsent.body_bytes.div_ceil(QUIC_PACKET_BYTES - 50);
         if self.time_to_send(transport, unsent.class, 0) > PARITY_BACKLOG_MAX {
             return packets >= PARITY_GROUP / 2;
