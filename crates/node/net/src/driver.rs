@@ -12,7 +12,6 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::calls::ReadyRequest;
 use crate::engine::Engine;
 use crate::limits::PACKETS_PER_TURN;
-use crate::responder::Replier;
 
 /// A turn ends after this long if its packets are costly, as a handshake's are.
 const TURN_TIME: Duration = Duration::from_millis(1);
@@ -44,7 +43,11 @@ impl SharedEngine {
     }
 
     fn serve(self: &Arc<Self>, request: ReadyRequest) {
-        (request.handler)(request.handle.caller, request.body, Replier::remote(self.clone(), request.handle));
+        let shared = self.clone();
+        self.world.spawn(async move {
+            let reply = (request.handler)(request.handle.caller, request.body).await;
+            shared.change(|engine| engine.reply(request.handle, reply));
+        });
     }
 }
 

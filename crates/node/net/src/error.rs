@@ -2,15 +2,12 @@ use std::net::SocketAddr;
 
 use thiserror::Error;
 
-/// Why a call has no reply. After `Timeout`, `Lost`, `Unreachable`, `Malformed` or `Closed` the peer may or
+/// Why a call has no reply. After `Timeout`, `Unreachable`, `Malformed` or `Closed` the peer may or
 /// may not have served the request; after the others it has not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum CallError {
     #[error("the peer did not answer in time")]
     Timeout,
-    /// Only for a unit of a round. It says nothing against the peer.
-    #[error("the request or its answer was lost on the way")]
-    Lost,
     /// Worth another try later.
     #[error("this node's link or the peer is too busy to carry the call in time")]
     Busy,

@@ -70,12 +70,6 @@ pub const INITIAL_WINDOW_BYTES: u32 = 1 << 20;
 pub const WINDOW_BYTES_MAX: u32 = 16 << 20;
 /// No exchange is kept for longer, whatever time its caller claims to have.
 pub const CALL_TIME_MAX: Duration = ms(600_000);
-/// The same for a call that travels as a datagram.
-pub const UNIT_TIME_MAX: Duration = ms(10_000);
-/// About the most of one round's answers that leave together.
-pub const UNIT_BURST_BYTES: usize = 9000;
-/// What QUIC may hold of one connection's datagrams, each way. They stay there only while the peer is choked.
-pub const DATAGRAM_BUFFER_BYTES: usize = 16 << 10;
 /// A backlog must leave this much of a call's time to spare, or the call is refused.
 pub const DEADLINE_MARGIN: Duration = ms(200);
 

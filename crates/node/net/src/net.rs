@@ -5,23 +5,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::channel::{mpsc, oneshot};
 use hivemesh_ids::{FoundingId, PeerId};
 use hivemesh_world::{Socket, Task, World};
 use parking_lot::Mutex;
 
-use crate::calls::{Caller, HANDLER_BYTES, Handler, OutgoingCall, RESPONDER_BYTES, Service};
+use crate::calls::{Handler, OutgoingCall};
 use crate::driver::{SharedEngine, drive};
 use crate::engine::Engine;
 use crate::handles::CallNumber;
-use crate::responder::Replier;
 use crate::rpc::Method;
 use crate::transport::Transport;
 use crate::wire::message::Goodbye;
 use crate::{
     AccessPolicy, BackOff, CallError, Certificate, Class, Compatibility, Connectivity, Contact, DialError,
-    Duplicate, Flows, Identity, LinkLoad, NetConfig, Reachability, Resend, Responder, Round, Rpc,
-    TlsSetupError, Unit,
+    Duplicate, Flows, Identity, LinkLoad, NetConfig, Reachability, Rpc, TlsSetupError,
 };
 
 /// Cheap to clone. The node goes off the network when the last clone is dropped.
@@ -81,22 +80,18 @@ impl Net {
         if body.len() > method.bytes_max {
             return Err(CallError::TooLarge);
         }
-        let (sender, reply) = oneshot::channel();
-        let caller = Caller::Alone(sender);
+        let (caller, reply) = oneshot::channel();
         let _cancel_on_drop = if peer == self.id() {
             let handler = self.0.shared.engine().handler(method.id)?;
-            handler(peer, body, Replier::local(caller, deadline));
+            self.world().spawn(async move {
+                let _ = caller.send(handler(peer, body).await.ok_or(CallError::Malformed));
+            });
             None
         } else {
             let call = OutgoingCall::new(peer, method, body, reply_bytes, deadline, caller);
             Some(CancelOnDrop(&self.0.shared, self.0.shared.change(|engine| engine.call(call))?))
         };
         self.world().before(deadline, reply).await.ok_or(CallError::Timeout)?.or(Err(CallError::Closed))?
-    }
-
-    /// Makes many calls at once, under one deadline. Those to one peer should be next to one another.
-    pub fn round<R: Rpc>(&self, units: Vec<Unit<R>>, resend: Resend, deadline: Instant) -> Round<R> {
-        Round::start(self.0.shared.clone(), self.id(), units, resend, deadline)
     }
 
     /// Each request gets a task, which runs to its end even if the caller gives up.
@@ -106,29 +101,11 @@ impl Net {
         H: Fn(PeerId, R) -> F + Send + Sync + 'static,
         F: Future<Output = R::Reply> + Send + 'static,
     {
-        let (world, handler) = (self.world().clone(), Arc::new(handler));
-        let start: Handler = Arc::new(move |from, body, replier| {
-            let handler = handler.clone();
-            world.spawn(async move {
-                let Ok(request) = postcard::from_bytes(&body) else { return replier.send(None) };
-                drop(body);
-                Responder::<R>::new(replier).answer(&handler(from, request).await);
-            });
+        let handler: Handler = Arc::new(move |from, body| {
+            let reply = postcard::from_bytes::<R>(&body).ok().map(|request| handler(from, request));
+            async move { postcard::to_stdvec(&reply?.await).ok().map(Bytes::from) }.boxed()
         });
-        self.register(Service { method: Method::of::<R>(), handler: start, handler_bytes: HANDLER_BYTES });
-    }
-
-    /// The same without a task. `handler` runs on the thread that answers the network, so it must be quick.
-    pub fn serve_units<R: Rpc>(&self, handler: impl Fn(PeerId, R, Responder<R>) + Send + Sync + 'static) {
-        let handler: Handler = Arc::new(move |from, body, replier| match postcard::from_bytes(&body) {
-            Ok(request) => handler(from, request, Responder::new(replier)),
-            Err(_) => replier.send(None),
-        });
-        self.register(Service { method: Method::of::<R>(), handler, handler_bytes: RESPONDER_BYTES });
-    }
-
-    fn register(&self, service: Service) {
-        let replaced = self.0.shared.engine().serve(service);
+        let replaced = self.0.shared.engine().serve(Method::of::<R>(), handler);
         drop(replaced);
     }
 

@@ -5,28 +5,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
-use hivemesh_net::{Class, Identity, Net, NetConfig, Purpose, Resend, Rpc, Unit};
+use futures::future::join_all;
+use hivemesh_net::{Identity, Net, NetConfig};
 use hivemesh_world::real::{self, NoDisk, Udp};
-use serde::{Deserialize, Serialize};
 
 use crate::support::{CALL, Echo, SECRET, s};
 
 const HOSTS: usize = 40;
-const UNIT_BYTES: usize = 1100;
-
-#[derive(Serialize, Deserialize)]
-struct Quick(Bytes);
-
-impl Rpc for Quick {
-    type Reply = Bytes;
-    const METHOD: u8 = 9;
-    const CLASS: Class = Class::Call;
-    const PURPOSE: Purpose = Purpose::Calls;
-    const BYTES_MAX: usize = 2000;
-    const REPLY_BYTES_MAX: usize = 2000;
-}
 
 fn start() -> Net {
     let world = real::world(Arc::new(NoDisk));
@@ -34,7 +19,6 @@ fn start() -> Net {
     let config = NetConfig::new(Identity::generate(&mut world.rng()), SECRET);
     let net = Net::start(world, Arc::new(socket), config).expect("the configuration is fixed");
     net.serve(|_, request: Echo<CALL>| async move { request.body });
-    net.serve_units(|_, request: Quick, responder| responder.answer(&request.0));
     net
 }
 
@@ -55,26 +39,6 @@ async fn round(nets: &[Net], bytes: usize) {
     let outcomes = join_all(pairs.map(|(a, b)| a.call(b.id(), &request, Instant::now() + s(20.0)))).await;
     assert!(outcomes.iter().all(Result::is_ok));
     tokio::time::sleep(s(0.1)).await;
-}
-
-/// As a trainer calls hosts without a round: a task and a timer for each.
-async fn by_streams(nets: Vec<Net>, packets: usize) {
-    let request = Arc::new(Echo::<CALL> { body: vec![0; packets * UNIT_BYTES].into(), reply_bytes: 0 });
-    let call = |host: &Net| {
-        let (net, host, request) = (nets[0].clone(), host.id(), request.clone());
-        tokio::spawn(async move {
-            net.call_expecting(host, &*request, request.body.len(), Instant::now() + s(3.0)).await
-        })
-    };
-    assert!(join_all(nets[1..].iter().map(call)).await.iter().flatten().all(Result::is_ok));
-}
-
-async fn by_units(nets: Vec<Net>, packets: usize) {
-    let request = Quick(vec![0; UNIT_BYTES].into());
-    let units =
-        nets[1..].iter().flat_map(|host| (0..packets).map(|_| Unit::new(host.id(), &request, UNIT_BYTES)));
-    let mut round = nets[0].round(units.collect(), Resend::Never, Instant::now() + s(3.0));
-    assert!(round.next(usize::MAX).await.iter().all(|(_, answer)| answer.is_ok()));
 }
 
 pub fn measure() {
@@ -99,22 +63,6 @@ pub fn measure() {
                 round(&nets, bytes).await;
             }
             println!("  a call of {bytes} B, both ends: {:.0} µs", (usage()[0] - before) / pairs / 30.0);
-        }
-        for packets in [1, 3, 9] {
-            let per_visit = async |visits: &dyn Fn() -> BoxFuture<'static, ()>| {
-                let before = usage()[0];
-                for _ in 0..100 {
-                    visits().await;
-                    tokio::time::sleep(s(0.05)).await;
-                }
-                (usage()[0] - before) / 100.0 / (HOSTS - 1) as f64
-            };
-            let idle = per_visit(&|| async {}.boxed()).await;
-            let streams = per_visit(&|| by_streams(nets.clone(), packets).boxed()).await - idle;
-            let units = per_visit(&|| by_units(nets.clone(), packets).boxed()).await - idle;
-            println!(
-                "  a visit of {packets} packets, both ends: {streams:.0} µs by a stream, {units:.0} by units"
-            );
         }
         fill(&nets[0], &nets[1..]).await;
     });

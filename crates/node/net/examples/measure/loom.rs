@@ -6,7 +6,6 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use hivemesh_net::Resend;
 use hivemesh_testbed::{Testbed, run};
 use hivemesh_world::Readings;
 use rand::Rng as _;
@@ -18,7 +17,6 @@ use crate::support::*;
 const NODES: usize = 10;
 const CALLS_A_ROUND: usize = 200;
 const CALL_BYTES: usize = 6000;
-const UNIT_BYTES: usize = 1100;
 const SAVE_BYTES: usize = 2_000_000;
 const HOLDERS: usize = 3;
 /// Of each node's narrower direction, before overhead.
@@ -28,15 +26,7 @@ const WARM_UP_S: f64 = 14.0;
 const END_S: f64 = 36.0;
 
 pub fn measure() {
-    run(1, |bed| story(bed, None));
-}
-
-/// The same bytes in datagrams. Each then counts as a call.
-pub fn measure_units() {
-    for resend in [Resend::Never, Resend::UntilAnswered] {
-        println!("  {resend:?}");
-        run(1, |bed| story(bed, Some(resend)));
-    }
+    run(1, story);
 }
 
 fn bytes_per_s(node: &Node) -> f64 {
@@ -51,7 +41,7 @@ fn starts(bed: &Testbed, gap_s: f64) -> Vec<f64> {
     times.take_while(|&time| time < END_S).collect()
 }
 
-async fn story(bed: Testbed, resend: Option<Resend>) {
+async fn story(bed: Testbed) {
     let swarm = nodes(&bed, NODES);
     for node in &swarm {
         let world = node.net.world().clone();
@@ -77,19 +67,11 @@ async fn story(bed: Testbed, resend: Option<Resend>) {
                 let bytes = bed.rng().random_range(CALL_BYTES / 3..CALL_BYTES * 5 / 3);
                 node.echo::<CALL>(draw(), bytes, bytes, s(2.6))
             };
-            let outcomes = match resend {
-                None => join_all((0..CALLS_A_ROUND).map(call)).await,
-                Some(resend) => {
-                    let mut to: Vec<_> =
-                        (0..CALLS_A_ROUND * CALL_BYTES / UNIT_BYTES).map(|_| draw()).collect();
-                    to.sort_by_key(|peer| peer.net.id());
-                    node.round(&to, UNIT_BYTES, resend).await
-                }
-            };
+            let outcomes = join_all((0..CALLS_A_ROUND).map(call)).await;
             let mut took: Vec<Duration> = outcomes.iter().map(|took| took.unwrap_or(s(2.6))).collect();
             took.sort();
             if start > WARM_UP_S {
-                rounds.borrow_mut().push(Ok(took[took.len() * 9 / 10]));
+                rounds.borrow_mut().push(Ok(took[CALLS_A_ROUND * 9 / 10]));
                 calls.borrow_mut().extend(outcomes);
             }
         };

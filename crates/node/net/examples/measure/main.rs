@@ -1,6 +1,6 @@
 //! Prints the figures in the journal's entries on the transport. All but `cpu` are on virtual time.
 //!
-//! `cargo run --release -p hivemesh-net --example measure -- [tails|bulk|rounds|mixed|loom|units|fibre|bytes|small|routers|household|cpu]`
+//! `cargo run --release -p hivemesh-net --example measure -- [tails|bulk|rounds|mixed|loom|fibre|bytes|small|routers|household|cpu]`
 
 mod cpu;
 #[path = "../../tests/net/household.rs"]
@@ -21,13 +21,12 @@ use support::*;
 
 fn main() {
     let wanted: Vec<_> = std::env::args().skip(1).collect();
-    let measures: [(&str, fn()); 12] = [
+    let measures: [(&str, fn()); 11] = [
         ("tails", tails),
         ("bulk", bulk),
         ("rounds", rounds),
         ("mixed", mixed),
         ("loom", loom::measure),
-        ("units", loom::measure_units),
         ("fibre", fibre),
         ("bytes", bytes),
         ("small", small),

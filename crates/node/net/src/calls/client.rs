@@ -16,57 +16,37 @@ use super::exchange::{CallSide, StreamExchange, Unsent};
 use super::write::QueueEntry;
 use crate::handles::{CallNumber, ConnectionNumber, StreamKey};
 use crate::limits::DEADLINE_MARGIN;
-use crate::pace::{
-    Delivery, LONG_REQUEST_BYTES, QueuePosition, reply_on_wire, unit_on_wire, unscheduled_bytes,
-};
-use crate::round::Slot;
+use crate::pace::{Delivery, LONG_REQUEST_BYTES, QueuePosition, reply_on_wire, unscheduled_bytes};
 use crate::rpc::Method;
 use crate::transport::{CloseReason, Transport};
 use crate::wire::message::CloseCode;
-use crate::{CallError, Class, Purpose, Resend};
+use crate::{CallError, Class, Purpose};
 
 /// Enough for eight rounds to 4,000 hosts.
 const CALLS_MAX: usize = 32_768;
 /// The span of the moving average of a method's replies.
 const REPLIES_AVERAGED: usize = 64;
 
-/// Where a call's outcome goes.
-pub enum Caller {
-    Alone(oneshot::Sender<Result<Bytes, CallError>>),
-    Round(Slot),
-}
-
-impl Caller {
-    pub fn send(self, outcome: Result<Bytes, CallError>) {
-        match self {
-            Self::Alone(sender) => drop(sender.send(outcome)),
-            Self::Round(slot) => slot.fill(outcome),
-        }
-    }
-}
+type Caller = oneshot::Sender<Result<Bytes, CallError>>;
 
 pub struct OutgoingCall {
-    /// `None` for a stream.
-    pub as_datagram: Option<Resend>,
-    pub(super) peer: PeerId,
-    pub(super) method: Method,
-    pub(super) body: Bytes,
-    pub(super) deadline: Instant,
-    /// How many datagrams have gone for it.
-    pub(super) sends: u32,
+    peer: PeerId,
+    method: Method,
+    body: Bytes,
+    deadline: Instant,
     caller: Caller,
     /// The part of the reply for which the downlink has yet to be reserved.
     unreserved_bytes: usize,
     /// Its caller has not said how long the reply will be.
     is_unsized: bool,
-    pub(super) state: CallState,
+    state: CallState,
     is_retry: bool,
     /// For a long push: what its connection had delivered when it got its stream.
     admitted: Option<Delivery>,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum CallState {
+enum CallState {
     /// For a connection or a stream.
     Waiting,
     Queued {
@@ -74,17 +54,6 @@ pub(super) enum CallState {
         since: Instant,
     },
     OnStream(StreamKey),
-    InDatagram {
-        connection: ConnectionNumber,
-        sent: Instant,
-    },
-}
-
-/// How a call has left the queue.
-pub(super) enum Begun {
-    Stream(StreamKey),
-    /// It has been sent whole, and had so many bytes.
-    Datagram(Class, usize),
 }
 
 impl OutgoingCall {
@@ -103,8 +72,6 @@ impl OutgoingCall {
         };
         let state = CallState::Waiting;
         Self {
-            as_datagram: None,
-            sends: 0,
             peer,
             method,
             body,
@@ -118,15 +85,6 @@ impl OutgoingCall {
         }
     }
 
-    pub(super) fn end(self, outcome: Result<Bytes, CallError>) {
-        // A refusal says that the peer has not served the request, but it may have served an earlier copy.
-        let has_left = self.sends > u32::from(matches!(self.state, CallState::InDatagram { .. }));
-        self.caller.send(match outcome {
-            Err(CallError::Busy | CallError::Flooded) if has_left => Err(CallError::Lost),
-            outcome => outcome,
-        });
-    }
-
     /// Of what can flood a link, only pushes have no other brake. The client throttles forward calls, an expert's
     /// gradients follow those, and saves keep to grants.
     fn is_long_push(&self) -> bool {
@@ -135,11 +93,6 @@ impl OutgoingCall {
 }
 
 impl CallLayer {
-    /// The calls that are started next make one round.
-    pub fn begin_round(&mut self) {
-        self.last_number = CallNumber(self.last_number).last_of_round().0;
-    }
-
     /// Refuses a call at once if it can't succeed, or if the backlog ahead of it would make it late.
     pub fn start(
         &mut self,
@@ -187,14 +140,14 @@ impl CallLayer {
         }
     }
 
-    pub(super) fn enqueue_call(&mut self, now: Instant, number: CallNumber, position: QueuePosition) {
+    fn enqueue_call(&mut self, now: Instant, number: CallNumber, position: QueuePosition) {
         let Some(call) = self.outgoing.get_mut(&number) else { return };
         call.state = CallState::Queued { position, since: now };
         self.queue.insert(call.method.class, position, QueueEntry::Call(number), call.body.len());
     }
 
-    /// The call has reached the front of the queue. Returns `None` if it fails or has to wait again.
-    pub(super) fn begin(&mut self, transport: &mut Transport, number: CallNumber) -> Option<Begun> {
+    /// The call has reached the front of the queue. Returns its stream, unless it fails or has to wait again.
+    pub(super) fn open_stream(&mut self, transport: &mut Transport, number: CallNumber) -> Option<StreamKey> {
         let (now, call) = (transport.now, self.outgoing.get_mut(&number)?);
         let CallState::Queued { position, since } = std::mem::replace(&mut call.state, CallState::Waiting)
         else {
@@ -221,9 +174,7 @@ impl CallLayer {
             _ if spare.is_none() && now - since > DEADLINE_MARGIN => None,
             0 => Some(Duration::ZERO),
             bytes => {
-                let bytes =
-                    if call.as_datagram.is_some() { unit_on_wire(bytes) } else { reply_on_wire(bytes) };
-                transport.link.down.reserve_reply(now, rtt, bytes, spare.unwrap_or_default())
+                transport.link.down.reserve_reply(now, rtt, reply_on_wire(bytes), spare.unwrap_or_default())
             }
         };
         match delay {
@@ -238,12 +189,6 @@ impl CallLayer {
             Some(delay) if !delay.is_zero() => {
                 self.enqueue_call(now, number, QueuePosition::Front(now + delay))
             }
-            Some(_) if call.as_datagram.is_some() => {
-                let class = call.method.class;
-                return self
-                    .send_unit(transport, (chosen, number), false)
-                    .map(|bytes| Begun::Datagram(class, bytes));
-            }
             Some(_) => match connection.quic.streams().open(Dir::Bi) {
                 None => connection.calls.waiting.push(number),
                 Some(stream) => {
@@ -255,7 +200,7 @@ impl CallLayer {
                         ..StreamExchange::new(call.peer, CallSide::Client(number), call.deadline)
                     };
                     self.add_exchange(transport, (chosen, stream), exchange);
-                    return Some(Begun::Stream((chosen, stream)));
+                    return Some((chosen, stream));
                 }
             },
         }
@@ -294,7 +239,7 @@ impl CallLayer {
                 let bytes = reply.len().min(unscheduled_bytes(Class::Call, false));
                 *usual = (*usual * (REPLIES_AVERAGED - 1) + bytes) / REPLIES_AVERAGED;
             }
-            call.end(outcome);
+            let _ = call.caller.send(outcome);
         }
     }
 
@@ -324,16 +269,8 @@ impl CallLayer {
     /// The caller has stopped waiting.
     pub fn cancel(&mut self, transport: &mut Transport, number: CallNumber) {
         self.note_delivery(transport, number, false);
-        self.withdraw(transport, number);
-        self.outgoing.remove(&number);
-    }
-
-    /// Takes a call out of wherever it is waiting.
-    pub(super) fn withdraw(&mut self, transport: &mut Transport, number: CallNumber) {
-        let Some(call) = self.outgoing.get(&number) else { return };
-        let (class, deadline) = (call.method.class, call.deadline);
+        let Some(call) = self.outgoing.remove(&number) else { return };
         match call.state {
-            CallState::InDatagram { connection, .. } => self.visits.leave(transport, (connection, number)),
             CallState::Waiting => {
                 transport.peers.remove_waiting(call.peer, number);
                 let chosen = transport.peers.get(call.peer).and_then(|peer| peer.connection());
@@ -346,7 +283,8 @@ impl CallLayer {
             }
             CallState::OnStream(key) => {
                 // Letting a short exchange finish is cheaper than stopping it.
-                if self.has_unsent(key) || class == Class::Bulk || deadline <= transport.now {
+                if self.has_unsent(key) || call.method.class == Class::Bulk || call.deadline <= transport.now
+                {
                     self.abort(transport, key);
                 }
             }

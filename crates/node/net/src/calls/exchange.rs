@@ -183,9 +183,7 @@ impl CallLayer {
         let first = StreamId::new(quinn_proto::Side::Client, Dir::Bi, 0);
         let keys = self.exchanges.range((number, first)..).map(|(key, _)| *key);
         let keys: Vec<_> = keys.take_while(|key| key.0 == number).collect();
-        let mut calls = self.visits.end_all_on(transport, number);
-        calls.extend(keys.into_iter().filter_map(|key| self.remove_exchange(transport, key)?.call()));
-        calls
+        keys.into_iter().filter_map(|key| self.remove_exchange(transport, key)?.call()).collect()
     }
 
     /// Aborts the exchanges whose callers have stopped waiting.

@@ -16,7 +16,7 @@ const BYTES_MAX: usize = TOTAL_BYTES_MAX / 2;
 const RESERVE_BYTES: usize = 16 << 20;
 /// The reserve is for members that hold no more than this, and the keys of one origin together get no more of it.
 const SLIGHT_BYTES_MAX: usize = 2 * HANDLER_BYTES + (4 << 10);
-/// No more of peers' calls than this ever have a task at once.
+/// No more of peers' calls than this are ever being handled at once.
 pub const HANDLERS_MAX: usize = (BYTES_MAX + RESERVE_BYTES) / HANDLER_BYTES;
 /// For a member that holds no more than this, a kind of call may take four fifths of the room and not half.
 const MODEST_BYTES_MAX: usize = 1 << 20;

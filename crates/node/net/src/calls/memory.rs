@@ -30,8 +30,6 @@ const AGE_MIN: Duration = Duration::from_millis(10);
 const ROOM_BYTES_MIN: usize = 1 << 20;
 /// It is added to each request's size, so that the limits on bytes also bound the number of handlers.
 pub const HANDLER_BYTES: usize = 16 << 10;
-/// The same for a datagram whose handler has no task. Its body keeps its whole packet.
-pub const RESPONDER_BYTES: usize = 2 << 10;
 
 const _: () =
     assert!(2 * HANDLER_BYTES < MEMBER_BYTES_ASSURED, "each member is sure of a few small requests");

@@ -2,11 +2,7 @@
 //!
 //! `client` has this node's own calls until they get a stream, and `server` admits peers' requests. From then on both
 //! are an `exchange`, whose bytes `write` hands to QUIC at the pacer's rate and `read` puts together.
-//!
-//! A round's call that fits one packet, and whose answer does, travels as a datagram instead. It waits in the same
-//! queue. Then `visits` has the caller's end, and `answers` the server's.
 
-mod answers;
 mod client;
 mod downloads;
 mod exchange;
@@ -17,32 +13,27 @@ mod hoards;
 mod memory;
 mod read;
 mod server;
-mod visits;
 mod write;
 
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-pub use client::{Caller, OutgoingCall};
+pub use client::OutgoingCall;
 pub use flow_control::PerConnection;
 #[cfg(test)]
 pub use flow_control::{EXTRA_STREAMS_MAX, STREAMS_MAX};
 pub use handlers::HANDLERS_MAX;
-pub use memory::{HANDLER_BYTES, RESPONDER_BYTES};
 pub use server::{Handler, ReadyRequest, ReplyHandle, Service};
 
-use crate::CallError;
 use crate::handles::{CallNumber, StreamKey};
 use crate::pace::{FairQueue, LeakyBucket};
 use crate::transport::Transport;
-use answers::Answers;
 use downloads::Downloads;
 use exchange::StreamExchange;
 use flow_control::FlowControl;
 use handlers::HandlerRoom;
 use memory::MemoryBudget;
 use server::Services;
-use visits::Visits;
 use write::QueueEntry;
 
 pub struct CallLayer {
@@ -52,8 +43,6 @@ pub struct CallLayer {
     usual_reply_bytes: BTreeMap<u8, usize>,
     services: Services,
     exchanges: BTreeMap<StreamKey, StreamExchange>,
-    visits: Visits,
-    answers: Answers,
     /// The requests and replies that are waiting for the uplink.
     queue: FairQueue<QueueEntry>,
     /// Of the bytes in its class of calls, those that are replies.
@@ -74,8 +63,6 @@ impl CallLayer {
             usual_reply_bytes: BTreeMap::new(),
             services: Services::default(),
             exchanges: BTreeMap::new(),
-            visits: Visits::default(),
-            answers: Answers::default(),
             queue: FairQueue::new(),
             queued_reply_bytes: 0,
             first_replies: LeakyBucket::new(now),
@@ -88,12 +75,6 @@ impl CallLayer {
 
     pub fn tick(&mut self, transport: &mut Transport) {
         self.flow_control.tick(transport);
-        self.answers.forget_old(transport.now);
-    }
-
-    /// When to call [`Self::find_lost_units`].
-    pub fn next_timer(&self) -> Option<Instant> {
-        self.visits.next_timer()
     }
 
     /// Tells the senders of long messages how fast to go. If there are any, returns when to do so again.
@@ -101,9 +82,9 @@ impl CallLayer {
         self.flow_control.send_grants(transport)
     }
 
-    /// Each caller sees [`CallError::Closed`].
+    /// Each caller sees [`crate::CallError::Closed`].
     pub fn fail_all(&mut self) {
-        std::mem::take(&mut self.outgoing).into_values().for_each(|call| call.end(Err(CallError::Closed)));
+        self.outgoing.clear();
     }
 
     /// Returns services that must be dropped outside the lock.
@@ -123,6 +104,5 @@ impl CallLayer {
         assert!(self.exchanges.is_empty() && self.outgoing.is_empty() && !self.flow_control.is_granting());
         assert_eq!((self.memory.total(), self.queue.bytes_through(crate::Class::Bulk, 0)), (0, 0));
         assert_eq!(self.queue.earliest(), None);
-        assert!(self.visits.is_empty() && self.answers.is_empty());
     }
 }

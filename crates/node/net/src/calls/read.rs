@@ -141,8 +141,13 @@ impl CallLayer {
 fn check_reply(header: MessageHeader, method: Method) -> Result<(), CallError> {
     match header.kind {
         MessageKind::Reply if header.body_bytes as usize <= method.reply_bytes_max => Ok(()),
-        MessageKind::Rejected(why) => Err(why.error()),
-        MessageKind::Reply | MessageKind::Request { .. } => Err(CallError::Malformed),
+        MessageKind::Rejected(Rejection::Busy) => Err(CallError::Busy),
+        MessageKind::Rejected(Rejection::Unserved) => Err(CallError::Unserved),
+        MessageKind::Rejected(Rejection::TooLarge) => Err(CallError::TooLarge),
+        MessageKind::Rejected(Rejection::TooLate) => Err(CallError::Timeout),
+        MessageKind::Rejected(Rejection::Malformed) | MessageKind::Reply | MessageKind::Request { .. } => {
+            Err(CallError::Malformed)
+        }
     }
 }
 

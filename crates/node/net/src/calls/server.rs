@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use hivemesh_ids::PeerId;
 use quinn_proto::Dir;
 
@@ -14,16 +15,15 @@ use super::handlers::HandlerPlace;
 use super::memory::HANDLER_BYTES;
 use super::write::REPLY_HEAD_START;
 use crate::Class;
-use crate::handles::{ConnectionNumber, StreamKey, UnitKey};
+use crate::handles::{ConnectionNumber, StreamKey};
 use crate::limits::{CALL_TIME_MAX, QUANTUM_BYTES};
 use crate::pace::QueuePosition;
-use crate::responder::Replier;
 use crate::rpc::Method;
 use crate::transport::Transport;
 use crate::wire::message::{MessageHeader, MessageKind, Rejection, encode};
 
 /// A reply this short, such as a host's refusal, overtakes the rest of its class.
-pub(super) const SHORT_REPLY_BYTES: usize = 160;
+const SHORT_REPLY_BYTES: usize = 160;
 /// So do a new connection's first replies to calls, up to this size in all, when the rest wait for this long. A
 /// newcomer has no time to try until the queue is shorter.
 const FIRST_REPLIES_BYTES: usize = 16 << 10;
@@ -33,27 +33,27 @@ const NEW_CONNECTION_TIME: Duration = Duration::from_secs(10);
 const FIRST_REPLIES_SHARE: f64 = 0.125;
 const FIRST_REPLIES_BURST: Duration = Duration::from_secs(2);
 
-/// Takes the caller and the request. It runs on the thread that answers the network, outside the engine's lock.
-pub type Handler = Arc<dyn Fn(PeerId, Bytes, Replier) + Send + Sync>;
+/// Takes the caller and the request. Gives `None` if the request can't be read.
+pub type Handler = Arc<dyn Fn(PeerId, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
 
 pub struct Service {
-    pub method: Method,
-    pub handler: Handler,
-    /// What each datagram holds besides its own bytes, until it is answered.
-    pub handler_bytes: usize,
+    method: Method,
+    handler: Handler,
+}
+
+impl Service {
+    pub fn new(method: Method, handler: Handler) -> Self {
+        Self { method, handler }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Services {
     by_method: BTreeMap<u8, Service>,
-    pub ready: Vec<ReadyRequest>,
+    ready: Vec<ReadyRequest>,
 }
 
 impl Services {
-    pub fn get(&self, method: u8) -> Option<&Service> {
-        self.by_method.get(&method)
-    }
-
     pub fn take_all(&mut self) -> Vec<Service> {
         std::mem::take(&mut self.by_method).into_values().collect()
     }
@@ -69,18 +69,9 @@ pub struct ReadyRequest {
 /// It holds a request's memory until its handler ends, even if the caller resets the stream.
 pub struct ReplyHandle {
     pub caller: PeerId,
-    pub expires: Instant,
-    pub(super) method: Method,
-    pub(super) place: HandlerPlace,
-    pub(super) arrival: Arrival,
-    pub(super) held_bytes: usize,
-}
-
-/// How a request came, and so how its answer goes.
-#[derive(Clone, Copy)]
-pub(super) enum Arrival {
-    Stream(StreamKey),
-    Datagram { key: UnitKey, is_repeatable: bool },
+    place: HandlerPlace,
+    key: StreamKey,
+    held_bytes: usize,
 }
 
 impl CallLayer {
@@ -142,7 +133,7 @@ impl CallLayer {
     }
 
     pub(super) fn on_request(&mut self, transport: &mut Transport, key: StreamKey, body: Bytes) {
-        let Some(&StreamExchange { peer, member, held_bytes, expires, method: Some(method), .. }) =
+        let Some(&StreamExchange { peer, member, held_bytes, method: Some(method), .. }) =
             self.exchanges.get(&key)
         else {
             return;
@@ -164,36 +155,23 @@ impl CallLayer {
         let Some(service) = service.filter(|_| transport.connections.get(key.0).is_some()) else {
             return self.handlers.leave(place);
         };
-        let held_bytes = std::mem::take(&mut exchange.held_bytes);
         let handle =
-            ReplyHandle { caller: peer, expires, method, place, arrival: Arrival::Stream(key), held_bytes };
+            ReplyHandle { caller: peer, place, key, held_bytes: std::mem::take(&mut exchange.held_bytes) };
         self.services.ready.push(ReadyRequest { handler: service.handler.clone(), body, handle });
     }
 
-    pub fn reply(
-        &mut self,
-        transport: &mut Transport,
-        handle: ReplyHandle,
-        outcome: Result<Bytes, Rejection>,
-    ) {
-        let ReplyHandle { caller, expires, method, place, arrival, held_bytes } = handle;
-        let (now, member) = (transport.now, place.member);
+    /// `body` is `None` if the handler could not read the request.
+    pub fn reply(&mut self, transport: &mut Transport, handle: ReplyHandle, body: Option<Bytes>) {
+        let (now, ReplyHandle { caller, place, key, held_bytes }) = (transport.now, handle);
+        tracing::trace!(peer = ?caller, stream = u64::from(key.1), "reply");
+        let member = place.member;
         self.handlers.leave(place);
         self.memory.release(member, held_bytes);
-        let fits =
-            |body: Bytes| (body.len() <= method.reply_bytes_max).then_some(body).ok_or(Rejection::Malformed);
-        let outcome = outcome.and_then(fits);
-        let key = match arrival {
-            Arrival::Stream(key) => key,
-            Arrival::Datagram { key, is_repeatable } => {
-                return self.answer_unit(transport, (key, is_repeatable), (member, method, expires), outcome);
-            }
+        let Some(&StreamExchange { method: Some(method), expires, .. }) = self.exchanges.get(&key) else {
+            return;
         };
-        tracing::trace!(peer = ?caller, stream = u64::from(key.1), "reply");
-        let body = match outcome {
-            _ if !self.exchanges.contains_key(&key) => return,
-            Ok(body) => body,
-            Err(why) => return self.reject(transport, key, why),
+        let Some(body) = body.filter(|body| body.len() <= method.reply_bytes_max) else {
+            return self.reject(transport, key, Rejection::Malformed);
         };
         let overtakes = body.len() <= SHORT_REPLY_BYTES
             || method.class == Class::Call && self.favour_newcomer(transport, key.0, body.len());
@@ -234,7 +212,12 @@ impl CallLayer {
 
     /// A rejection is smaller than the request that provoked it, so it skips the queue.
     pub(super) fn reject(&mut self, transport: &mut Transport, key: StreamKey, why: Rejection) {
-        transport.link.tally.refusal(why.label());
+        transport.link.tally.refusal(match why {
+            Rejection::Busy => "server_memory",
+            Rejection::TooLate => "server_reply_too_late",
+            Rejection::Unserved => "server_unserved",
+            _ => "server_bad_request",
+        });
         self.remove_exchange(transport, key);
         let header = encode(&MessageHeader {
             kind: MessageKind::Rejected(why),

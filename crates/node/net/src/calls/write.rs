@@ -8,11 +8,10 @@ use quinn_proto::WriteError;
 use hivemesh_ids::stand_in::scale;
 
 use super::CallLayer;
-use super::client::Begun;
 use super::exchange::{CallSide, StreamExchange, Unsent};
 use super::hoards::Delivery;
 use crate::Class;
-use crate::handles::{CallNumber, StreamKey, UnitKey};
+use crate::handles::{CallNumber, StreamKey};
 use crate::limits::{
     CALL_TIME_MAX, DEADLINE_MARGIN, GRANT_PERIOD, HEADER_BYTES, PACKET_DATA_BYTES, PACKETS_PER_TURN,
     PARITY_GROUP, PARITY_PACKETS_MIN, QUANTUM_BYTES, QUEUE_MAX, QUEUE_TARGET, QUIC_PACKET_BYTES,
@@ -43,21 +42,11 @@ pub enum QueueEntry {
     Exchange(StreamKey),
     /// One of our calls that has no stream yet.
     Call(CallNumber),
-    /// The answers to one round's datagrams.
-    Answers(UnitKey),
 }
 
 enum WriteProgress {
     Partly,
     Wholly,
-}
-
-/// What to send at once at this rate. On a slow link a whole quantum would fill the router's queue.
-pub(super) fn quantum_bytes(bytes_per_s: f64, class: Class) -> usize {
-    let allowed = (bytes_per_s * QUEUE_TARGET.as_secs_f64()) as usize;
-    // A stand-in's calls keep their size, and would need more parity if they were cut up further.
-    let allowed = if class == Class::Bulk { allowed } else { allowed * scale() as usize };
-    (allowed - allowed % PACKET_DATA_BYTES).clamp(3 * PACKET_DATA_BYTES, QUANTUM_BYTES)
 }
 
 /// The queue.
@@ -153,14 +142,7 @@ impl CallLayer {
     /// Writes one quantum of a message, if it is still worth sending and its receiver has room. Returns its size.
     fn serve_entry(&mut self, transport: &mut Transport, entry: QueueEntry) -> Option<usize> {
         let key = match entry {
-            QueueEntry::Call(number) => match self.begin(transport, number)? {
-                Begun::Stream(key) => key,
-                Begun::Datagram(class, bytes) => {
-                    self.queue.served(transport.now, class, bytes + HEADER_BYTES * 2);
-                    return Some(bytes);
-                }
-            },
-            QueueEntry::Answers(round) => return self.write_answers(transport, round),
+            QueueEntry::Call(number) => self.open_stream(transport, number)?,
             QueueEntry::Exchange(key) => key,
         };
         self.dequeue(key);
@@ -279,7 +261,12 @@ impl CallLayer {
         let is_scheduled = unsent.is_scheduled(connection);
         let keeps_to_grant = is_scheduled || connection.calls.is_peer_backing_off;
         let granted = if keeps_to_grant { connection.transfers.rate() } else { f64::INFINITY };
-        let whole_packets = quantum_bytes(transport.link.up.rate().min(granted), unsent.class);
+        // On a slow link a whole quantum would fill the router's queue.
+        let allowed = (transport.link.up.rate().min(granted) * QUEUE_TARGET.as_secs_f64()) as usize;
+        // A stand-in's calls keep their size, and would need more parity if they were cut up further.
+        let allowed = if unsent.class == Class::Bulk { allowed } else { allowed * scale() as usize };
+        let whole_packets =
+            (allowed - allowed % PACKET_DATA_BYTES).clamp(3 * PACKET_DATA_BYTES, QUANTUM_BYTES);
         let quantum_bytes = (whole_packets - header.len()).min(unsent.body.len());
         let is_long_reply = exchange.side == CallSide::Server && unsent.body_bytes > QUANTUM_BYTES;
         connection.transfers.choke.has_had_long_reply |= is_long_reply;

@@ -12,16 +12,15 @@ use hivemesh_testbed::{Links, Testbed, run};
 use hivemesh_world::{Rng, Socket, Task, World};
 use parking_lot::Mutex;
 use quinn_proto::{Dir, StreamId};
+use rand::Rng as _;
 use rand::seq::IndexedRandom;
-use rand::{Rng as _, SeedableRng};
 
 use super::Engine;
-use crate::calls::{Caller, EXTRA_STREAMS_MAX, Handler, OutgoingCall, RESPONDER_BYTES, STREAMS_MAX, Service};
+use crate::calls::{EXTRA_STREAMS_MAX, OutgoingCall, STREAMS_MAX};
 use crate::driver::{SharedEngine, drive};
 use crate::online::Timestamp;
 use crate::rpc::Method;
 use crate::wire::message::{ControlMessage, MessageHeader, MessageKind, Rejection, encode};
-use crate::wire::unit::{UnitHeader, UnitKind};
 use crate::{Class, Identity, NetConfig, Purpose, limits};
 
 const METHOD: Method = Method {
@@ -43,8 +42,7 @@ fn start(bed: &Testbed) -> (Arc<SharedEngine>, Task) {
 fn start_on(world: World, socket: Arc<dyn Socket>) -> (Arc<SharedEngine>, Task) {
     let config = NetConfig::new(Identity::generate(&mut world.rng()), [0; 32]);
     let mut engine = Engine::new(world.clone(), socket.clone(), config).unwrap();
-    let handler: Handler = Arc::new(|_, body, replier| replier.send(Some(body)));
-    engine.serve(Service { method: METHOD, handler, handler_bytes: RESPONDER_BYTES });
+    engine.serve(METHOD, Arc::new(|_, body| Box::pin(async { Some(body) })));
     let shared = Arc::new(SharedEngine { world, engine: Mutex::new(engine) });
     (shared.clone(), shared.world.spawn_owned(drive(shared.clone(), socket)))
 }
@@ -52,7 +50,7 @@ fn start_on(world: World, socket: Arc<dyn Socket>) -> (Arc<SharedEngine>, Task) 
 async fn echoes(bed: &Testbed, from: &SharedEngine, to: &SharedEngine, bytes: usize) -> bool {
     let (contact, body) = (to.engine().transport.peers.own().clone(), Bytes::from(vec![7; bytes]));
     let (caller, reply) = futures::channel::oneshot::channel();
-    let (limit, caller) = (Duration::from_secs(3), Caller::Alone(caller));
+    let limit = Duration::from_secs(3);
     let call = OutgoingCall::new(contact.id(), METHOD, body.clone(), bytes, from.world.now() + limit, caller);
     let Ok(number) = from.change(|engine| engine.learn(contact).then(|| engine.call(call)).unwrap()) else {
         return false;
@@ -105,27 +103,6 @@ fn false_control_message(rng: &mut Rng, engine: &Engine) -> Vec<u8> {
     if rng.random_bool(0.02) { false_message(rng) } else { encode(messages.choose(rng).unwrap()) }
 }
 
-fn false_datagram(rng: &mut Rng) -> Bytes {
-    let (method, time_left_ms) = (rng.random_range(0..3), rng.random::<u16>() >> rng.random_range(0..16));
-    let kinds = [
-        UnitKind::Request { method, time_left_ms },
-        UnitKind::RepeatableRequest { method, time_left_ms },
-        UnitKind::Reminder,
-        UnitKind::Answer,
-        UnitKind::LastAnswer,
-        UnitKind::Rejected(Rejection::Busy),
-        UnitKind::Missing,
-    ];
-    let number = *[0, 1, 2, 3, 4096, u64::MAX].choose(rng).unwrap();
-    let header = UnitHeader { number, kind: *kinds.choose(rng).unwrap(), timestamp: Timestamp::default() };
-    let mut bytes = header.with_body(&vec![0; *[0, 1, 300, 1148, 1155].choose(rng).unwrap()]).to_vec();
-    if rng.random_bool(0.2) {
-        bytes.truncate(rng.random_range(0..20));
-        rng.fill(&mut bytes[..]);
-    }
-    bytes.into()
-}
-
 /// Writes to, ends, resets or stops some stream: a new one, an old one, or one of the victim's.
 fn misbehave(engine: &mut Engine, rng: &mut Rng, streams: &mut Vec<StreamId>) -> Option<()> {
     let (control, number) =
@@ -162,23 +139,11 @@ fn whatever_a_member_sends_the_victim_serves_others_and_gets_all_its_memory_back
             let [(victim, _a), (rogue, _b), (honest, _c), (other, _d)] = [(); 4].map(|()| start(&bed));
             assert!(echoes(&bed, &honest, &victim, 1).await && echoes(&bed, &other, &victim, 1).await);
             let (mut rng, address) = (bed.rng(), victim.engine().transport.peers.own().address());
-            let mut noise = Rng::seed_from_u64(seed);
             for _ in 0..12 {
                 let mischief = async {
                     let mut streams = Vec::new();
                     for _ in 0..40 {
                         rogue.change(|engine| misbehave(engine, &mut rng, &mut streams));
-                        rogue.change(|engine| {
-                            let number = engine.transport.connections.iter().last()?.0;
-                            let mut send = || {
-                                engine.transport.send_datagram(
-                                    number,
-                                    false_datagram(&mut noise),
-                                    Purpose::Calls,
-                                )
-                            };
-                            Some([send(), send(), send()])
-                        });
                         bed.sleep(Duration::from_millis(25)).await;
                     }
                 };

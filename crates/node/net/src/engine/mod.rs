@@ -37,8 +37,9 @@ use crate::handles::{CallNumber, ConnectionNumber};
 use crate::limits::{PACKETS_PER_TURN, TICK};
 use crate::link::Link;
 use crate::nat::NatTraversal;
+use crate::rpc::Method;
 use crate::transport::Transport;
-use crate::wire::message::{CloseCode, Rejection};
+use crate::wire::message::CloseCode;
 use crate::{CallError, Class, Connectivity, NetConfig, Reachability, TlsSetupError};
 
 pub struct Engine {
@@ -115,15 +116,13 @@ impl Engine {
             };
             self.handle_timeout(number);
         }
-        self.calls.find_lost_units(&mut self.transport);
         self.send_due()
     }
 
     /// Like [`Self::advance`], but retransmits nothing and gives nothing up, since its answer may still be unread.
     pub fn send_due(&mut self) -> Instant {
         let sending_due = self.send_queued();
-        let timers = [self.transport.connections.next_timer(), self.calls.next_timer()];
-        let due = timers.into_iter().flatten().fold(self.tick_due, Instant::min);
+        let due = self.transport.connections.next_timer().map_or(self.tick_due, |due| self.tick_due.min(due));
         let due = if due > self.transport.now { self.world.coalesce(due) } else { due };
         sending_due.map_or(due, |sending_due| sending_due.min(due))
     }
@@ -152,16 +151,13 @@ impl Engine {
         if self.closed { Err(CallError::Closed) } else { self.calls.start(&mut self.transport, call) }
     }
 
-    pub fn begin_round(&mut self) {
-        self.calls.begin_round();
-    }
-
     pub fn cancel(&mut self, number: CallNumber) {
         self.calls.cancel(&mut self.transport, number);
     }
 
     /// Returns a service that must be dropped outside the lock.
-    pub fn serve(&mut self, service: Service) -> Option<Service> {
+    pub fn serve(&mut self, method: Method, handler: Handler) -> Option<Service> {
+        let service = Service::new(method, handler);
         if self.closed { Some(service) } else { self.calls.register(service) }
     }
 
@@ -174,8 +170,8 @@ impl Engine {
         self.calls.take_ready(requests);
     }
 
-    pub fn reply(&mut self, handle: ReplyHandle, outcome: Result<Bytes, Rejection>) {
-        self.calls.reply(&mut self.transport, handle, outcome);
+    pub fn reply(&mut self, handle: ReplyHandle, body: Option<Bytes>) {
+        self.calls.reply(&mut self.transport, handle, body);
     }
 
     pub fn warm(&mut self, peer: PeerId) {

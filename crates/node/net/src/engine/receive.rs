@@ -171,19 +171,13 @@ impl Engine {
 /// Events.
 impl Engine {
     pub(super) fn handle_events(&mut self, number: ConnectionNumber) {
-        let mut has_datagrams = false;
         while let Some(event) = self.transport.connections.poll_event(number) {
             match event {
                 Event::Connected => self.on_connected(number),
                 Event::ConnectionLost { reason } => self.on_connection_lost(number, reason),
                 Event::Stream(event) => self.on_stream_event(number, event),
-                Event::DatagramReceived => has_datagrams = true,
                 _ => {}
             }
-        }
-        // The same packet may have had the peer's `Hello`.
-        if has_datagrams {
-            self.calls.read_datagrams(&mut self.transport, number);
         }
     }
 

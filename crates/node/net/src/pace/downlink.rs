@@ -231,12 +231,6 @@ impl Downlink {
         self.reservations.reserve(now, now, bytes.min(room), self.rate());
     }
 
-    /// A request has come whole, in one packet.
-    pub fn count_request(&mut self, now: Instant, bytes: usize) {
-        self.reserve_request(now, bytes);
-        self.count_reserved(bytes);
-    }
-
     /// Says that so much of what requests reserved has come.
     pub fn count_reserved(&mut self, bytes: usize) {
         self.second.arrived_request_bytes += bytes;

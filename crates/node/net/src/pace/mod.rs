@@ -31,10 +31,10 @@ use std::time::Duration;
 
 use hivemesh_ids::stand_in::scaled;
 
+use crate::Class;
 use crate::limits::{
     BACKED_OFF_UNSCHEDULED_BYTES, HEADER_BYTES, PARITY_GROUP, PARITY_PACKETS_MIN, QUIC_PACKET_BYTES,
 };
-use crate::{Class, UNIT_BYTES_MAX};
 
 /// Indexed by class.
 const UNSCHEDULED_BYTES: [usize; 3] = [256 << 10, 256 << 10, 40 << 10];
@@ -63,11 +63,6 @@ pub fn reply_on_wire(bytes: usize) -> usize {
     let packet_bytes = QUIC_PACKET_BYTES + HEADER_BYTES;
     let has_parity = with_headers(bytes).div_ceil(packet_bytes) >= PARITY_PACKETS_MIN;
     with_parity(bytes).max(with_headers(bytes) + if has_parity { packet_bytes } else { 0 })
-}
-
-/// What a datagram with so long a body takes, if it has a packet to itself.
-pub fn unit_on_wire(bytes: usize) -> usize {
-    bytes + QUIC_PACKET_BYTES - UNIT_BYTES_MAX + HEADER_BYTES
 }
 
 pub fn time_for(bytes: usize, bytes_per_s: f64) -> Duration {

@@ -84,8 +84,7 @@ fn transport(acks: &AckFeed) -> TransportConfig {
         .stream_receive_window(limits::WINDOW_BYTES_MAX.into())
         .send_window(limits::WINDOW_BYTES_MAX.into())
         .send_fairness(false)
-        .datagram_receive_buffer_size(Some(limits::DATAGRAM_BUFFER_BYTES))
-        .datagram_send_buffer_size(limits::DATAGRAM_BUFFER_BYTES)
+        .datagram_receive_buffer_size(None)
         .allow_spin(false);
     config
 }
@@ -98,7 +97,6 @@ pub fn is_handshake(quic: &[u8]) -> bool {
 /// Counts the ack-eliciting frames, of the kinds whose acknowledgement we wait for.
 pub fn ack_eliciting(frames: &FrameStats) -> u64 {
     frames.stream
-        + frames.datagram
         + frames.crypto
         + frames.ping
         + frames.immediate_ack

@@ -73,9 +73,6 @@ pub(super) struct PathState {
     pub unanswered_since: Option<Instant>,
     /// The same, since any of our packets was last acknowledged.
     pub unacked_since: Option<Instant>,
-    /// Each packet that left before this has been acknowledged, or will soon be found lost.
-    pub settled_before: Instant,
-    pub last_loss: Option<Instant>,
     /// When to probe all routes, if nothing arrives by then.
     pub probe_due: Option<Instant>,
     pub hole_punch: Option<HolePunch>,
@@ -104,7 +101,6 @@ pub(super) struct Sending {
     /// Whether all that has been written for the next burst can wait for QUIC to repair it. `None` if nothing has.
     pub is_patient: Option<bool>,
     pub tails: UnackedTails,
-    pub has_sent_datagrams: bool,
     /// Whether the table lists this connection as having packets to send, and when its timer is set for.
     pub dirty: bool,
     pub timer: Option<Instant>,
@@ -138,8 +134,6 @@ impl Connection {
                 last_sent: now,
                 unanswered_since: None,
                 unacked_since: None,
-                settled_before: now,
-                last_loss: None,
                 probe_due: None,
                 hole_punch: None,
                 reported_address: None,
@@ -186,11 +180,6 @@ impl Connection {
 
     pub fn is_awaiting_ack(&self) -> bool {
         self.path.unanswered_since.is_some()
-    }
-
-    /// Whether all that left at that time seems to have arrived. QUIC doesn't say which datagrams it has lost.
-    pub fn has_delivered(&self, sent: Instant) -> bool {
-        sent < self.path.settled_before && self.path.last_loss.is_none_or(|lost| lost < sent)
     }
 
     /// Whether a packet and its retransmission have both gone unanswered.

@@ -69,8 +69,7 @@ impl Transport {
         }
         let revealed_loss = self.process_acks(number);
         // A reply, or more of the same message, will probably follow and can share one acknowledgement.
-        let has_data = after.stream + after.datagram > before.stream + before.datagram;
-        let may_delay_ack = has_data && after.crypto == before.crypto && !revealed_loss;
+        let may_delay_ack = after.stream > before.stream && after.crypto == before.crypto && !revealed_loss;
         Some(DeliveredPacket { connection: number, route, is_initial, is_ack_eliciting, may_delay_ack })
     }
 
@@ -98,17 +97,12 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(number) else { return false };
         if let Some(newest) = report.newest() {
             connection.path.unacked_since = None;
-            let settled_before = if report.all_acked { self.now } else { newest };
-            connection.path.settled_before = connection.path.settled_before.max(settled_before);
             connection.path.rtt.sample(self.now, self.now - newest, self.link.up.queue_at(newest));
             report.acked.iter().for_each(|&(sent, bytes)| connection.sending.tails.on_ack(sent, bytes));
             self.link.on_acks(self.now, number, report, connection.rtt(), connection.is_relayed());
             let queued = (self.now - newest).saturating_sub(connection.rtt().min());
             connection.transfers.choke.acked(self.now, queued);
             self.online.on_ack(self.now, newest);
-        }
-        if report.lost_bytes > 0 {
-            connection.path.last_loss = Some(self.now);
         }
         if report.all_acked {
             connection.sending.tails = UnackedTails::default();

@@ -1,11 +1,8 @@
 //! From a connection's pending frames to UDP packets, with their parity and their retransmissions.
 
-use bytes::Bytes;
-
 use super::connection::HolePunch;
 use super::tail_loss::{HASTY_TIME, TAIL_PACKETS};
 use super::{DialTarget, Transport};
-use crate::Purpose;
 use crate::handles::ConnectionNumber;
 use crate::limits::{PARITY_GROUP, QUEUE_FULL, QUEUE_PROBING, QUIC_PACKET_BYTES, TICK};
 use crate::quic::{self, is_handshake};
@@ -36,20 +33,6 @@ pub struct Overdue {
 }
 
 impl Transport {
-    /// Returns false if QUIC has no room for it, as when the peer is choked. It has no parity, and is never repeated.
-    pub fn send_datagram(&mut self, number: ConnectionNumber, datagram: Bytes, purpose: Purpose) -> bool {
-        let Some(connection) = self.connections.get_mut(number) else { return false };
-        // QUIC sends datagrams before streams, and the peer serves none before our `Hello`.
-        if !std::mem::replace(&mut connection.sending.has_sent_datagrams, true) {
-            self.flush(number);
-            return self.send_datagram(number, datagram, purpose);
-        }
-        connection.purpose = purpose;
-        let is_taken = connection.quic.datagrams().send(datagram, false).is_ok();
-        self.connections.mark_dirty(number);
-        is_taken
-    }
-
     pub fn flush_dirty(&mut self) {
         while let Some(number) = self.connections.pop_dirty() {
             self.flush(number);
@@ -69,7 +52,7 @@ impl Transport {
         burst.bytes.clear();
         burst.ends.clear();
         // How many of the burst's last packets await their parity, which must follow them with nothing in between.
-        let (mut uncovered, mut has_sent_datagrams) = (0, false);
+        let mut uncovered = 0;
         self.link.begin_batch();
         while let Some(connection) = self.connections.get_mut(number) {
             let before = connection.quic.stats().frame_tx;
@@ -100,8 +83,7 @@ impl Transport {
             let is_doubled = connection.handshake.urgent && connection.handshake.failed_dials == 0;
             let copies = if has_data && is_doubled && is_handshake(&burst.scratch) { 2 } else { 1 };
             let needs_parity = has_data && connection.sending.with_parity && !is_handshake(&burst.scratch);
-            has_sent_datagrams |= after.datagram > before.datagram;
-            if has_data || after.datagram > before.datagram {
+            if has_data {
                 connection.transfers.choke.sent(self.now, burst.scratch.len());
                 connection.transfers.loss.sent(burst.scratch.len(), needs_parity);
             } else {
@@ -124,7 +106,7 @@ impl Transport {
         }
         // The last challenge may have been lost.
         let is_held = self.connections.get(number).is_some_and(|known| known.awaits_route_proof(self.now));
-        if is_held || has_sent_datagrams || !burst.ends.is_empty() {
+        if is_held || !burst.ends.is_empty() {
             self.challenge_route(number);
         }
         self.burst = burst;

@@ -37,28 +37,6 @@ pub enum Rejection {
     TooLate,
 }
 
-impl Rejection {
-    pub fn error(self) -> CallError {
-        match self {
-            Self::Busy => CallError::Busy,
-            Self::Unserved => CallError::Unserved,
-            Self::TooLarge => CallError::TooLarge,
-            Self::Malformed => CallError::Malformed,
-            Self::TooLate => CallError::Timeout,
-        }
-    }
-
-    /// In the `refusals` counter.
-    pub fn label(self) -> &'static str {
-        match self {
-            Self::Busy => "server_memory",
-            Self::TooLate => "server_reply_too_late",
-            Self::Unserved => "server_unserved",
-            Self::TooLarge | Self::Malformed => "server_bad_request",
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlMessage {
     /// The sender's contact: first on every connection, and again when it changes.

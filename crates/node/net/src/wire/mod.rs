@@ -4,7 +4,6 @@ pub mod envelope;
 pub mod halves;
 pub mod message;
 pub mod parity;
-pub mod unit;
 
 /// A release that changes any message raises this. Members connect only if theirs are equal.
 pub const WIRE_VERSION: u8 = 8;

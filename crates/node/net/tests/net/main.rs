@@ -16,7 +16,6 @@ mod nat;
 mod pacing;
 mod priorities;
 mod restarts;
-mod rounds;
 mod routes;
 mod sleep;
 mod strangers;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hivemesh_links::Nat;
-use hivemesh_net::{CallError, Class, Identity, Net, NetConfig, Purpose, Resend, Rpc, Unit};
+use hivemesh_net::{CallError, Class, Identity, Net, NetConfig, Purpose, Rpc};
 use hivemesh_testbed::{Machine, Testbed};
 use serde::{Deserialize, Serialize};
 
@@ -90,26 +90,6 @@ impl Node {
     /// A small call with the usual deadline.
     pub async fn call(&self, other: &Self) -> Result<Duration, CallError> {
         self.echo::<CALL>(other, 300, 300, DEADLINE).await
-    }
-
-    /// One unit for each of `to`, as large as its answer. Gives how long each took, in the order in which they ended.
-    pub async fn round(
-        &self,
-        to: &[&Self],
-        bytes: usize,
-        resend: Resend,
-    ) -> Vec<Result<Duration, CallError>> {
-        let (began, request) = (self.bed.now(), Echo::<CALL> { body: pattern(bytes), reply_bytes: bytes });
-        let units = to.iter().map(|other| Unit::new(other.net.id(), &request, bytes + 3)).collect();
-        let mut round = self.net.round(units, resend, self.net.world().now() + DEADLINE);
-        let mut outcomes = Vec::new();
-        while outcomes.len() < to.len() {
-            outcomes.extend(round.next(1).await.into_iter().map(|(_, reply)| {
-                assert!(reply? == pattern(bytes), "the answer was garbled");
-                Ok(self.bed.now() - began)
-            }));
-        }
-        outcomes
     }
 
     /// How long it took.
