@@ -88,7 +88,7 @@ pub const QUEUE_TARGET: Duration = ms(20);
 pub const QUEUE_PROBING: Duration = ms(110);
 /// Beyond this delay even control messages wait.
 pub const QUEUE_MAX: Duration = ms(150);
-/// Beyond this delay even retransmissions wait. Routers hold about 200 ms.
+/// Beyond this delay even retransmissions wait. A router with one queue holds about 200 ms.
 pub const QUEUE_FULL: Duration = ms(180);
 /// The shares of a full link for control, calls and bulk.
 pub const CLASS_WEIGHTS: [f64; 3] = [16.0, 6.0, 2.0];

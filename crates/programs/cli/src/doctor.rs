@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use hivemesh_net::{DialError, Flows, Reachability, is_public};
 use hivemesh_node::{JoinError, NodeStatus};
+use hivemesh_world::real::capped_receive_buffer_bytes;
 use serde::Serialize;
 
 use crate::commands::local::Args;
@@ -54,6 +55,7 @@ pub fn main(args: Args) -> ExitCode {
                 link(status.limits.upload_mbps, node.uplink_bytes_per_s, node.downlink_bytes_per_s),
                 router(node.flows, status.limits.flows),
             ]);
+            checks.extend(capped_receive_buffer_bytes().map(buffer));
         }
         // Nobody may be running to ask, and the node has heard already.
         None if let Some(theirs) = status.as_ref().and_then(|status| status.swarm_protocol) => {
@@ -150,6 +152,17 @@ fn link(limit_mbps: Option<f64>, up_bytes_per_s: u64, down_bytes_per_s: u64) -> 
         .failing_if(up < UPLINK_MBPS_MIN, remedy)
 }
 
+/// It is no failure, since many systems come that way, and the node works.
+fn buffer(bytes: usize) -> Check {
+    let held = words::bytes(bytes as u64);
+    let remedy = match cfg!(target_os = "linux") {
+        true => "To lose fewer, run `sudo sysctl net.core.rmem_max=4194304`, and restart the node.",
+        false => "To lose fewer, let the system give a UDP socket 4 MB, and restart the node.",
+    };
+    let finding = format!("the system holds only {held} of unread packets, so a busy processor loses some");
+    Check { remedy: Some(remedy.into()), ..Check::of("buffer", finding) }
+}
+
 /// Judges by the swarm's own traffic. Filling the table on purpose would cut the household off.
 fn router(Flows { working, unanswered }: Flows, limit: Option<f64>) -> Check {
     /// No router has fewer entries, and a few silent peers have merely left.
@@ -242,6 +255,12 @@ fn a_full_router_is_told_from_a_few_peers_that_have_left() {
     let remedy = |working, unanswered| router(Flows { working, unanswered }, None).remedy;
     assert!(remedy(100, 200).is_some_and(|remedy| remedy.contains("--flows 75")));
     assert_eq!([remedy(3000, 60), remedy(100, 5), remedy(3, 40)], [None, None, None]);
+}
+
+#[test]
+fn a_small_socket_buffer_has_a_remedy_but_is_no_failure() {
+    let check = buffer(425_984);
+    assert!(check.ok && check.finding.contains(&words::bytes(425_984)) && check.remedy.is_some());
 }
 
 #[test]

@@ -47,7 +47,7 @@ impl AckFeed {
         Arc::new(self.observer.clone())
     }
 
-    /// While the window is closed, connections send only acknowledgements and probes.
+    /// While the window is closed, connections send only probes, and acknowledgements if nothing else is waiting.
     pub fn set_window_closed(&self, is_closed: bool) {
         self.observer.is_window_closed.store(is_closed, Ordering::Relaxed);
     }

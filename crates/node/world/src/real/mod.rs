@@ -16,7 +16,7 @@ pub use dual_stack::Udp;
 pub use folder::Folder;
 pub use no_disk::NoDisk;
 pub use runtime::TokioRuntime;
-pub use udp::routed_ip;
+pub use udp::{capped_receive_buffer_bytes, routed_ip};
 
 use crate::history::Unwatched;
 use crate::{Disk, Rng, World};

@@ -103,7 +103,7 @@ impl SingleUdp {
         socket.bind(&address.into())?;
         let socket = std::net::UdpSocket::from(socket);
         let state = UdpSocketState::new((&socket).into())?;
-        // Systems cap these in different ways, and a smaller buffer only costs speed.
+        // Systems cap these silently. See `capped_receive_buffer_bytes`.
         let _ = state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES);
         let _ = state.set_send_buffer_size((&socket).into(), BUFFER_BYTES);
         Ok(Self {
@@ -160,6 +160,14 @@ impl SingleUdp {
             }
         }
     }
+}
+
+/// The receive buffer that this system gives a socket, if that is less than a node asks for. Packets are then lost
+/// whenever a busy processor keeps the node from reading for long enough to fill it.
+pub fn capped_receive_buffer_bytes() -> Option<usize> {
+    let socket = socket2::Socket::new(Domain::IPV4, Type::DGRAM, None).ok()?;
+    let _refused_or_capped = socket.set_recv_buffer_size(BUFFER_BYTES);
+    socket.recv_buffer_size().ok().filter(|&bytes| bytes < BUFFER_BYTES)
 }
 
 /// The address from which a socket that is bound to `local` would write to `to`, if it could.
