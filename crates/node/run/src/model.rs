@@ -19,10 +19,25 @@ const SIZES_OF_ONE_ARCHITECTURE: [&str; 9] = [
 
 /// Gives a new run the architecture that stock programs load, unless its `[model]` has sizes that were written for the
 /// other. On bytes, the larger presets learn more slowly in that form, and must ask for it (journal/stock-architecture.md).
-pub fn choose_architecture(table: &mut Table, has_tokenizer: bool) {
+///
+/// A `loom` in that form also gets the groups that suit so many `members`, unless `architecture.groups` names some or is false.
+/// They are no part of the preset, so that a stored run which has none keeps its routing.
+pub fn choose_architecture(table: &mut Table, has_tokenizer: bool, members: usize) {
     let is_resized = SIZES_OF_ONE_ARCHITECTURE.iter().any(|&size| table.contains_key(size));
     if (has_tokenizer || table.get("preset").and_then(Value::as_str) == Some("tiny")) && !is_resized {
         table.entry("architecture").or_insert("nemotron_h".into());
+    }
+    if let Some(Value::Table(description)) = table.get_mut("architecture")
+        && description.get("groups") == Some(&false.into())
+    {
+        description.remove("groups");
+    } else if table.get("preset").and_then(Value::as_str) == Some("loom")
+        && let Ok(spec) = model_from_table(table.clone())
+        && spec.groups().is_none()
+        && let Some(groups) = spec.groups_for(members)
+        && let Ok(description) = Value::try_from(spec.with_groups(Some(groups)).architecture)
+    {
+        table.insert("architecture".into(), description);
     }
 }
 
@@ -67,6 +82,24 @@ mod tests {
     }
 
     #[test]
+    fn a_new_loom_gets_groups_for_its_members_and_a_stored_one_keeps_its_routing() {
+        let size = |keys: &str, members| {
+            let mut table = format!("preset = 'loom'\n{keys}").parse().unwrap();
+            choose_architecture(&mut table, true, members);
+            model_from_table(table).unwrap().groups().map(|groups| groups.size)
+        };
+        assert_eq!([1, 200, 1000, 4000].map(|members| size("", members)), [16, 16, 8, 4].map(Some));
+        assert_eq!(size("grid = [16, 16, 8]", 100), Some(8));
+        assert_eq!(size("architecture.groups = { size = 4, per_token = 3 }", 200), Some(4));
+        for keys in
+            ["grid = [4, 4, 2]", "grid = [0]", "architecture.groups = false", "architecture = 'hivemesh'"]
+        {
+            assert_eq!(size(keys, 200), None, "{keys}");
+        }
+        assert_eq!(loom_with("architecture = 'nemotron_h'").groups(), None);
+    }
+
+    #[test]
     fn a_file_that_names_no_architecture_means_what_it_always_did() {
         assert_eq!(loom_with(""), ModelSpec::loom());
         assert_eq!(loom_with("architecture = 'hivemesh'"), ModelSpec::loom());
@@ -77,7 +110,7 @@ mod tests {
     fn a_new_run_is_nemotron_h_unless_its_sizes_were_written_for_the_other() {
         let kind_with = |keys: &str| {
             let mut table = format!("preset = 'tiny'\n{keys}").parse().unwrap();
-            choose_architecture(&mut table, false);
+            choose_architecture(&mut table, false, 1);
             model_from_table(table).unwrap().architecture.kind()
         };
         assert_eq!(
@@ -94,7 +127,7 @@ mod tests {
     fn a_new_loom_is_nemotron_h_unless_it_reads_bytes() {
         let kinds = [true, false].map(|has_tokenizer| {
             let mut table = "preset = 'loom'".parse().unwrap();
-            choose_architecture(&mut table, has_tokenizer);
+            choose_architecture(&mut table, has_tokenizer, 1);
             model_from_table(table).unwrap().architecture.kind()
         });
         assert_eq!(kinds, ["nemotron_h", "hivemesh"]);

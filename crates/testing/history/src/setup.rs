@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use hivemesh_model::{ModelSpec, Quantized};
+use hivemesh_model::ModelSpec;
 use hivemesh_world::Rng;
 use rand::SeedableRng;
 use rand::seq::index;
@@ -80,11 +80,12 @@ impl Setup {
         self.stands_for.map_or(1.0, |full| full.rate_factor)
     }
 
-    /// A visit's four rows: its input, its output and their gradients.
+    /// The four rows of one expert's visit: its input, its output and their gradients. A group's experts share them.
     pub(crate) fn visit_bytes(&self) -> f64 {
         let bits = self.spec.precision();
         let rows = [bits.input, bits.output, bits.output_gradient, bits.input_gradient];
-        rows.map(|bits| Quantized::bytes_for(1, self.spec.expert_width, bits) as f64).iter().sum()
+        rows.map(|bits| self.spec.row_bytes_per_token(bits) as f64).iter().sum::<f64>()
+            / self.visits_per_token()
     }
 
     pub(crate) fn visits_per_token(&self) -> f64 {

@@ -1,6 +1,6 @@
 //! The sizes of model, each in both architectures.
 
-use crate::{Architecture, Mamba, ModelSpec, NemotronH};
+use crate::{Architecture, Groups, Mamba, ModelSpec, NemotronH};
 
 impl ModelSpec {
     /// The presets' names, from the smallest to the largest.
@@ -71,6 +71,18 @@ impl ModelSpec {
             let narrower = Self { width, heads, grid: grid.into(), expert_width: 256, ..loom };
             narrower.with_layers(grid[0].into()).with_expert_params(expert_params)
         })
+    }
+
+    /// The groups for a swarm of so many members, if the sizes allow any that save visits. Larger groups learn better, but a
+    /// group has one host, so there should be one for half of the members (journal/groups-of-experts.md).
+    pub fn groups_for(&self, members: usize) -> Option<Groups> {
+        let choices = [16, 8, 4].map(|size| Groups { size, per_token: 2 }).into_iter();
+        let mut choices = choices.filter(|&groups| {
+            let grouped = self.clone().with_groups(Some(groups));
+            groups.per_token < self.top_k && grouped.groups().is_some() && grouped.validate().is_ok()
+        });
+        let are_enough = |groups: &Groups| self.experts() as usize / groups.size >= members / 2;
+        choices.clone().find(are_enough).or(choices.next_back())
     }
 
     /// The preset of this name, as `hivemesh` and as `nemotron_h`.

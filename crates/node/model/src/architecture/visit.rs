@@ -48,11 +48,6 @@ pub struct Choice {
 pub struct OutputDots(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl ModelSpec {
-    /// How many rows a token sends, over all layers, while each group is whole on one host.
-    pub fn rows_sent_per_token(&self) -> usize {
-        self.expert_layers() * self.groups().map_or(self.top_k, |groups| groups.per_token.min(self.top_k))
-    }
-
     /// The experts that may be in one visit with this one, which is only itself in a model without groups.
     pub fn neighbours(&self, PartId(expert): PartId) -> Range<u32> {
         let size = self.groups().map_or(1, |groups| groups.size as u32);

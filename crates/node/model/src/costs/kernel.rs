@@ -73,7 +73,10 @@ impl Costs {
     /// Whether these hold for `spec`, which may differ only in what changes no kernel.
     pub fn are_of(&self, spec: &ModelSpec) -> bool {
         let ModelSpec { grid, seed, skew, top_k, row_bits, .. } = self.model.clone();
-        ModelSpec { grid, seed, skew, top_k, row_bits, ..spec.clone() }.pinned() == self.model.pinned()
+        ModelSpec { grid, seed, skew, top_k, row_bits, ..spec.clone() }
+            .with_groups(self.model.groups())
+            .pinned()
+            == self.model.pinned()
     }
 
     /// On a straight line between the measured counts, and in proportion outside them. `None` if it wasn't measured.

@@ -3,9 +3,14 @@
 use crate::{Bits, ModelSpec, Quantized};
 
 impl ModelSpec {
-    /// The rows that a token sends to experts, over all layers.
+    /// The experts that a token visits, over all layers.
     pub fn visits_per_token(&self) -> usize {
         self.expert_layers() * self.top_k
+    }
+
+    /// The rows that it sends for that, while each group is whole on one host.
+    pub fn rows_sent_per_token(&self) -> usize {
+        self.expert_layers() * self.groups().map_or(self.top_k, |groups| groups.per_token.min(self.top_k))
     }
 
     /// The trunk, and the experts that one token visits.
@@ -15,7 +20,7 @@ impl ModelSpec {
 
     /// What a token's rows take each time that they cross the network at this precision, which they do four times.
     pub fn row_bytes_per_token(&self, bits: Bits) -> usize {
-        Quantized::bytes_for(self.visits_per_token(), self.expert_width, bits)
+        Quantized::bytes_for(self.rows_sent_per_token(), self.expert_width, bits)
     }
 
     /// A trainer's arithmetic for a token, forward and back, at the customary six operations a weight.

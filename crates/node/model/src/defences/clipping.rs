@@ -127,20 +127,22 @@ impl OutputFilter {
         dropped
     }
 
-    /// Each expert's size is taken to be that of its rows' sums, by its share of each. That can have it called alone, at
-    /// once if the visit was dropped, but never left out.
+    /// Each expert's size is estimated as if the others in its rows were of the usual size. That can have it called alone, at
+    /// once if the visit was dropped, but never left out. It must not be too low: trainers that left a large expert in its
+    /// sums would give it no penalty, and those that gave one would seem to reverse their gradients.
     fn note_sums(&mut self, lowest: PartId, mix: &Mix, sizes: &[f32], is_outlier: bool) {
         let mut squares = [(0.0, 0.0); Mix::EXPERTS_MAX];
         for choice in mix.choices(sizes.len()) {
             let (total, shares) = &mut squares[choice.offset as usize];
-            *total += (choice.share * sizes[choice.row]).powi(2);
-            *shares += choice.share.powi(2);
+            let own = choice.share.powi(2);
+            *total += own * (sizes[choice.row].powi(2) - (1.0 - own));
+            *shares += own * own;
         }
         for part in mix.experts(lowest) {
             let ((total, shares), mean) =
                 (squares[(part.0 - lowest.0) as usize], self.means.entry(part).or_insert(1.0));
             let rate = if is_outlier { 1.0 } else { SIZE_EMA_RATE };
-            *mean += rate * ((total / shares).sqrt().min(MEAN_RATIO_MAX) - *mean);
+            *mean += rate * ((total / shares).max(0.0).sqrt().min(MEAN_RATIO_MAX) - *mean);
         }
     }
 }

@@ -57,7 +57,7 @@ pub fn check(spec: &ModelSpec) -> Result<(), &'static str> {
     let is_timed = Bench::recorded().costs.are_of(spec);
     is_timed
         .then_some(())
-        .ok_or("only `loom` has been timed; keep its sizes, except for grid, top_k and row_bits")
+        .ok_or("only `loom` has been timed; keep its sizes, except for grid, top_k, row_bits and groups")
 }
 
 /// Makes this process hollow for good. `work` is to hold up the calling thread as so much arithmetic would.

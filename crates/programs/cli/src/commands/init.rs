@@ -280,7 +280,7 @@ fn draft_run_file(
     };
     let run = match import {
         Some(saves) => RunFile::new(&name, saves.spec().clone()),
-        None => sizes::draft(&name, args.preset(), &args.set, text)?,
+        None => sizes::draft(&name, args.preset(), &args.set, text, args.volunteers)?,
     };
     ensure!(
         args.preset() == "tiny" || !matches!(text, Text::Bytes) || args.bytes,

@@ -8,6 +8,7 @@ use hivemesh_run::{Data, RUN_FILE_FORMAT, RunFile, Schedule, Validation};
 const ARCHITECTURES: &str = "\
 # \"hivemesh\" has attention and experts in every layer. \"nemotron_h\", which transformers and llama.cpp load, has experts
 # at the end of each round, and its layers take their blocks from `mixers` in turn: M is Mamba-2, and * is attention.
+# With `groups`, a token's experts are within `per_token` groups of `size` neighbours, and its row is sent once to each.
 ";
 
 const MODEL_KEYS: &[(&str, &str)] = &[

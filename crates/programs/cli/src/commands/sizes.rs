@@ -30,7 +30,13 @@ pub fn settings(given: &[String]) -> Result<toml::Table> {
 }
 
 /// A run of this model that has nothing else yet. It is valid.
-pub fn draft(name: &str, preset: &str, given: &[String], text: Text) -> Result<RunFile> {
+pub fn draft(
+    name: &str,
+    preset: &str,
+    given: &[String],
+    text: Text,
+    volunteers: Option<u32>,
+) -> Result<RunFile> {
     let mut model = settings(given)?;
     model.entry("preset").or_insert(preset.into());
     let vocab = match text {
@@ -39,7 +45,11 @@ pub fn draft(name: &str, preset: &str, given: &[String], text: Text) -> Result<R
         Text::Words(vocab) => vocab,
     };
     if !matches!(text, Text::TheirOwn) {
-        hivemesh_run::choose_architecture(&mut model, matches!(text, Text::Words(_)));
+        hivemesh_run::choose_architecture(
+            &mut model,
+            matches!(text, Text::Words(_)),
+            volunteers.unwrap_or(1) as usize,
+        );
     }
     if let Some(vocab) = vocab {
         model.entry("vocab").or_insert((vocab as i64).into());

@@ -32,7 +32,7 @@ fn one_card_beats_a_club_and_not_thousands_for_a_week() {
 
 #[test]
 fn the_forecast_is_within_a_quarter_of_the_real_run_of_a_hundred_nodes() {
-    let half_loom = "--preset loom --set grid=[16,16,8]";
+    let half_loom = "--preset loom --set grid=[16,16,8] --set architecture.groups=false";
     let plan = Workspace::new()
         .json(&format!("plan --volunteers 100 --tokens 20B {half_loom} --cores 3 --memory-mb 6000"));
     let number = |value: &Value| value.as_f64().unwrap();
@@ -88,8 +88,9 @@ fn init_warns_only_of_a_corpus_that_would_be_read_many_times() {
 /// See `journal/the-whole-loom-again.md`.
 #[test]
 fn the_forecast_is_within_a_quarter_of_the_whole_looms_real_rate() {
-    let plan =
-        Workspace::new().json("plan --volunteers 200 --tokens 20B --preset loom --cores 3 --memory-mb 6000");
+    let as_it_ran = "--preset loom --set architecture.groups=false";
+    let plan = Workspace::new()
+        .json(&format!("plan --volunteers 200 --tokens 20B {as_it_ran} --cores 3 --memory-mb 6000"));
     let rate = |line: &str| line.split_once(" tokens/s")?.0.rsplit(' ').next()?.parse::<u32>().ok();
     let progress = include_str!("../../../../../docs/results/whole-loom-rc3-1601.txt");
     let mut rates = Vec::from_iter(progress.lines().filter_map(rate));

@@ -4,8 +4,8 @@ use hivemesh_model::stand_in::hollow;
 use hivemesh_run::{choose_architecture, model_from_table};
 use toml::{Table, Value};
 
-use super::Scenario;
 use super::load::one_line;
+use super::{Fault, FaultKind, Scenario};
 
 /// Without `model.vocab` the lab trains on bytes, whatever a preset's own vocabulary.
 const VOCAB: usize = 256;
@@ -46,8 +46,10 @@ impl Scenario {
         }
         let has_tokenizer =
             overrides.remove("ballast").is_some() || self.is_hollow() || overrides.contains_key("vocab");
-        choose_architecture(&mut overrides, has_tokenizer);
         let expert_params = take_count(&mut overrides, "expert_params")?;
+        let crowd = |fault: &Fault| if let FaultKind::Crowd { nodes } = fault.kind { nodes } else { 0 };
+        let members = self.faults.iter().map(crowd).fold(self.swarm.nodes, usize::saturating_add);
+        choose_architecture(&mut overrides, has_tokenizer, members);
 
         let mut spec = model_from_table(overrides).map_err(|error| format!("model: {}", one_line(&error)))?;
         if let Some(params) = expert_params {

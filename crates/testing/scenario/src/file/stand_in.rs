@@ -2,7 +2,7 @@
 //! figure is scaled as it is.
 
 use hivemesh_history::StandsFor;
-use hivemesh_model::{Architecture, ModelSpec, NemotronH, SHARD_PARAMS_MIN};
+use hivemesh_model::{Architecture, Groups, ModelSpec, NemotronH, SHARD_PARAMS_MIN};
 use toml::Table;
 
 use super::{FaultKind, Scenario, ScenarioError, Span};
@@ -68,7 +68,12 @@ impl Scenario {
 fn toy_model(full: &ModelSpec, scale: usize) -> Result<ModelSpec, String> {
     let mut grid = full.grid.clone();
     for _ in 0..scale.ilog2() {
-        let longest = grid.iter_mut().skip(1).filter(|side| side.is_multiple_of(2)).max();
+        // Groups stay whole if they can, so that a visit has as many rows and experts as at full size.
+        let (last, group) = (grid.len() - 1, full.groups().map_or(1, |groups| groups.size));
+        let sides = grid.iter_mut().enumerate().skip(1).filter(|(_, side)| side.is_multiple_of(2));
+        let keeps_groups = |axis, side: u16| axis != last || usize::from(side / 2).is_multiple_of(group);
+        let longest =
+            sides.max_by_key(|(axis, side)| (keeps_groups(*axis, **side), **side)).map(|(_, side)| side);
         *longest.ok_or("model.ballast must divide the experts in a layer; make it smaller")? /= 2;
     }
     // Every matrix of the trunk has the width as one side. If that can't shrink enough, the other sides do.
@@ -88,7 +93,15 @@ fn toy_model(full: &ModelSpec, scale: usize) -> Result<ModelSpec, String> {
         vocabulary_shard_params: smaller(pinned.vocabulary_shard_params),
         ..pinned
     };
-    Ok(with_narrower_mamba(toy, rest, scale))
+    Ok(with_groups_that_fit(with_narrower_mamba(toy, rest, scale)))
+}
+
+/// A toy with very few experts must have smaller groups, or none.
+fn with_groups_that_fit(toy: ModelSpec) -> ModelSpec {
+    let Some(groups) = toy.groups().filter(|_| toy.validate().is_err()) else { return toy };
+    with_groups_that_fit(
+        toy.with_groups((groups.size > 2).then_some(Groups { size: groups.size / 2, ..groups })),
+    )
 }
 
 /// A Mamba block's matrices need only be `rest` times narrower. But its vectors don't shrink with the trunk's width, and

@@ -123,7 +123,8 @@ impl Args {
     }
 
     fn plan(&self, preset: &str) -> Result<Plan> {
-        let mut run = sizes::draft(preset, preset, &self.set, Text::Words(self.vocab))?;
+        let mut run =
+            sizes::draft(preset, preset, &self.set, Text::Words(self.vocab), Some(self.volunteers))?;
         run.councils = Some(hivemesh_run::councils_for(run.model.parts(), self.volunteers));
         let up_mbps = self.up_mbps.clone().unwrap_or(MBPS_DEFAULT);
         let hours = self.hours.filter(|_| !self.same_hours).unwrap_or(24);
