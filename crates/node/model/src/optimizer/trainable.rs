@@ -476,6 +476,32 @@ mod tests {
     }
 
     #[test]
+    fn a_large_experts_coarse_answers_follow_each_version_and_are_the_same_in_any_batch() {
+        let spec = Arc::new(ModelSpec { expert_hidden: 320, ..ModelSpec::tiny() });
+        let mut expert = TrainablePart::initial(&spec, PartId(0));
+        let x = Vec::from_iter((0..40 * spec.expert_width).map(|at| (at as f32).powi(2).sin()));
+        let last = &x[x.len() - spec.expert_width..];
+        for _ in 0..3 {
+            let calls = [(Bits::Three, &x[..]), (Bits::Full, &x), (Bits::Four, last), (Bits::Eight, &x)];
+            let answers = expert.forward_batch(calls.into_iter());
+            for (mut rounded, error_max) in [(answers[0].clone(), 0.04), (answers[3].clone(), 2e-3)] {
+                add_scaled(&mut rounded, -1.0, &answers[1]);
+                assert!(root_mean_square(&rounded) < error_max * root_mean_square(&answers[1]));
+            }
+            assert!(answers[0].ends_with(&answers[2]));
+            let call =
+                RowGradients { member: SOLE_TRAINER, x: x.clone(), dy: x.clone(), answer_bits: Bits::Two };
+            expert.backward_batch([&call].into_iter());
+            expert.step(StepTiming {
+                elapsed: Duration::ZERO,
+                planned: None,
+                rate_scale: 10.0,
+                staleness: 0.0,
+            });
+        }
+    }
+
+    #[test]
     fn an_expert_that_is_seldom_chosen_steps_half_as_often() {
         let (spec, turnaround) = (Arc::new(ModelSpec::tiny()), Duration::from_secs(2));
         let interval_after = |count: usize| {
