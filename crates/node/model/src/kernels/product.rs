@@ -218,7 +218,8 @@ impl InstructionSet {
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-pub(crate) enum Packed {}
+#[allow(dead_code, reason = "none is ever made")]
+pub(crate) struct Packed;
 
 #[cfg(not(target_arch = "x86_64"))]
 impl Packed {
