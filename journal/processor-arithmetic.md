@@ -2,6 +2,7 @@
 
 **Decision.** Training multiplies large matrices in 16-bit integers, and reads weights straight from their stored 8 bits.
 A token of `loom` went from 34 to 13 ms of one core. Scores, samples and spot checks stay in floats.
+The largest products have since gone to [8 bits](eight-bit-products.md).
 
 ## The problem and the roofline
 
