@@ -93,7 +93,7 @@ Cholesky can't be used where a gradient's rank is very low, since the moved basi
 
 - [We had argued](messages-for-groups.md#what-will-bind-next) that keeping weights packed would only add bytes to read. That is so for 16 bits. In 8 they are as many as before, and a call of one row takes half as long.
 - We meant to multiply the served weights in 4 bits. They are that coarse only while an expert learns fast, and a batch hides the reading anyway.
-- We expected the trunk to halve. Its products did, but they were only about half of it.
+- We expected the trunk to halve. It gained a quarter, since much of it is not products.
 
 ## What stands in the way
 
