@@ -1,6 +1,5 @@
 //! The state of the run, for faults that select by it and for the progress displays.
 
-use hivemesh_custody::council_of;
 use hivemesh_history::View;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_links::Host;
@@ -62,7 +61,8 @@ impl Roles for RunView<'_> {
     }
 
     fn voters(&self) -> Vec<Host> {
-        let council = council_of(self.busiest_expert(), self.lab.councils());
+        let councils = hivemesh_run::divide(&self.lab.record.setup().spec, self.lab.councils());
+        let council = councils.of(self.busiest_expert());
         self.hosts(self.lab.observed.lock().voters.get(&council).cloned().unwrap_or_default())
     }
 }
