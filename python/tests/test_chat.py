@@ -165,16 +165,16 @@ def test_a_swarm_learns_added_chats_answers_alone_and_its_exports_chat(binary, t
     write(tmp_path / "chats.jsonl", chats(3000))
     space.init("--data", CORPUS, "--tokenizer=plain", settings=[nemotron_h(), *SMALL, "context=32"])
     run = tmp_path / "run/run.toml"
-    run.write_text(re.sub(r"every_s = \d+", "every_s = 10", run.read_text()))
+    run.write_text(re.sub(r"(?m)^every_s = \d+", "every_s = 10", run.read_text()))
 
     def last_point():
-        space.attempt("monitor", "--key=run", "--log=log", "--once")
+        space.attempt("monitor", "log", "--dir=founder", "--once")
         files = list(tmp_path.glob("log/progress.csv"))
         points = list(csv.DictReader(files[0].read_text().splitlines())) if files else []
         return points[-1] if points and float(points[-1].get("source_2_bits_per_token") or 9) < 0.1 else None
 
     with space.swarm(hosts=2):
-        adding = ["order", "--key=run", "add-data", "chats.jsonl#messages:3"]
+        adding = ["order", "--key=run", "--dir=founder", "add-data", "chats.jsonl#messages:3"]
         assert "need a template" in space.refusal(*adding)
         assert "bytes of text are held out" in space.run(*adding, "--chat-template=chatty").stdout
         assert "already trains on" in space.refusal(*adding)
