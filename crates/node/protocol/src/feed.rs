@@ -167,6 +167,10 @@ impl Bundle {
         Self(all)
     }
 
+    pub fn wire_bytes(&self) -> usize {
+        self.0.iter().map(News::wire_bytes).sum()
+    }
+
     pub fn is_all_unchanged(&self) -> bool {
         self.0.iter().all(|news| matches!(news, News::Unchanged))
     }

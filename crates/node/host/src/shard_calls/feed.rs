@@ -6,18 +6,16 @@ use std::time::{Duration, Instant};
 
 use futures::future::select_all;
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_net::Class;
 use hivemesh_protocol::feed::{
     AskRelays, Bundle, FollowOwner, Held, NEWS_AWAITED, News, RELAYS_NAMED_MAX, Relays, stripes,
 };
 use hivemesh_protocol::provenance::Served;
+use hivemesh_world::history::Op;
 use parking_lot::Mutex;
 
 use crate::Host;
 use crate::serve::CallCost;
 
-/// A reply that would wait longer for the uplink is not sent.
-const BACKLOG_MAX: Duration = Duration::from_secs(1);
 /// A relay renews its offer with each request.
 const OFFER_LIFE: Duration = NEWS_AWAITED.saturating_mul(2);
 /// For each stripe.
@@ -55,7 +53,7 @@ impl Host {
             if let Some(stripe) = offer.filter(|&stripe| is_member && usize::from(stripe) < stripes()) {
                 noted.lock().note(stripe, caller, host.world.now());
             }
-            host.clone().await_news(held)
+            host.clone().await_news(caller, held)
         });
         let host = self.clone();
         self.net.serve(move |_, AskRelays(stripe)| {
@@ -68,19 +66,18 @@ impl Host {
         });
     }
 
-    async fn await_news(self: Arc<Self>, held: Held) -> Option<Bundle> {
+    /// A reply is admitted as a pull's is, so that no follower can take the uplink from the others.
+    async fn await_news(self: Arc<Self>, caller: PeerId, held: Held) -> Option<Bundle> {
         let until = self.world.now() + NEWS_AWAITED;
         let parts = BTreeMap::from_iter(held.0.iter().filter_map(|&(id, _)| Some((id, self.part(id)?))));
         loop {
-            if self.net.uplink_backlog(Class::Call) > BACKLOG_MAX {
-                return None;
-            }
             let published = Vec::from_iter(parts.values().map(|part| Box::pin(part.published.notified())));
             let bundle = Bundle::of(&held, |id, version| self.news_of(id, version).unwrap_or(News::Lacking));
-            if !bundle.is_all_unchanged()
-                || published.is_empty()
-                || self.world.before(until, select_all(published)).await.is_none()
-            {
+            if !bundle.is_all_unchanged() {
+                let cost = CallCost { reply_bytes: bundle.wire_bytes(), ..CallCost::default() };
+                return self.admit(caller, Op::Forward, std::iter::empty(), &[cost]).map(|_| bundle);
+            }
+            if published.is_empty() || self.world.before(until, select_all(published)).await.is_none() {
                 return Some(bundle);
             }
         }

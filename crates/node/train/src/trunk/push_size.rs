@@ -68,7 +68,7 @@ fn frequent_tokens_get_the_largest_pushes_until_their_owner_would_drown() {
 #[test]
 fn a_sequence_of_loom_pushes_as_much_in_either_architecture() {
     let bytes = [ModelSpec::loom(), ModelSpec::loom_nemotron_h()]
-        .map(|spec| push_bytes(&spec, 0.5, 1024, 1, usize::MAX));
-    assert_eq!(bytes, [1 << 22; 2]);
+        .map(|spec| push_bytes(&spec, 0.25, 1024, 1, usize::MAX));
+    assert_eq!(bytes, [1 << 21; 2]);
     assert_eq!(push_bytes(&ModelSpec::loom(), 0.5, 1024, 1, 1_000_000), 500_000, "on a narrow link");
 }

@@ -25,25 +25,37 @@ const FOLLOWERS_MIN: usize = 4;
 const UPLINK_USED_MAX: f64 = 0.55;
 /// A follower that has not asked for this long has gone.
 const PLACE_KEPT_FOR: Duration = Duration::from_secs(5);
+/// A follower may take this many times a mean stripe's bytes, since stripes differ and it may have fallen behind.
+const STRIPES_PER_FOLLOWER_MAX: f64 = 4.0;
 /// A reply that would wait longer for the uplink is not sent, and its follower goes elsewhere.
 const BACKLOG_MAX: Duration = Duration::from_secs(1);
 
-/// A relay's followers, each with when it last asked. No clock and no I/O.
+/// A relay's followers, each with the time by which what it has been sent is within its rate. No clock and no I/O.
 #[derive(Default)]
 pub struct Followers(BTreeMap<PeerId, Instant>);
 
 impl Followers {
     fn count(&mut self, now: Instant) -> usize {
-        self.0.retain(|_, asked| now < *asked + PLACE_KEPT_FOR);
+        self.0.retain(|_, paid| now < *paid + PLACE_KEPT_FOR);
         self.0.len()
     }
 
-    /// If there are more than `places`, those that ask first lose theirs.
+    /// If there are more than `places`, those that ask first lose theirs. One that has taken too much must wait.
     fn admit(&mut self, follower: PeerId, places: usize, now: Instant) -> bool {
-        self.0.remove(&follower);
+        if self.0.get(&follower).is_some_and(|&paid| paid > now + PLACE_KEPT_FOR) {
+            return false;
+        }
+        let paid = self.0.remove(&follower).map_or(now, |paid| paid.max(now));
         let has_room = self.count(now) < places;
-        self.0.extend(has_room.then_some((follower, now)));
+        self.0.extend(has_room.then_some((follower, paid)));
         has_room
+    }
+
+    fn note_sent(&mut self, follower: PeerId, bytes: usize) {
+        let bytes_per_s = STRIPES_PER_FOLLOWER_MAX * delta_bytes_per_s() / stripes() as f64;
+        self.0
+            .entry(follower)
+            .and_modify(|paid| *paid += Duration::from_secs_f64(bytes as f64 / bytes_per_s));
     }
 }
 
@@ -82,15 +94,21 @@ impl TrunkExchange {
 
     fn relay(&self, follower: PeerId, held: &Held) -> Option<Bundle> {
         let (net, stripe, now) = (self.client.net(), self.own_stripe()?, self.client.world().now());
-        let has_room = net.uplink_backlog(Class::Call) < BACKLOG_MAX
-            && self.followers.lock().admit(net.member_behind(follower), self.places(), now);
+        let member = net.member_behind(follower);
+        if net.uplink_backlog(Class::Call) > BACKLOG_MAX
+            || !self.followers.lock().admit(member, self.places(), now)
+        {
+            return None;
+        }
         let news_of = |part: PartId, held: Version| {
             let copy = self.shards.get(&part).filter(|_| stripe_of(part) == stripe)?.copy.lock();
             let current = copy.confirmed().filter(|_| copy.is_current(now))?;
             let (latest, signature) = copy.relayed.as_deref().map(|(change, it)| (change, *it)).unzip();
             Some(News::since(held, current, latest, |_| signature.unwrap_or_default()))
         };
-        has_room.then(|| Bundle::of(held, |part, version| news_of(part, version).unwrap_or(News::Lacking)))
+        let bundle = Bundle::of(held, |part, version| news_of(part, version).unwrap_or(News::Lacking));
+        self.followers.lock().note_sent(member, bundle.wire_bytes());
+        Some(bundle)
     }
 }
 
@@ -104,4 +122,18 @@ fn places_follow_the_uplink_and_are_given_up_when_it_narrows() {
     let mut admitted = |places| (0..10).filter(|&id| followers.admit(PeerId([id; 32]), places, now)).count();
     assert_eq!([6, 6, 4, 4].map(&mut admitted), [6, 6, 4, 4]);
     assert!(followers.admit(PeerId([99; 32]), 1, now + PLACE_KEPT_FOR));
+}
+
+#[test]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+fn a_follower_that_asks_without_end_gets_no_more_than_its_rate() {
+    let (mut followers, began, greedy) = (Followers::default(), Instant::now(), PeerId([1; 32]));
+    let mut sent = 0;
+    for now in (0..10_000).map(|turn| began + Duration::from_millis(10 * turn)) {
+        if followers.admit(greedy, 10, now) {
+            followers.note_sent(greedy, 64_000);
+            sent += 64_000;
+        }
+    }
+    assert!((7_000_000..8_500_000).contains(&sent), "{sent} bytes in 100 s");
 }
