@@ -20,6 +20,8 @@ const _: () = assert!(2 * ROUND_SEND_TIME_MAX.as_millis() < hivemesh_protocol::C
 const CPU_TIME_FOR_LINK_MAX: Duration = Duration::from_millis(150);
 /// Nothing but the floors grows a step until its arithmetic takes longer than this at the node's cap.
 const STEP_CPU_TIME_MAX: Duration = Duration::from_millis(750);
+/// A fast core's speed, by which a trainer sizes its first step.
+const FLOPS_PER_S_GUESS: f64 = 2e11;
 /// Half of this cost 0.13 bits in the first 20 s of `home` (journal/step-size.md).
 const STEP_TOKENS_MIN: usize = 512;
 /// A fast link alone makes a step no larger than this, since more tokens take more memory.
@@ -40,7 +42,10 @@ const _: () = assert!(MESSAGE_BYTES_MIN <= MESSAGE_BYTES_WANTED);
 pub struct StepSizes {
     pub context: usize,
     pub rounds: usize,
-    experts: usize,
+    /// Of experts, each of which is one host's. Without groups, each expert is one.
+    groups: usize,
+    /// Until a step has been timed.
+    cpu_time_guess: Duration,
     /// What one token sends to the experts of all layers, as a mean of forward and backward. No more comes back.
     token_bytes: f64,
     tokens_max: usize,
@@ -64,7 +69,10 @@ impl StepSizes {
         Self {
             context: spec.context,
             rounds: spec.rounds,
-            experts: spec.experts() as usize,
+            groups: spec.experts() as usize / spec.groups().map_or(1, |groups| groups.size),
+            cpu_time_guess: Duration::from_secs_f64(
+                spec.full_size().trunk_flops_per_token() / scaled(FLOPS_PER_S_GUESS),
+            ),
             token_bytes: (bytes(precision.input) + bytes(precision.output_gradient)) / 2.0,
             tokens_max: tokens_max.unwrap_or(STEP_TOKENS_MAX),
             last_tokens: 0,
@@ -72,6 +80,8 @@ impl StepSizes {
     }
 
     pub fn next(&self, resources: Resources, cpu_time_per_token: Duration) -> StepSize {
+        let cpu_time_per_token =
+            if cpu_time_per_token.is_zero() { self.cpu_time_guess } else { cpu_time_per_token };
         // Under a cap, a step's cost shows only once it is over.
         let most = if resources.cores < 1.0 { STEP_GROWTH * self.last_tokens as f64 } else { f64::INFINITY };
         let [wanted, grown] =
@@ -90,7 +100,7 @@ impl StepSizes {
         let Resources { link: [up, down], cores, hosts } = resources;
         let link_bytes_per_s = up.bytes_per_s.min(down.bytes_per_s);
         // A forward pass sends at most one to each host in each round.
-        let messages = self.experts.min(hosts * self.rounds);
+        let messages = self.groups.min(hosts * self.rounds);
         let tokens_sent_in =
             |time: Duration| link_bytes_per_s * time.as_secs_f64() * self.rounds as f64 / self.token_bytes;
         let tokens_for_messages_of = |bytes: usize| (messages * bytes) as f64 / self.token_bytes;
