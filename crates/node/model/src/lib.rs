@@ -63,6 +63,7 @@ pub use kernels::threads::helped_while;
 pub use kernels::{device, offload};
 pub use model::Model;
 pub use optimizer::StepTiming;
+pub use optimizer::hyperparameters::Recipe;
 pub use optimizer::trainable::{RowGradients, TrainablePart};
 
 /// Written into exported folders. Raise it whenever the same weights come to mean another model.

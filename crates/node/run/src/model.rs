@@ -39,6 +39,19 @@ pub fn choose_architecture(table: &mut Table, has_tokenizer: bool, members: usiz
     {
         table.insert("architecture".into(), description);
     }
+    choose_recipe(table, has_tokenizer);
+}
+
+/// Gives a new `nemotron_h` of words the recipe that suits it, unless it names one. That is no part of the presets, so that a
+/// stored run keeps its own. `tiny`'s shards travel whole, and bytes were not tried (journal/the-recipe-at-width.md).
+fn choose_recipe(table: &mut Table, has_tokenizer: bool) {
+    let is_tiny = table.get("preset").and_then(Value::as_str) == Some("tiny");
+    if has_tokenizer
+        && !is_tiny
+        && model_from_table(table.clone()).is_ok_and(|spec| spec.nemotron_h().is_some())
+    {
+        table.entry("recipe").or_insert("steady".into());
+    }
 }
 
 /// The spec is not validated yet. `architecture` may be a name, or a table of what differs from the preset's.
@@ -131,6 +144,23 @@ mod tests {
             model_from_table(table).unwrap().architecture.kind()
         });
         assert_eq!(kinds, ["nemotron_h", "hivemesh"]);
+    }
+
+    #[test]
+    fn only_a_new_nemotron_h_of_words_gets_the_steady_recipe() {
+        use hivemesh_model::Recipe::{Bold, Steady};
+        let recipe = |keys: &str, has_tokenizer| {
+            let mut table = keys.parse().unwrap();
+            choose_architecture(&mut table, has_tokenizer, 1);
+            model_from_table(table).unwrap().recipe
+        };
+        assert_eq!(["preset = 'loom'", "preset = 'small'"].map(|keys| recipe(keys, true)), [Steady; 2]);
+        for keys in ["preset = 'tiny'", "preset = 'loom'\nrecipe = 'bold'", "preset = 'loom'\ntop_k = 2"] {
+            assert_eq!(recipe(keys, true), Bold, "{keys}");
+        }
+        assert_eq!(recipe("preset = 'loom'\narchitecture = 'nemotron_h'", false), Bold);
+        let stored = loom_with("architecture = 'nemotron_h'");
+        assert!(stored.recipe == Bold && !serde_json::to_string(&stored).unwrap().contains("recipe"));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The sizes of model, each in both architectures.
 
-use crate::{Architecture, Groups, Mamba, ModelSpec, NemotronH};
+use crate::{Architecture, Groups, Mamba, ModelSpec, NemotronH, Recipe};
 
 impl ModelSpec {
     /// The presets' names, from the smallest to the largest.
@@ -29,6 +29,7 @@ impl ModelSpec {
             lagged_embedding: None,
             architecture: Architecture::Hivemesh,
             induction_heads: false,
+            recipe: Recipe::Bold,
         }
     }
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::architecture::induction::Wiring;
 use crate::architecture::layout::SHARD_PARAMS_MIN;
 use crate::architecture::skew::Skew;
-use crate::{Architecture, Groups, NemotronH};
+use crate::{Architecture, Groups, NemotronH, Recipe};
 
 /// Sixteen times the largest planned grid.
 const EXPERTS_MAX: usize = 1 << 16;
@@ -72,6 +72,8 @@ pub struct ModelSpec {
     /// Turn it on for a model of words when only the result matters (journal/first-weights.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub induction_heads: bool,
+    #[serde(default, skip_serializing_if = "Recipe::is_bold")]
+    pub recipe: Recipe,
 }
 
 /// Why a [`ModelSpec`] can't be trained.

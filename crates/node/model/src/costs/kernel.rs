@@ -72,8 +72,8 @@ impl Costs {
 
     /// Whether these hold for `spec`, which may differ only in what changes no kernel.
     pub fn are_of(&self, spec: &ModelSpec) -> bool {
-        let ModelSpec { grid, seed, skew, top_k, row_bits, .. } = self.model.clone();
-        ModelSpec { grid, seed, skew, top_k, row_bits, ..spec.clone() }
+        let ModelSpec { grid, seed, skew, top_k, row_bits, recipe, .. } = self.model.clone();
+        ModelSpec { grid, seed, skew, top_k, row_bits, recipe, ..spec.clone() }
             .with_groups(self.model.groups())
             .pinned()
             == self.model.pinned()

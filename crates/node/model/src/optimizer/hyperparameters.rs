@@ -1,4 +1,5 @@
-//! The optimizer's hyperparameters. `journal/optimizer.md` and `journal/few-late-steps.md` have the runs that chose them.
+//! The optimizer's hyperparameters. `journal/optimizer.md`, `journal/few-late-steps.md` and
+//! `journal/the-recipe-at-width.md` have the runs that chose them.
 //!
 //! A *turnaround* is the gradients' delay: the time from serving weights until the gradient that was computed from
 //! them arrives. That delay limits how far the weights may move, however many steps they take meanwhile. So learning
@@ -6,13 +7,76 @@
 //! any links, and a synchronous run, in which a turnaround is one step.
 
 use hivemesh_ids::PartId;
+use serde::{Deserialize, Serialize};
 
 use crate::ModelSpec;
 use crate::architecture::layout::{Block, Weight};
 
-/// The time constant of the EMAs of Adam's second moments and the preconditioner's covariance, in turnarounds.
-/// Results are not sensitive to it.
-pub const SECOND_MOMENT_HORIZON: f32 = 5.0;
+/// The optimizer's settings, of which a run has one set for its whole life.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Recipe {
+    /// Was tuned where deltas keep up with the optimizer.
+    #[default]
+    Bold,
+    /// For a large trunk, whose pushes and deltas have a low rank. It spends less of them on faint directions and rare
+    /// tokens, where a step is mostly noise.
+    Steady,
+}
+
+/// The numbers in which recipes differ.
+#[derive(Clone, Copy)]
+pub(crate) struct Tuning {
+    /// The time constant of the EMAs of Adam's second moments and the preconditioner's covariance, in turnarounds.
+    pub second_moment_horizon: f32,
+    /// Adam's epsilon, relative to the mean row. Without it, a row of rounding errors would get a full step.
+    pub relative_epsilon: f32,
+    /// Added to every variance of a Muon matrix's inputs, so that directions which hold only noise don't get enormous steps.
+    muon_damping: f32,
+    /// Whether Adam's steps are whitened a second time, as Muon's are.
+    pub whitens_after_adam: bool,
+    embedding_rate: f32,
+    query_rate: f32,
+    value_rate: f32,
+}
+
+impl Recipe {
+    pub fn is_bold(&self) -> bool {
+        *self == Self::Bold
+    }
+
+    fn tuning(self) -> Tuning {
+        match self {
+            Self::Bold => Tuning {
+                second_moment_horizon: 5.0,
+                relative_epsilon: 0.003,
+                muon_damping: DAMPING_MIN,
+                whitens_after_adam: true,
+                embedding_rate: 0.03,
+                query_rate: 0.08,
+                value_rate: 0.04,
+            },
+            Self::Steady => Tuning {
+                second_moment_horizon: 30.0,
+                relative_epsilon: 0.1,
+                muon_damping: 0.3,
+                whitens_after_adam: false,
+                embedding_rate: 0.05,
+                query_rate: 0.06,
+                value_rate: 0.03,
+            },
+        }
+    }
+}
+
+impl Tuning {
+    pub fn damping(&self, weight: Weight) -> f32 {
+        if uses_adam(weight) { DAMPING_MIN } else { self.muon_damping }
+    }
+}
+
+/// It bounds how much longer than its learning rate the preconditioner can make a step.
+pub(crate) const DAMPING_MIN: f32 = 0.03;
 
 /// The share of its size that a matrix loses in a turnaround at the full rate. It keeps a long run's weights,
 /// and with them the gate's scores, from growing without end.
@@ -36,6 +100,7 @@ pub struct Hyperparameters {
     /// The factor on the learning rates of the embedding and the head. In a large vocabulary each token is rare, so
     /// its row gets few updates and can take larger ones.
     vocabulary_factor: f32,
+    pub(crate) tuning: Tuning,
 }
 
 impl Hyperparameters {
@@ -46,7 +111,7 @@ impl Hyperparameters {
             (SHARD_STEPS_PER_TURNAROUND, SHARD_CRITICAL_BATCH_TOKENS)
         };
         let vocabulary_factor = (spec.vocab as f32 / 512.0).clamp(1.0, 8.0);
-        Self { steps_per_turnaround, critical_batch_rows, vocabulary_factor }
+        Self { steps_per_turnaround, critical_batch_rows, vocabulary_factor, tuning: spec.recipe.tuning() }
     }
 
     /// About how far each of a matrix's weights moves in a turnaround, at this age.
@@ -56,9 +121,9 @@ impl Hyperparameters {
         // The head needs a high rate at first, and oscillates if it keeps it.
         let young = (1.0 + turnarounds / 4.0).recip();
         match block.weight {
-            Weight::Embedding => 0.03 * self.vocabulary_factor,
-            Weight::Query(_) | Weight::Key(_) => 0.08 * unit,
-            Weight::Value(_) | Weight::Output(_) => 0.04 * unit,
+            Weight::Embedding => self.tuning.embedding_rate * self.vocabulary_factor,
+            Weight::Query(_) | Weight::Key(_) => self.tuning.query_rate * unit,
+            Weight::Value(_) | Weight::Output(_) => self.tuning.value_rate * unit,
             Weight::MambaInput(_) | Weight::MambaOutput(_) => 0.02 * unit,
             Weight::MambaVectors(_) => 0.02,
             Weight::Gate(_) => 0.008 * unit,

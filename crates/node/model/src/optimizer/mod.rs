@@ -17,9 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::architecture::layout::{Block, Weight};
 use crate::kernels::matrix::{add_scaled, blend, dot, root_mean_square, scale, update_ema};
 use crate::kernels::simd::with_simd;
-use crate::optimizer::hyperparameters::{
-    Hyperparameters, NESTEROV_WEIGHT, SECOND_MOMENT_HORIZON, WEIGHT_DECAY,
-};
+use crate::optimizer::hyperparameters::{Hyperparameters, NESTEROV_WEIGHT, Tuning, WEIGHT_DECAY};
 use crate::optimizer::muon::orthogonalize;
 use crate::optimizer::preconditioner::Preconditioner;
 use crate::optimizer::sensitivity::Sensitivity;
@@ -94,7 +92,7 @@ impl Optimizer {
             hyper,
             master: weights.to_vec(),
             velocity: None,
-            matrices: blocks.into_iter().map(MatrixState::new).collect(),
+            matrices: blocks.into_iter().map(|block| MatrixState::new(block, &hyper.tuning)).collect(),
             staleness: hyper.steps_per_turnaround,
             own_turnarounds: 0.0,
             usual_wait: USUAL_WAIT_MIN,
@@ -155,7 +153,7 @@ impl Optimizer {
             |horizon: f32| (-step_share / horizon).exp_m1() / (-self.own_turnarounds / horizon).exp_m1();
         let ema_rates = EmaRates {
             momentum: ema_rate(hyperparameters::momentum_horizon(turnarounds)),
-            second_moment: ema_rate(SECOND_MOMENT_HORIZON),
+            second_moment: ema_rate(self.hyper.tuning.second_moment_horizon),
         };
 
         let mut start = 0;
@@ -165,7 +163,8 @@ impl Optimizer {
             // Adam's steps don't add up to zero, so the head's bias would sink for ever, and its 8 bits grow coarse.
             let decays = matrix.block.columns > 1 || matches!(matrix.block.weight, Weight::HeadBias);
             let kept = if decays { 1.0 - lr_factor * WEIGHT_DECAY } else { 1.0 };
-            let (direction, factor) = matrix.direction(&gradient[range.clone()], ema_rates);
+            let (direction, factor) =
+                matrix.direction(&gradient[range.clone()], ema_rates, &self.hyper.tuning);
             blend(&mut self.master[range.clone()], kept, -learning_rate * factor, &direction);
             if let Some(velocity) = &mut self.velocity {
                 let (velocity, rate) = (&mut velocity[range.clone()], -(-step_share).exp_m1());
@@ -192,10 +191,10 @@ struct MatrixState {
 }
 
 impl MatrixState {
-    fn new(block: Block) -> Self {
+    fn new(block: Block, tuning: &Tuning) -> Self {
         Self {
             momentum: vec![0.0; block.len()],
-            preconditioner: Preconditioner::of(&block),
+            preconditioner: Preconditioner::of(&block, tuning.damping(block.weight)),
             second_moments: hyperparameters::uses_adam(block.weight).then(|| vec![0.0; block.rows.len()]),
             block,
         }
@@ -204,7 +203,7 @@ impl MatrixState {
     /// Preconditions the momentum, normalizes it by Muon or Adam, and preconditions it again. That is steepest
     /// descent in the whitened inputs, so the learning rate bounds the change in the matrix's output.
     /// Also returns a factor that the direction still lacks.
-    fn direction(&mut self, gradient: &[f32], ema_rates: EmaRates) -> (Vec<f32>, f32) {
+    fn direction(&mut self, gradient: &[f32], ema_rates: EmaRates, tuning: &Tuning) -> (Vec<f32>, f32) {
         // A few thousand numbers at a time stay in the cache between these passes.
         let mut update = Vec::with_capacity(gradient.len());
         with_simd(
@@ -226,7 +225,10 @@ impl MatrixState {
                 let mut gradient = gradient.to_vec();
                 _ = self.preconditioner.apply(&mut gradient);
                 [&mut update, &mut gradient].into_iter().for_each(|rows| scale(rows, whitening));
-                row_wise_adam(&mut update, second_moments, &gradient, ema_rates.second_moment);
+                row_wise_adam(&mut update, second_moments, &gradient, ema_rates.second_moment, tuning);
+                if !tuning.whitens_after_adam {
+                    return (update, 1.0);
+                }
                 1.0
             }
         };
@@ -236,17 +238,22 @@ impl MatrixState {
 }
 
 /// Divides each row of `update` by the root of its second moment, and clips it to a root mean square of 1.
-fn row_wise_adam(update: &mut [f32], second_moments: &mut [f32], gradient: &[f32], ema_rate: f32) {
-    // Adam's epsilon, relative to the mean row. Without it, a row of rounding errors would get a full step.
-    const RELATIVE_EPSILON: f32 = 0.003;
+fn row_wise_adam(
+    update: &mut [f32],
+    second_moments: &mut [f32],
+    gradient: &[f32],
+    ema_rate: f32,
+    tuning: &Tuning,
+) {
     let columns = gradient.len() / second_moments.len();
     update_ema(
         second_moments,
         ema_rate,
         &Vec::from_iter(gradient.chunks(columns).map(|row| dot(row, row) / columns as f32)),
     );
-    let epsilon =
-        RELATIVE_EPSILON * (second_moments.iter().sum::<f32>() / second_moments.len() as f32).sqrt() + 1e-15;
+    let epsilon = tuning.relative_epsilon
+        * (second_moments.iter().sum::<f32>() / second_moments.len() as f32).sqrt()
+        + 1e-15;
     for (row, second_moment) in update.chunks_mut(columns).zip(second_moments) {
         scale(row, (second_moment.sqrt() + epsilon).max(root_mean_square(row)).recip());
     }
@@ -272,4 +279,32 @@ fn weights_that_move_steadily_arrive_where_they_were_expected() {
     let ([mut then, mut expected], [now, _]) = (after(30), after(4));
     [&mut then, &mut expected].into_iter().for_each(|weights| add_scaled(weights, -1.0, &now));
     assert!(root_mean_square(&expected) < 0.1 * root_mean_square(&then));
+}
+
+/// Whitening would lengthen the steps along faint directions, which deltas of a low rank can't carry.
+#[test]
+fn the_steady_recipe_moves_no_row_of_the_head_further_than_its_learning_rate() {
+    use crate::{ModelSpec, Recipe};
+    let [bold, steady] = [Recipe::Bold, Recipe::Steady].map(|recipe| {
+        let spec = ModelSpec { recipe, ..ModelSpec::tiny() };
+        let part = spec.shard_parts().find(|&part| spec.blocks(part)[0].weight == Weight::Head).unwrap();
+        let (hyper, block) = (Hyperparameters::of(&spec, part), &spec.blocks(part)[0]);
+        let mut optimizer = Optimizer::new(hyper, spec.blocks(part), &vec![0.0; block.len()]);
+        let timing = StepTiming { elapsed: Duration::ZERO, planned: None, rate_scale: 1.0, staleness: 1.0 };
+        let (mut age, mut moved) = (Age::default(), Vec::new());
+        for step in 0..20 {
+            let noise = |at: usize| ((at + 31 * step) as f32).powi(2).sin();
+            moved = optimizer.master().to_vec();
+            optimizer.step(
+                &Vec::from_iter((0..block.len()).map(|at| 1.0 + 0.2 * noise(at))),
+                1e6,
+                timing,
+                &mut age,
+            );
+            add_scaled(&mut moved, -1.0, optimizer.master());
+        }
+        moved.chunks(block.columns).map(root_mean_square).fold(0.0, f32::max)
+            / hyper.learning_rate(block, age.turnarounds as f32)
+    });
+    assert!(steady <= 1.0 && bold > 1.5, "{bold} {steady}");
 }

@@ -25,9 +25,6 @@ const RANK: usize = 160;
 /// Experts learned no worse with 48, and their steps are most of the optimizers' time (journal/eight-bit-products.md).
 const EXPERT_RANK: usize = 64;
 
-/// Added to every variance, so that directions which hold only noise don't get enormous steps.
-const DAMPING: f32 = 0.03;
-
 /// Keeps a direction in place while no gradient has anything along it.
 const SHIFT: f32 = 1e-3;
 
@@ -37,22 +34,24 @@ pub(crate) struct Preconditioner {
     /// `[columns, rank]`, orthonormal.
     basis: Mat<f32>,
     variances: Vec<f32>,
+    /// Added to every variance.
+    damping: f32,
 }
 
 impl Preconditioner {
-    pub fn of(block: &Block) -> Self {
-        Self::with_rank(block.columns, Self::rank(block))
+    pub fn of(block: &Block, damping: f32) -> Self {
+        Self::with_rank(block.columns, Self::rank(block), damping)
     }
 
     #[cfg(test)]
     pub fn new(columns: usize) -> Self {
-        Self::with_rank(columns, RANK.min(columns / 2))
+        Self::with_rank(columns, RANK.min(columns / 2), super::hyperparameters::DAMPING_MIN)
     }
 
-    fn with_rank(columns: usize, rank: usize) -> Self {
+    fn with_rank(columns: usize, rank: usize, damping: f32) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(0);
         let basis = Mat::from_fn(columns, rank, |_, _| rng.random_range(-1.0..1.0f32)).qr().compute_thin_Q();
-        Self { basis, variances: vec![0.0; rank] }
+        Self { basis, variances: vec![0.0; rank], damping }
     }
 
     pub fn bytes(block: &Block) -> usize {
@@ -104,7 +103,7 @@ impl Preconditioner {
         let (columns, rank) = self.basis.shape();
         let rest =
             (columns as f32 - self.variances.iter().sum::<f32>()).max(0.0) / (columns - rank).max(1) as f32;
-        let gain = |variance: f32| factor(variance.max(rest) + DAMPING);
+        let gain = |variance: f32| factor(variance.max(rest) + self.damping);
         let corrections: Vec<f32> =
             self.variances.iter().map(|&variance| gain(variance) / gain(rest) - 1.0).collect();
         let basis = self.basis.as_ref();
