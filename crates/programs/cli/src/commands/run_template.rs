@@ -85,6 +85,13 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
             None => writeln!(text, "# {meaning}\n# {key} = {}", example(key))?,
         }
     }
+    if let Some(recipe) = model.remove("recipe") {
+        writeln!(
+            text,
+            "# The optimizer's settings: \"steady\", or \"bold\", which is the default without this line."
+        )?;
+        writeln!(text, "recipe = {recipe}")?;
+    }
     if model.contains_key("induction_heads") {
         writeln!(
             text,
