@@ -51,7 +51,7 @@ for experts, and a residual that doesn't decay. `steady` ties with it, so those 
 | long: the candidate | 2.679 | 2.439 | 2.316 | 2.240 | 2.181 | 2.080 | **50** |
 | long: `steady` † | 2.661 | 2.439 | 2.313 | | | | |
 | long: `steady` with `bold`'s damping, epsilon and queries † | 2.680 | 2.458 | 2.333 | | | | |
-MORE
+
 **The gain is larger with the smaller batch,** and `loom`'s batch is three times as large for its width as a short run's. So expect less than 1.4 times there.
 
 ## What gained nothing
