@@ -122,3 +122,36 @@ fn groups_stay_whole_in_three_councils_through_a_crash_and_a_departure() {
         assert_eq!(swarm.losses(), 0);
     });
 }
+
+/// See `journal/moves-that-help.md`.
+#[test]
+fn an_heir_that_takes_over_a_minute_to_fetch_a_group_keeps_it() {
+    run(1, async |bed| {
+        let mut swarm = Swarm::new(bed, 16);
+        (swarm.config.shards_from, swarm.config.checkpoint_bytes) = (16, (3_000_000, 0));
+        swarm.config.group_size = 16;
+        swarm.grow(7).await;
+        (0..7).for_each(|node| swarm.machine(node).set_mbps(50.0, 50.0));
+        swarm.serve_all(60).await;
+        swarm.train(true);
+        swarm.wait(2).await;
+        swarm.train(false);
+        swarm
+            .until("all are saved", 300, |swarm| swarm.parts().all(|part| swarm.live_copies(part) == 4))
+            .await;
+        let (holders, epochs) = (swarm.holders(PartId(0)), swarm.epochs());
+        for node in 0..7 {
+            match holders.contains(&node) {
+                true => swarm.life(node).custody.set_parts_max(Some(if node == swarm.owner(PartId(0)) {
+                    16
+                } else {
+                    0
+                })),
+                false => swarm.machine(node).set_mbps(50.0, 6.0),
+            }
+        }
+        swarm.kill(&[swarm.owner(PartId(0))]);
+        swarm.serve_all(120).await;
+        assert_eq!((swarm.epochs() - epochs, hosts_of_groups(&swarm).is_some()), (16, true));
+    });
+}
