@@ -15,7 +15,7 @@ use crate::limits::{
     POLL_EVERY,
 };
 use crate::state_machine::Owner;
-use crate::wire::{Assignment, MemberReport};
+use crate::wire::{Assignment, LinkTest, MemberReport};
 use crate::{Gathering, ROOM_SLACK};
 
 /// Replicas are told of so many silent members at most: 4 KB.
@@ -136,8 +136,13 @@ impl MemberTable {
         (member.heard, member.report) = (self.now, Some(report));
     }
 
-    pub fn arrivals_within(&self, time: Duration) -> usize {
-        self.all.values().filter(|member| self.now - member.arrived < time).count()
+    /// How many members are `counted`, by the test of their link and the time since they arrived.
+    pub fn count_arrivals(&self, counted: impl Fn(LinkTest, Duration) -> bool) -> usize {
+        let test = |member: &MemberInfo| member.report.as_ref().map(|report| report.capacity.link_test);
+        self.all
+            .values()
+            .filter(|member| counted(test(member).unwrap_or_default(), self.now - member.arrived))
+            .count()
     }
 
     /// Notes whose packets still arrive. Once a member has been taken for dead, only a report brings it back.

@@ -219,13 +219,16 @@ impl OwnerPlanner {
         if !have_come {
             self.await_arrivals(members);
         }
-        // A test takes seconds, so a member that goes on saying that it is at one holds nothing up.
-        let testing =
-            members.available().filter(|(_, report)| report.capacity.link_test == LinkTest::UnderWay);
         let stragglers =
             if self.layout.has_large_experts() { members.available().count() / STRAGGLERS_ONE_IN } else { 0 };
-        let quiets = if testing.count() > stragglers { SPREAD_AFTER_QUIETS } else { 1 };
-        let calm = have_come && members.arrivals_within(quiet * quiets) <= stragglers;
+        let is_settling_in = |link_test, since: Duration| match link_test {
+            LinkTest::NotBegun => since < quiet,
+            // A test takes seconds, so a member that goes on saying that it is at one holds nothing up.
+            LinkTest::UnderWay => since < quiet * SPREAD_AFTER_QUIETS,
+            // Others have had as long as its test took, to come with it.
+            LinkTest::Done(..) => since < ARRIVALS_QUIET,
+        };
+        let calm = have_come && members.count_arrivals(is_settling_in) <= stragglers;
         let spreading = calm || members.now - self.last_spread >= quiet * SPREAD_AFTER_QUIETS;
         let mut intake = INTAKE_MAX.div_ceil(self.layout.councils().into()) * hosts.all.len();
         let mut imports = self.room_for_imports(council_state, members);
