@@ -16,8 +16,6 @@ const AS_LAST_RESORT: f32 = 1e-3;
 /// 4.4 Mbps. On a slower link even one expert's answers wait too long behind the member's own training. The pacer's
 /// estimate never falls this low on doubtful evidence, though the bursts' rate does.
 const SURELY_SLOW_BYTES_PER_S: f64 = 550_000.0;
-/// A shard's owner sends this many bytes of pulls for each byte of pushes that it receives. 1.7 was measured among 200.
-const PULLED_PER_PUSHED: f32 = 1.5;
 /// A holder's uplink must be at least this share of what it is sent, for receipts, heirs and readers.
 const FETCHED_PER_STORED: f32 = 0.25;
 
@@ -103,7 +101,8 @@ impl Capacity {
                 spare(up.min(down)).min(self.processor_bytes_per_s as f32)
                     / if is_crowded { 2.0 } else { 1.0 }
             }
-            Role::Shards => spare(up).min(spare(down) * PULLED_PER_PUSHED),
+            // A small shard's owner mostly sends, and a large one's mostly receives, since its deltas go down trees.
+            Role::Shards => spare(up.min(down)),
             // Copies only arrive, so they go where the downlink is wider than calls can use.
             Role::Copies => (down - up.min(down) / 2.0).min(up / FETCHED_PER_STORED),
         };
