@@ -111,7 +111,13 @@ impl MemberTable {
                 }
             }
             for role in Role::ALL {
-                standing.follow(role, report, owned == [0; 2], &usual, elapsed);
+                standing.follow(
+                    role,
+                    report,
+                    owned == [0; 2] && report.experts_elsewhere == [0; 2],
+                    &usual,
+                    elapsed,
+                );
             }
             if self.now.as_millis().is_multiple_of(10_000) {
                 let (capacity, shares) = (report.capacity, standing.shares);
@@ -186,7 +192,14 @@ impl Standing {
         elapsed: Duration,
     ) {
         let (capacity, share) = (self.believed(report, usual), self.shares.get(role));
-        let least = if capacity.is_upper_bound(role) { 0.0 } else { share.min(1.0) };
+        let least = match () {
+            // That others could serve more is no reason to move a group that its host serves with ease.
+            () if role == Role::Experts && usual.layout.has_groups() && !is_empty && !capacity.is_full => {
+                share
+            }
+            () if capacity.is_upper_bound(role) => 0.0,
+            () => share.min(1.0),
+        };
         let most = match capacity.dropped_share() {
             // Whatever its estimates say, it can't serve what it has.
             Some(dropped) if dropped > usual.loss_allowed(report, 1.0) => share,

@@ -269,3 +269,15 @@ fn no_group_moves_for_distance_or_a_lag_or_losses_that_leave_it_four_fifths_of_i
     harness.run(MINUTE + A_WHILE);
     assert_eq!(harness.moves(), SIZE, "it is not only far");
 }
+
+#[test]
+fn a_narrow_host_keeps_its_group_when_processors_prove_fast_unless_its_link_is_full() {
+    let mut harness = Harness::with_groups(8, 8, |_| {});
+    harness.save_all();
+    harness.measure([(40.0, 20.0); 7].into_iter().chain([(10.0, 20.0)]));
+    harness.run(25 * MINUTE);
+    assert_eq!(harness.moves(), 0);
+    harness.reports.entry(peer(8)).and_modify(|report| report.capacity.is_full = true);
+    harness.run(25 * MINUTE);
+    assert_eq!((harness.moves(), harness.owned(peer(8)).len()), (SIZE, 0));
+}
