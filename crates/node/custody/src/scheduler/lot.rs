@@ -16,6 +16,7 @@ pub struct Lot {
     pub is_shard: bool,
     /// Those that hold most of its saves. There are none before its first save.
     pub holders: Vec<PeerId>,
+    pub holders_of_all: Vec<PeerId>,
 }
 
 impl Lot {
@@ -28,6 +29,13 @@ impl Lot {
         let saved = parts.iter().filter(|(_, record)| record.saved.is_some()).count();
         held.retain(|_, held| 2 * *held > saved);
         let (first, count) = (parts[0].0, parts.len() as u32);
-        Self { first, count, is_shard: layout.is_shard(first), holders: held.into_keys().collect() }
+        let holders_of_all = held.iter().filter(|&(_, &held)| held == saved).map(|(&peer, _)| peer).collect();
+        Self {
+            first,
+            count,
+            holders_of_all,
+            is_shard: layout.is_shard(first),
+            holders: held.into_keys().collect(),
+        }
     }
 }

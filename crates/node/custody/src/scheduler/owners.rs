@@ -261,7 +261,11 @@ impl OwnerPlanner {
             while let Some((count, peer)) = (1..=parts.len()).rev().find_map(|count| {
                 Some((count, self.choose_owner(need, &parts[..count], council_state, members, &hosts)?))
             }) {
-                for (part, record) in parts.drain(..count) {
+                // One that a holder of the rest would have to fetch starts sooner on a holder of its own, and follows later.
+                let holds = |(_, record): &Part<'_>| record.holders().contains(&peer);
+                let is_holder = self.layout.has_large_experts() && parts[..count].iter().any(holds);
+                let can_start = |part: &mut Part<'_>| !is_holder || part.1.saved.is_none() || holds(part);
+                for (part, record) in Vec::from_iter(parts.extract_if(..count, can_start)) {
                     let from = record.owner.map(|owner| owner.peer);
                     self.note_move(&hosts, part, from, Some(peer), need.label(members));
                     hosts.count(peer, part, 1);

@@ -275,7 +275,9 @@ impl HostTable {
 
     /// The next owner of a lot that must have one soon: a holder, unless all are unfit or swamped.
     pub fn choose_heir(&self, lot: &Lot, allowed: impl Fn(PeerId) -> bool) -> Option<PeerId> {
-        self.choose_holder(lot, LOAD_INHERITED_MAX, &allowed).or_else(|| self.choose(lot, allowed))
+        // A whole group would take minutes to fetch, from links that are full of repairs.
+        let most = if lot.count > 1 { f32::MAX } else { LOAD_INHERITED_MAX };
+        self.choose_holder(lot, most, &allowed).or_else(|| self.choose(lot, allowed))
     }
 
     /// The least loaded of the holders that have no more than `most` times their fair load, if experts are large.
@@ -284,11 +286,13 @@ impl HostTable {
             return None;
         }
         let load_max = most * self.fair_load(lot.is_shard);
-        self.choose(lot, |peer| {
-            lot.holders.contains(&peer)
-                && allowed(peer)
-                && self.welcomes(peer, lot)
-                && self.get(peer).is_some_and(|host| self.load_with(host, lot, 0) <= load_max)
+        [&lot.holders_of_all, &lot.holders].into_iter().find_map(|holders| {
+            self.choose(lot, |peer| {
+                holders.contains(&peer)
+                    && allowed(peer)
+                    && self.welcomes(peer, lot)
+                    && self.get(peer).is_some_and(|host| self.load_with(host, lot, 0) <= load_max)
+            })
         })
     }
 

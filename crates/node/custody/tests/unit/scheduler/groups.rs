@@ -281,3 +281,21 @@ fn a_narrow_host_keeps_its_group_when_processors_prove_fast_unless_its_link_is_f
     harness.run(25 * MINUTE);
     assert_eq!((harness.moves(), harness.owned(peer(8)).len()), (SIZE, 0));
 }
+
+#[test]
+fn no_expert_waits_for_a_fetch_though_no_holder_has_all_of_its_group() {
+    let mut harness = Harness::with_groups(8, 8, |_| {});
+    harness.save_all();
+    let (owner, holders) =
+        (harness.owner_of(0), harness.council_state.records[&PartId(0)].holders().to_vec());
+    let other = *harness.reports.keys().find(|peer| !holders.contains(peer)).unwrap();
+    harness.council_state.records.get_mut(&PartId(3)).unwrap().saved.as_mut().unwrap().holders =
+        vec![owner, other];
+    harness.reports.remove(&owner);
+    while harness.moves() == 0 {
+        harness.run(TICK);
+    }
+    assert_eq!(harness.moves_and_fetches(), (SIZE, 0));
+    harness.run(A_WHILE);
+    assert!(harness.are_groups_whole() && harness.moves() == SIZE + 1);
+}
