@@ -489,13 +489,17 @@ impl OwnerPlanner {
                 .training_bytes_per_s
                 .saturating_add(capacity.processor_bytes_per_s)
                 .saturating_mul(2);
-            let link =
-                capacity.link_bytes_per_s().min(if self.layout.has_groups() { ample } else { u64::MAX });
+            let link = match self.layout.has_groups() {
+                true => {
+                    (3.0 * capacity.link_bytes_per_s().min(ample) as f32 / ample.max(1) as f32).round() as u32
+                }
+                false => log2(capacity.link_bytes_per_s()),
+            };
             let elsewhere = report.experts_elsewhere.map(u32::from);
             let turn = (elsewhere[0] + elsewhere[1]) / self.layout.councils.group_size % served as u32;
-            let rank = Rank { has_turn: place == turn, link_log2: log2(link), ..Rank::default() };
+            let rank = Rank { has_turn: place == turn, link, ..Rank::default() };
             // The leader's uplink is busy with polls, so it loses ties for shards.
-            let link_log2 = if peer == self.me { 0 } else { log2(capacity.up_bytes_per_s) };
+            let link = if peer == self.me { 0 } else { log2(capacity.up_bytes_per_s) };
             let fetches = FETCHING_MB_MAX * shares.get(Role::Shards) / expert_mb(self.layout) / served;
             let spread = usually_served / served;
             let hosted = [
@@ -528,7 +532,7 @@ impl OwnerPlanner {
                 parts_max: report.parts_max.unwrap_or(u32::MAX),
                 room: report.room,
                 part_bytes: self.layout.memory_bytes.into(),
-                ranks: [rank, Rank { link_log2, nearness: Reverse(report.round_trip_ms), ..rank }],
+                ranks: [rank, Rank { link, nearness: Reverse(report.round_trip_ms), ..rank }],
                 counts: [0; 2],
                 weights: [0; 2],
                 fetches_left: fetches.max(1.0) as i32,

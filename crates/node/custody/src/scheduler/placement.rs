@@ -69,7 +69,8 @@ pub struct Rank {
     /// This is its first council, or its second if it has a group elsewhere, and so on. Councils decide without each other,
     /// and would otherwise all pick the same best host.
     pub has_turn: bool,
-    pub link_log2: u32,
+    /// Its link's rate, in coarse steps.
+    pub link: u32,
     pub nearness: Reverse<u16>,
 }
 
