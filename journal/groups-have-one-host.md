@@ -47,6 +47,7 @@ With the third seed one council had too few members, and gave one a third group,
 
 - **Second groups went to the widest links,** which also draw most shards: 7.8 beside two groups, and 4.7 beside one. Those members can train most, too. So for groups, links now rank alike from twice what a host needs.
 - **A calm swarm moved five groups.** A rule for hosts of a part or two compared a host with its council's mean, which is 1.3 ± 0.12 groups. It no longer applies to groups.
+- **A link of 11 Mbps then ranked with the widest,** since ranks went by doublings and two cores need 17 at most. It got a spare group, and lost a third of its rows. Ranks now go by thirds of that need.
 - **That third group stayed,** since a council with few members has a high mean. The fair load is now the mean that members report, if that is lower.
 
 ## Split groups
@@ -59,5 +60,13 @@ If no host has room for a group, it runs in pieces.
 
 ## The first placement
 
-It came 33 s after a crowd of 160 began to arrive, though half had joined within 8 s. A council waited for 8 s without any arrival, and for the last of its 80 members to test its link, so the slowest of 80 set the time.
-It now leaves out the last tenth, who may then have no group. **That is argued, and was not measured on 200 members.**
+It came 33 s after a crowd of 160 began to arrive. We replayed that with 200 nodes' real custody and network on virtual time, with hosts that do no arithmetic. Each row is one run of one seed.
+
+| a council waits | half of the parts run after | nine tenths |
+| --- | --- | --- |
+| until nobody has arrived for 8 s, and every test has ended | 32 s | 36 s |
+| the same, but for the last tenth | 27 s | 30 s |
+| **and only 2 s for a member that has tested its link** | **24 s** | **28 s** |
+
+Members learn how many councils to serve at about 12 s, and each such change counted as an arrival. The tests end at about 20 s, so they now set the time. That run ended with one member without a group, 142 with one and 57 with two.
+To start by 15 s, groups would have to be placed before the tests, which decide little for them. Shards would still need them.
