@@ -68,5 +68,6 @@ It came 33 s after a crowd of 160 began to arrive. We replayed that with 200 nod
 | the same, but for the last tenth | 27 s | 30 s |
 | **and only 2 s for a member that has tested its link** | **24 s** | **28 s** |
 
-Members learn how many councils to serve at about 12 s, and each such change counted as an arrival. The tests end at about 20 s, so they now set the time. That run ended with one member without a group, 142 with one and 57 with two.
+Members learn how many councils to serve at about 12 s, and each such change counted as an arrival. The tests end at about 20 s, so they now set the time. All three runs ended with one group on 144 members and two on 56.
+The haste has a cost: 0, 4 and 46 of the 5,220 parts moved again in the next seconds, before anything had learned.
 To start by 15 s, groups would have to be placed before the tests, which decide little for them. Shards would still need them.
