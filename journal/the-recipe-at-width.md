@@ -5,7 +5,7 @@ and in 50 one that took 96. It costs no bytes, and saves a product in each step 
 
 ## The questions, as written before the runs
 
-No card could be had, and this machine's cores are taken, so these need a cluster: about 400 runs of a quarter of `loom`'s width, each of 11 core-minutes.
+No card could be had, and one machine has too few cores, so these need a cluster: about 400 runs of a quarter of `loom`'s width, each of 11 core-minutes.
 
 1. Which rates, first weights and settings of the optimizer lower the loss after 36 turnarounds, with the nodes' own shards, delays, pushes and deltas?
    *Our guess:* a smaller first head and embedding, and a shorter momentum, for 1.3 times in all. The rates themselves are about right.
@@ -51,6 +51,10 @@ for experts, and a residual that doesn't decay. `steady` ties with it, so those 
 | long: the candidate | 2.679 | 2.439 | 2.316 | 2.240 | 2.181 | 2.080 | **50** |
 | long: `steady` † | 2.661 | 2.439 | 2.313 | | | | |
 | long: `steady` with `bold`'s damping, epsilon and queries † | 2.680 | 2.458 | 2.333 | | | | |
+| long, with eight times the deltas and twice the pushes: `bold` † | 2.651 | 2.475 | 2.387 | | | | 36 |
+| the same: `steady` † | 2.578 | 2.373 | 2.254 | | | | **23** |
+| long, on C headers, in nats a token: `bold` † | 4.335 | 3.784 | 3.528 | | | | 36 |
+| the same: `steady` † | 4.324 | 3.642 | 3.272 | | | | **27** |
 
 **The gain is larger with the smaller batch,** and `loom`'s batch is three times as large for its width as a short run's. So expect less than 1.4 times there.
 
@@ -99,7 +103,12 @@ Experts count for little in so small and young a model, and for 0.25 at the end 
 This is argued, and was not measured there. Its gain here is 0.047 after 36 turnarounds, or 1.2 times. The study's 1.3 came after 400, and the whole `loom` had about 100. That is too little to see beside what else changed
 between the two whole runs: slower processors, and a saved loss that was 250 to 300 s behind the served one. In the quarters, on like machines, a version at every step did cost 13% of the time to 2.25.
 
+## Not done
+
+The longest run had 108 turnarounds, and none was wider than 256. The study's `plans/card.txt` is still not run, so a token's worth against a dense model's is not known for this design.
+The bound on a save's movement follows the learning rates, so it is 1.7 times as wide for the embedding, and does not use that `steady`'s steps are shorter. Its tests have `bold`.
+
 ## Our guesses
 
 We expected the first weights and the momentum to matter, and the rates to be right. It was the other way round. We had also written that results are not sensitive to the second moments' horizon, and they are: at 2 it loses 0.057.
-Our reading is that a push of low rank makes a poor estimate of the faint directions, and a whitening twice over then spends the deltas on them.
+We then thought that `bold` wasted the deltas on faint directions. But `steady` gains as much with eight times the deltas, so more likely those directions are mostly noise, from small batches and pushes of low rank.

@@ -16,11 +16,10 @@ use crate::architecture::layout::{Block, Weight};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Recipe {
-    /// Was tuned where deltas keep up with the optimizer.
+    /// For `tiny`, bytes and the `hivemesh` architecture, where the other has not been tried.
     #[default]
     Bold,
-    /// For a large trunk, whose pushes and deltas have a low rank. It spends less of them on faint directions and rare
-    /// tokens, where a step is mostly noise.
+    /// Takes shorter steps along the inputs' faint directions, where a gradient is mostly noise.
     Steady,
 }
 

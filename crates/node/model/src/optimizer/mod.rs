@@ -281,7 +281,7 @@ fn weights_that_move_steadily_arrive_where_they_were_expected() {
     assert!(root_mean_square(&expected) < 0.1 * root_mean_square(&then));
 }
 
-/// Whitening would lengthen the steps along faint directions, which deltas of a low rank can't carry.
+/// A second whitening would lengthen the steps along faint directions.
 #[test]
 fn the_steady_recipe_moves_no_row_of_the_head_further_than_its_learning_rate() {
     use crate::{ModelSpec, Recipe};
