@@ -1,5 +1,7 @@
 # Messages for groups of experts
 
+The datagrams were built, and lost: [rounds-of-datagrams.md](rounds-of-datagrams.md).
+
 **This is a design, and none of it is built yet.** One trial was measured, and all else is calculated. Each part says what it replaces and how it will be judged.
 
 **Decision.** Rows travel in QUIC datagrams, up to 11 to a packet, and each packet stands alone. A packet is for one *group* of neighbouring experts on one host. Each row names the

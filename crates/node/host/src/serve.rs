@@ -22,7 +22,7 @@ use crate::part::{Part, TrainingState};
 use crate::tickets::TicketTable;
 
 /// Reading an expert's weights at all costs about as much as this many rows.
-const READING_ROWS: usize = 8;
+const READING_ROWS: usize = 16;
 /// Batches are spaced so that reading the weights takes at most this share of the time.
 const READING_SHARE_MAX: f32 = 0.1;
 /// No call waits longer than this for others, which is little beside a home link's round trip.
@@ -118,10 +118,12 @@ impl Host {
         let reply_bytes: usize = costs.iter().map(|cost| cost.reply_bytes).sum();
         let sending = Duration::from_secs_f64(reply_bytes as f64 / self.net.uplink_bytes_per_s() as f64);
         let (reading, computing) = (self.net.read_backlog(), self.cpu.wait(lane));
+        // A group's experts are divided among the cores.
+        let cores = self.spec.groups().map_or(1, |groups| lane.width(self.world.cores()).min(groups.size));
         let estimate = Estimate {
             wait: reading + computing.max(self.net.uplink_backlog(Class::Call)),
             processor_wait: reading + computing,
-            work: self.cpu.time_for(lane, flops) + sending,
+            work: self.cpu.time_for(lane, flops / cores as f64) + sending,
             reply_bytes,
         };
         let fits = reply_bytes <= CALL_BYTES_MAX;

@@ -76,6 +76,7 @@ pub(crate) struct MoeLayer {
 struct LayerVisit {
     /// Row by row.
     chosen: Vec<Chosen>,
+    experts: usize,
     reply: Option<Vec<f32>>,
     /// What the host answered, if that was too large to use. Any `reply` was then computed from the save.
     left_out: Option<Vec<f32>>,
@@ -117,8 +118,15 @@ impl LayerVisit {
         }));
         let rows = Vec::from_iter(by_row(&chosen).map(|row| &x[row[0].token * width..][..width]));
         chosen.iter_mut().zip(mix.choices(rows.len())).for_each(|(own, choice)| own.share = choice.share);
-        let own =
-            Self { chosen, reply: None, left_out: None, sent_norm: 0.0, is_penalized: false, dots: None };
+        let own = Self {
+            chosen,
+            experts: mix.experts(part).count(),
+            reply: None,
+            left_out: None,
+            sent_norm: 0.0,
+            is_penalized: false,
+            dots: None,
+        };
         (own, Visit { part, mix, rows: rows.concat() })
     }
 
@@ -215,7 +223,12 @@ impl MoeLayer {
         let size =
             |visit: &LayerVisit| Some(root_mean_square(visit.left_out.as_ref().or(visit.reply.as_ref())?));
         let sizes: Vec<Option<f32>> = self.visits.iter().map(size).collect();
-        let quartile = usual_output(sizes.iter().flatten().copied()).filter(|_| penalizes);
+        let by_expert = self
+            .visits
+            .iter()
+            .zip(&sizes)
+            .flat_map(|(visit, &size)| std::iter::repeat_n(size, visit.experts));
+        let quartile = usual_output(by_expert.flatten()).filter(|_| penalizes);
         let gradient = |(visit, size): (&mut LayerVisit, Option<f32>)| {
             let (reply, size) = (visit.left_out.as_ref().or(visit.reply.as_ref())?, size?);
             let mut dy = Vec::with_capacity(reply.len());
@@ -277,8 +290,9 @@ impl MoeLayer {
             .collect();
         // Tokens' gradients differ far more than experts do, so each is measured against what was sent for it.
         clip(self.visits.iter().zip(&mut returned).filter_map(|(visit, rows)| {
-            rows.as_mut()
-                .map(|rows| (dot(rows, rows).sqrt() / visit.sent_norm.max(f32::MIN_POSITIVE.sqrt()), rows))
+            rows.as_mut().map(|rows| {
+                (dot(rows, rows).sqrt() / visit.sent_norm.max(f32::MIN_POSITIVE.sqrt()), visit.experts, rows)
+            })
         }));
 
         let mut dx = vec![0.0; self.mixed.len()];

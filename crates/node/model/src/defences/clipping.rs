@@ -8,9 +8,11 @@
 //! size, so a penalty does (`journal/bug-large-experts.md`).
 //!
 //! A sum doesn't show which of its experts is large. So an expert whose sums are large is called alone, until its own
-//! answers have shown that it isn't.
+//! answers have shown that it isn't. A sum counts toward the quartile once for each of its experts, or a host whose experts
+//! are called alone would have most of the say.
 
 use std::collections::BTreeMap;
+use std::iter::repeat_n;
 
 use hivemesh_ids::PartId;
 
@@ -49,12 +51,16 @@ pub(crate) fn penalty_share(ratio: f32) -> f32 {
     ((ratio - UNPENALIZED_RATIO_MAX) / (MEAN_RATIO_MAX - UNPENALIZED_RATIO_MAX)).clamp(0.0, 1.0).powi(2)
 }
 
-/// Scales down those of a layer's input gradients that are too large. Each comes with its size, and the larger an
-/// outlier is, the smaller it ends up.
-pub(crate) fn clip<'a>(answers: impl Iterator<Item = (f32, &'a mut Vec<f32>)>) {
+/// Scales down those of a layer's input gradients that are too large. Each comes with its size and its number of
+/// experts, and the larger an outlier is, the smaller it ends up.
+pub(crate) fn clip<'a>(answers: impl Iterator<Item = (f32, usize, &'a mut Vec<f32>)>) {
     let answers: Vec<_> = answers.collect();
-    let Some((quartile, _)) = quantiles(answers.iter().map(|&(size, _)| size)) else { return };
-    for (size, answer) in answers.into_iter().filter(|&(size, _)| size > MEAN_RATIO_MAX * quartile) {
+    let Some((quartile, _)) =
+        quantiles(answers.iter().flat_map(|&(size, experts, _)| repeat_n(size, experts)))
+    else {
+        return;
+    };
+    for (size, _, answer) in answers.into_iter().filter(|&(size, ..)| size > MEAN_RATIO_MAX * quartile) {
         scale(answer, (MEAN_RATIO_MAX * quartile / size).powi(2));
     }
 }
@@ -106,10 +112,14 @@ impl OutputFilter {
             // An expert that is already left out would lift the quartile, and so give cover to noise. But if over a
             // quarter are, it may be the rest that are too small.
             let is_large = |part| self.means.get(&part).is_some_and(|&mean| mean > MEAN_RATIO_MAX);
-            let are_many = 4 * layer.iter().filter(|&&(part, ..)| is_large(part)).count() > layer.len();
-            let all_count = are_many || layer.len() == ANSWERS_MIN;
-            let counted = layer.iter().filter(|&&(part, ..)| all_count || !is_large(part));
-            let Some(quartile) = usual_output(counted.map(|&(_, size, _)| size)) else { continue };
+            let experts = layer
+                .iter()
+                .flat_map(|&(part, size, place)| mix_at(place).experts(part).map(move |one| (one, size)));
+            let experts = Vec::from_iter(experts);
+            let are_many = 4 * experts.iter().filter(|&&(part, _)| is_large(part)).count() > experts.len();
+            let all_count = are_many || experts.len() == ANSWERS_MIN;
+            let counted = experts.iter().filter(|&&(part, _)| all_count || !is_large(part));
+            let Some(quartile) = usual_output(counted.map(|&(_, size)| size)) else { continue };
             for (part, size, place) in layer {
                 if let Some((_, sums)) = outputs[place].as_ref().filter(|_| !mix_at(place).is_alone()) {
                     let is_outlier = size > MEAN_RATIO_MAX * quartile;
@@ -152,6 +162,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_group_whose_experts_are_called_alone_has_no_more_say_in_the_usual_size() {
+        let spec = ModelSpec { expert_width: 1, ..ModelSpec::tiny_nemotron_h() };
+        let (of_four, alone) = (Mix::new([(0..4).map(|offset| (offset, 1.0))].into_iter()), Mix::ALONE);
+        let sums = (1..5).map(|group| (PartId(4 * group), vec![1.0]));
+        let mut outputs = Vec::from_iter((0..4).map(|part| (PartId(part), vec![20.0])).chain(sums).map(Some));
+        OutputFilter::default()
+            .drop_outlying_sums(&spec, &mut outputs, |place| if place < 4 { &alone } else { &of_four });
+        assert_eq!(outputs.iter().position(Option::is_some), Some(4));
+    }
+
+    #[test]
     fn a_large_sum_is_dropped_and_only_its_large_experts_stay_alone() {
         let spec = ModelSpec { expert_width: 1, ..ModelSpec::tiny_nemotron_h() };
         // Two rows, of which the first goes to two experts and the second to a third.
@@ -177,7 +198,7 @@ mod tests {
     #[test]
     fn a_huge_answer_is_shrunk_to_little_and_the_rest_are_untouched() {
         let mut answers = [0.5, 1.0, 1.0, 1.0, 1.0, 1.0, 3.0, 1000.0].map(|size| vec![size]);
-        clip(answers.iter_mut().map(|answer| (answer[0], answer)));
+        clip(answers.iter_mut().map(|answer| (answer[0], 1, answer)));
         assert_eq!(answers[..7].concat(), [0.5, 1.0, 1.0, 1.0, 1.0, 1.0, 3.0]);
         assert!(answers[7][0] < 0.1);
     }
@@ -187,7 +208,7 @@ mod tests {
     #[should_panic(expected = "a reversed gradient is used")]
     fn known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used() {
         let mut answers = [1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, -1.0].map(|value| vec![value]);
-        clip(answers.iter_mut().map(|answer| (root_mean_square(answer), answer)));
+        clip(answers.iter_mut().map(|answer| (root_mean_square(answer), 1, answer)));
         assert!(answers[7][0] > -0.1, "a reversed gradient is used");
     }
 
