@@ -20,12 +20,14 @@ use std::time::Duration;
 use hivemesh_custody::PartState;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_model::offload::offering;
 use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, BackwardReply, Refusal};
 use hivemesh_world::history::Op;
 use hivemesh_world::{Lane, Offence, Suspicion, Work};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::Host;
+use crate::cpu::CpuScheduler;
 use crate::group::LockedExperts;
 use crate::part::{BackwardVisit, Part, QueuedBackward, Taken, TrainingState};
 use crate::serve::CallCost;
@@ -35,6 +37,8 @@ use crate::tickets::TicketCall;
 const FLOPS_PER_WEIGHT: f64 = 200.0;
 /// The share that a node's experts' steps may take: of half of its cores, of one core if that is more, or of a lower cap.
 const STEPS_SHARE: f32 = 0.2;
+/// Experts in groups answer calls while they step, and learn a quarter faster for stepping twice in a turnaround.
+const GROUPS_STEPS_SHARE: f32 = 0.4;
 /// Without a cap, a step this short needs no rest: a host would need hundreds of such experts to fill a core.
 const CHEAP_STEP_MAX: Duration = Duration::from_millis(20);
 /// A founder that still has every part must step them often enough to have something to save.
@@ -212,10 +216,13 @@ impl Host {
     /// An expert waits for its turn before it takes its lock, and so answers calls meanwhile.
     async fn step_and_rest(&self, part: &Arc<Part>) {
         let turn = if self.spec.is_expert(part.id) { Some(self.experts_turn.lock().await) } else { None };
-        let state = part.lock().await;
+        let (stepping, state) = (part.stepping.lock().await, part.lock().await);
         if !part.summary.lock().closed {
-            let spent = self.step(part, state).await.1;
-            drop(turn);
+            let spent = match self.is_in_group(part.id) && state.has_unapplied() {
+                true => self.step_apart(part, state).await,
+                false => self.step(part, state).await.1,
+            };
+            drop((turn, stepping));
             self.world.sleep(self.rest_after_step(part.id, spent)).await;
         }
     }
@@ -239,6 +246,27 @@ impl Host {
         (state, spent)
     }
 
+    /// A batch needs most of a group's experts, which step one after another. So these go on answering while they step.
+    async fn step_apart(&self, part: &Arc<Part>, mut state: OwnedMutexGuard<TrainingState>) -> Duration {
+        let (rates, id) = (*self.rates.lock(), (part.id, state.weights));
+        let (mut step, accelerator) =
+            (part.split_off_step(&mut state, &self.world, rates), self.accelerator.lock().clone());
+        drop(state);
+        let job = move || {
+            offering(accelerator.filter(|_| CpuScheduler::may_wait()), id, || step.run());
+            step
+        };
+        let (step, spent) = self.cpu.run_timed(Lane::Optimizer, step_flops(part), job).await;
+        self.world.meter().observe("expert_step_cpu_s", spent.as_secs_f64());
+        let (mut state, part, world) = (part.lock().await, part.clone(), self.world.clone());
+        self.world.compute(move || part.rejoin(&mut state, step, &world)).await;
+        spent
+    }
+
+    fn is_in_group(&self, id: PartId) -> bool {
+        self.spec.is_expert(id) && self.spec.groups().is_some()
+    }
+
     /// A step costs as much however few gradients it applies. So under a cap, or on a host of many large experts,
     /// each expert rests between steps, and takes fewer and larger ones. A shard doesn't share its allowance with the
     /// experts, since every trainer depends on it.
@@ -250,14 +278,20 @@ impl Host {
             (false, true) => 1,
             _ => 0,
         };
-        spent.mul_f32(sharing as f32 / (STEPS_SHARE * cores.max(self.world.cores() / 2.0))).min(REST_MAX)
+        let share = if self.is_in_group(id) && cores >= 1.0 { GROUPS_STEPS_SHARE } else { STEPS_SHARE };
+        spent.mul_f32(sharing as f32 / (share * cores.max(self.world.cores() / 2.0))).min(REST_MAX)
     }
 
     /// 5. Custody sees that the part's version has moved, and asks for this checkpoint to save.
     pub(crate) async fn take_checkpoint(&self, id: PartId) -> Option<PartState> {
         let part = self.held(id)?;
         let state = part.lock().await;
-        let state = self.cpu.run(self.lane_of_steps(id), step_flops(&part), move || state.checkpoint()).await;
+        let encode = move || state.checkpoint();
+        // A whole group would stand still while this waited in the lane for another expert's step.
+        let state = match self.is_in_group(id) {
+            true => self.world.compute(encode).await,
+            false => self.cpu.run(self.lane_of_steps(id), step_flops(&part), encode).await,
+        };
         Some(self.fault_hook.checkpoint(id, state))
     }
 
@@ -265,7 +299,7 @@ impl Host {
     pub(crate) async fn last_checkpoint(&self, id: PartId) -> Option<PartState> {
         let part = self.held(id)?;
         part.summary.lock().closed = true;
-        let state = part.lock().await;
+        let (_stepping, state) = (part.stepping.lock().await, part.lock().await);
         let state = if state.has_pending() { self.step(&part, state).await.0 } else { state };
         Some(self.cpu.run(self.lane_of_steps(id), step_flops(&part), move || state.checkpoint()).await)
     }

@@ -3,6 +3,7 @@
 mod cadence;
 mod expert;
 mod shard;
+mod step_apart;
 mod taken_pushes;
 
 use std::sync::Arc;
@@ -48,6 +49,8 @@ pub struct Part {
     pub len: usize,
     /// Held across arithmetic, perhaps on another thread. The version moves only under it.
     state: Arc<tokio::sync::Mutex<TrainingState>>,
+    /// Held through an optimizer step, which may let go of `state` while it computes.
+    pub stepping: tokio::sync::Mutex<()>,
     /// Never held for long, so the network's thread may read it.
     pub summary: Mutex<PartSummary>,
     /// Raised when there is something for the next step to do.
@@ -103,6 +106,8 @@ pub struct TrainingState {
     /// For each of those that the optimizer has yet to apply, how many of its steps late it came.
     unapplied: Vec<u64>,
     pending_visits: u64,
+    /// A step is under way, and a gradient that comes now is for the version after its.
+    is_stepping: bool,
     turnaround: Turnaround,
     recent_staleness: RecentStaleness,
     cadence: Cadence,
@@ -161,6 +166,7 @@ impl Part {
             pending: Vec::new(),
             unapplied: Vec::new(),
             pending_visits: 0,
+            is_stepping: false,
             turnaround: Turnaround::default(),
             recent_staleness: RecentStaleness::default(),
             earlier_weights: EarlierWeights::default(),
@@ -170,6 +176,7 @@ impl Part {
             id,
             len,
             state: Arc::new(state.into()),
+            stepping: Default::default(),
             summary: Mutex::new(summary),
             work: Notify::new(),
             forwards: Batcher::default(),
@@ -206,6 +213,15 @@ impl Part {
     /// The optimizer step: updates the routing bias, applies the accumulated gradients, and makes the next version if
     /// one is due. One always is if the part has been closed.
     pub fn step(&self, state: &mut TrainingState, world: &World, rates: RateSettings) {
+        let (has_gradients, timing) = (state.has_unapplied(), self.begin_step(state, world, rates));
+        if state.trainable.is_expert() {
+            state.earlier_weights.leave(state.version, state.trainable.quantized(), world.memory());
+        }
+        state.trainable.step_master(timing);
+        self.end_step(state, world, has_gradients);
+    }
+
+    fn begin_step(&self, state: &mut TrainingState, world: &World, rates: RateSettings) -> StepTiming {
         let elapsed = world.since(state.cadence.stepped_at);
         let (rows, fair_rows, counting_since) = {
             let mut summary = self.summary.lock();
@@ -222,15 +238,10 @@ impl Part {
 
         let behind = std::mem::take(&mut state.unapplied);
         let staleness = behind.iter().sum::<u64>() as f32 / behind.len().max(1) as f32;
-        if state.trainable.is_expert() {
-            state.earlier_weights.leave(state.version, state.trainable.quantized(), world.memory());
-        }
-        state.trainable.step_master(StepTiming {
-            elapsed,
-            planned: rates.planned,
-            rate_scale: rates.rate_scale,
-            staleness,
-        });
+        StepTiming { elapsed, planned: rates.planned, rate_scale: rates.rate_scale, staleness }
+    }
+
+    fn end_step(&self, state: &mut TrainingState, world: &World, had_gradients: bool) {
         let is_due = state.cadence.is_version_due(state.step_interval(), &state.turnaround, world.now());
         if is_due || self.summary.lock().closed {
             self.publish(state, world);
@@ -239,7 +250,7 @@ impl Part {
             self.work.notify_one();
         }
         // A shard without new gradients has only published.
-        if !behind.is_empty() || state.trainable.is_expert() {
+        if had_gradients || state.trainable.is_expert() {
             state.cadence.note_step(world.now());
         }
         state.turnaround.note_step(world.now());
@@ -290,7 +301,7 @@ impl TrainingState {
         }
         match self.version.step.checked_sub(forward.step) {
             None => Err(Refusal::Invalid),
-            Some(staleness) if staleness > STALENESS_MAX => Err(Refusal::Stale),
+            Some(staleness) if staleness + u64::from(self.is_stepping) > STALENESS_MAX => Err(Refusal::Stale),
             Some(staleness) => Ok(staleness),
         }
     }

@@ -15,7 +15,7 @@ const HEADER_BYTES_MAX: usize = 48;
 /// Bounds the work that one save can ask of a holder.
 const STEPS_MAX: usize = 128;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     format: u8,
     pub part: PartId,

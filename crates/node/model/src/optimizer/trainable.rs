@@ -356,6 +356,36 @@ impl TrainablePart {
         }
     }
 
+    /// Takes an expert's optimizer away for one step, with the gradients so far. Until [`Self::rejoin`], what stays goes on
+    /// answering with the present weights and keeps gradients for the step after, but must not step.
+    pub fn split_off_optimizer(&mut self) -> Self {
+        self.influence.note_step();
+        self.outliers.note_step();
+        let staying = Self {
+            spec: self.spec.clone(),
+            served: self.served.clone(),
+            packed: std::mem::take(&mut self.packed),
+            optimizer: Optimizer::new(self.hyper, Vec::new(), &[]),
+            gradient: vec![0.0; self.gradient.len()],
+            factors: GradientFactors::default(),
+            gradient_rows: 0.0,
+            outliers: std::mem::take(&mut self.outliers),
+            influence: std::mem::take(&mut self.influence),
+            resolution: None,
+            follower: None,
+            ..*self
+        };
+        std::mem::replace(self, staying)
+    }
+
+    /// From now on it serves the weights that the step has made.
+    pub fn rejoin(&mut self, stepped: Self) {
+        let stayed = std::mem::replace(self, stepped);
+        (self.gradient, self.factors, self.gradient_rows) =
+            (stayed.gradient, stayed.factors, stayed.gradient_rows);
+        (self.outliers, self.influence) = (stayed.outliers, stayed.influence);
+    }
+
     /// The last version's delta, under [`TrainablePart::limit_deltas`].
     pub fn take_delta(&mut self) -> ShardDelta {
         self.follower.as_mut().map(|follower| std::mem::take(&mut follower.last)).unwrap_or_default()

@@ -6,8 +6,8 @@ use hivemesh_client::{Answer, CallError, InputGradient};
 use hivemesh_custody::PartHost;
 use hivemesh_ids::PartId;
 use hivemesh_model::{
-    Batch, Bits, Gathering, Groups, Mix, ModelSpec, Pass, Quantized, Routes, Served, TrainablePart, Trunk,
-    Visit,
+    Batch, Bits, Gathering, Groups, Mix, ModelSpec, Pass, Quantized, Routes, Served, StepTiming,
+    TrainablePart, Trunk, Visit,
 };
 use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_testbed::{Links, Testbed};
@@ -54,6 +54,8 @@ fn sums_give_the_loss_and_the_gradients_that_each_expert_alone_would() {
     hivemesh_testbed::run(1, |bed| async move {
         let (swarm, spec) = (swarm(&bed).await, Arc::new(grouped_spec()));
         let (caller, client) = (&swarm.members[2], swarm.members[2].client.with_bits(Bits::Full));
+        // An expert may step between two of a round's visits to it.
+        swarm.members.iter().for_each(|member| member.host.set_rate_scale(0.0));
         let (trunk, routes, hosts) = (Trunk::initial(&spec), Routes::full(&spec), client.host_numbers());
         let begin = || {
             let batch = Batch::new((0..4 * 17).map(|index| index * 31 % 256).collect(), 16);
@@ -193,4 +195,25 @@ fn a_sampled_sum_agrees_with_the_saves_of_its_experts_and_with_no_others() {
             assert_eq!(spec.is_drift(saved, &host.state(saved).await.bytes, &answer, 0), Some(agrees));
         }
     });
+}
+
+#[test]
+fn an_expert_that_steps_apart_answers_as_before_and_loses_no_gradient() {
+    let (spec, x) = (Arc::new(grouped_spec()), rows(3));
+    let timing = StepTiming { elapsed: seconds(1), planned: None, rate_scale: 1.0, staleness: 0.0 };
+    let [mut apart, mut usual] = [(); 2].map(|()| TrainablePart::initial(&spec, EXPERT));
+    let before = usual.forward(&x);
+    for expert in [&mut apart, &mut usual] {
+        expert.backward(&x, &x);
+    }
+    usual.step(timing);
+    let mut away = apart.split_off_optimizer();
+    away.step(timing);
+    assert_eq!(apart.forward(&x), before);
+    apart.backward(&x[32..], &x[..64]);
+    apart.rejoin(away);
+    assert!(apart.checkpoint() == usual.checkpoint() && apart.forward(&x) != before);
+
+    apart.step(timing);
+    assert_eq!(apart.rows_learned(), 5.0);
 }

@@ -61,6 +61,11 @@ fn a_host_that_answers_with_noise_is_named_by_all_the_others() {
     names_a_noisy_host(&SWARM);
 }
 
+#[test]
+fn so_is_one_whose_sums_are_noise() {
+    names_a_noisy_host(&with_groups());
+}
+
 fn names_a_noisy_host(settings: &[&str]) {
     race_in(settings, async |swarm| {
         let liar = swarm.owner(PART).unwrap();
