@@ -20,6 +20,9 @@
 
 **Cost.** Where peers' queues delay most acknowledgements, a node may take its link back a second or two later.
 
+**Again, on a plateau.** When transfers lost their parity, one seed's shares were 71, 89 and 89.5%: just too few to go on, and no longer rising. The rise is now taken over two seconds. The test is unchanged,
+and two other dozens of seeds pass it.
+
 ## Still open
 
 On three of those 12 seeds the download isn't noticed within 5 s: `known_bug_every_download_is_noticed_within_5_s`. While the node's own calls fill most of the link, as few as 45 to 78% of acknowledgements are late, which peers' queues can cause too.

@@ -1,7 +1,7 @@
 # Estimates that rose past the link
 
 **Decision.** The uplink's estimate may not pass the best bound that the connections' *base* delays give. Among 150 noisy peers it then stays within 6% of the
-link for eight minutes, where it had doubled. It can still be up to a fifth too high when the node's downlink is full as well.
+link for eight minutes, where it had doubled. [Later changes](#the-least-round-trip-ever) made that hold for longer, and mended [the downlink's](#the-downlink).
 
 ## The problem
 
@@ -52,3 +52,28 @@ The stricter one is never too high, but the pacer keeps to the estimate, so it w
 Forgetting our own least queue along with the base delay changed nothing.
 
 A round trip can't tell our uplink's queue from our downlink's, or from the peer's delay in acknowledging. [Packets that carry their time of arrival](messages-for-groups.md) could.
+
+## The least round trip ever
+
+In the next run of 200, the mean estimate was right for fifteen minutes, and then a tenth too high. That fits base delays that forget the quiet start. So the ceiling now uses the least round trip since the
+route was chosen. With 30 Mbps up and 12 down, the test's figure after fifteen minutes is 1.09, where it was 1.15 to 1.28 on different seeds. A connection that has never met empty queues is still misjudged.
+
+The cost is that, after all routes have grown longer, only new connections can prove a faster link. Backing off still uses the base delay, or it would never end then.
+
+## The downlink
+
+Its estimate is the highest rate at which packets were read. A node that has been kept from its socket reads a backlog, so the fullest 32 ms were discounted. But a busy node takes longer than that over its backlog.
+
+What has been read since the socket was last found empty must have arrived since. So every window now begins at such a moment, and needs no discount.
+
+| estimate, Mbps | true | before | after |
+| --- | --- | --- | --- |
+| stalls of 0.3 s, on virtual time | 20 | 19.0 | 19.2 |
+| the same, with a processor 0.3 times as fast | 20 | **53** | 19.2 |
+| 0.1 times | 20 | **51** | 19.3 |
+| 0.03 times | 20 | 18.6 | 18.1 |
+| the mean of 14 hollow nodes after five minutes, on a shared machine | 37.1 | 38.6, having risen from 31.8 | 35.2 |
+
+**A test that this tipped.** `short_replies_can_fill_a_downlink_that_is_slower_than_the_uplink_without_flooding_it` failed, and had failed before on 6 of 30 other seeds. We first shortened the queue that reservations
+allow, from 100 ms to 60 and 40, and it still failed on 2 and 1 of 15. The flood was at the start: replies went on reserving 1.3 times the estimate until the next tick, though acknowledgements were already late.
+They now stop at once, and all 30 seeds pass.
