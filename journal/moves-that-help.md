@@ -43,7 +43,8 @@ The tail is all fetches. Even one checkpoint of 3 MB takes half a minute or more
 The one slow expert with groups was given to a holder of the rest of its group, and by our reading waited out the 45 s there.
 
 So a group now always goes to a holder, however loaded, and first to one that has all of it. An expert that the heir lacks starts on a holder of its own, and is handed over afterwards.
-The scheduler's tests show that none then fetches. **The stand-in was not run again.** Without groups a swamped holder still leaves parts to be fetched.
+In the same stand-in every heir was then a holder, and the failover took **16.4 s at the median and 24.4 s at most.** That run also had the new trunk and kernels. Two holders inherited
+most, so eight groups of four then moved for balance. Without groups a swamped holder still leaves parts to be fetched.
 
 Before that last change, the run with groups made no move but its failovers in 520 s, and its worst host learned from 94.5% of its rows. The run without made 14 moves of experts for balance, all after the crash.
 
