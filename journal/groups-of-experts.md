@@ -1,8 +1,8 @@
 # Groups of experts
 
 **Decision.** A token's eight experts at a site should be within **two groups**, of 16 where the swarm is small enough for that, and of 4
-among thousands. Rows keep their bits, and each expert's own bias does the balancing. The model has the routing
-(`architecture.groups`). Placement and messages don't use it yet, so the presets leave it out.
+among thousands. Rows keep their bits, and each expert's own bias does the balancing. A new `loom` gets
+them (`architecture.groups`), and [is called by sums](sums-for-groups.md).
 
 ## The problem
 

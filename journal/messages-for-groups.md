@@ -2,10 +2,19 @@
 
 The datagrams were built, and lost: [rounds-of-datagrams.md](rounds-of-datagrams.md).
 
-**This is a design, and none of it is built yet.** One trial was measured, and all else is calculated. Each part says what it replaces and how it will be judged.
+**Decision.** A row goes to a host once, and names the experts that it visits there. The answer is their weighted sum. A group of one is the
+model without groups, so stored runs use the same path. [sums-for-groups.md](sums-for-groups.md) has the measurements.
 
-**Decision.** Rows travel in QUIC datagrams, up to 11 to a packet, and each packet stands alone. A packet is for one *group* of neighbouring experts on one host. Each row names the
-experts that it visits there, and the answer is their weighted sum. A group of one is today's model, so stored runs use the same messages.
+**Below is the design as it was first written.** What was built differs in these ways:
+
+| designed | built |
+| --- | --- |
+| Packets of 11 rows, as datagrams | Visits of up to 256 rows, each with its own ticket, in one message for each host on a stream. Parity, instalments and the notice in every reply stay. |
+| A hash only when it is asked for | Each expert's version and hash, in every reply. |
+| Shares of the weight | Shares whose squares add up to 1, so that sums of any number of experts are alike in size. |
+| A large sum's experts are called alone at once | The sum is dropped, and they are called alone from the next step. |
+| The gate's numbers from `(dy · W_out) · active`, scaled to agree | Half of `dx · x`, bounded and then shifted to agree. |
+| No task or timer for a message | None for an expert. A message still has one of each. |
 
 ## The problem
 

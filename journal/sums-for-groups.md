@@ -1,0 +1,51 @@
+# Sums for groups
+
+**Decision.** A trainer sends a row to a group once, with a bit and a share for each chosen expert, and gets one weighted sum back. A host queues,
+locks and batches by group. A new `loom` has two groups of 16, 8 or 4, by its planned members. The problem and the first design are in
+[messages-for-groups.md](messages-for-groups.md).
+
+## What it gains
+
+[The stand-in](../docs/internals/stand-in.md) for 200 members on three cores, at a scale of 16, for 120 s. It is one seed, and one build with and without groups. Its
+costs are those of the 16-bit kernels.
+
+| | any 8 experts | 2 groups of 16 |
+| --- | --- | --- |
+| bytes of forward messages, for each token asked | 6,100 | **1,579** |
+| bytes of backward messages | 2,841 | **733** |
+| all bytes on the wire, for each expert's row | 553 | 217 |
+| hosts' jobs for each token, which are hops to another thread | 7.5 | 1.4 |
+| useful tokens/s a member, from 40 s on | 132 | **221** |
+| the links' limit | 334 | 1,337 |
+| the experts' charged time, ms a token | 5.4 | 5.3 |
+| a call, s: median; p99 | 0.97; 2.19 | 0.91; 1.78 |
+| the worst host's rows learned from | 88% | 87% |
+
+**The real processor time of messages was not measured.** The stand-in charges only arithmetic, and the one machine was too busy for a hollow run. A host gets one job for a group, and
+not for each expert, but the history and the client's checks still have one entry for each expert. So the aim of 2 ms a token is neither shown nor missed.
+
+One expert alone has the same bytes as before, since the wire has a short form for it.
+
+## Choices
+
+These were argued, unless they have figures.
+
+- **Shares are scaled so that their squares add up to 1.** If they added up to 1, a row with eight experts would be 2.8 times smaller than a row with one, and no one bound on
+  sizes would fit both.
+- **The gate's numbers** are bounded by four times what the sum and its gradient could give, and shifted to agree with the sum. Without them, as from a host that the round didn't wait
+  for, all of a row's experts get the same, and the gate learns only which group to choose. With them, every shard's gradient is within 2% of that of experts called alone.
+- **One queue for a group, and not one for each expert.** A ticket must be spent on all of its experts or on none, which is simple only under all of their locks. One group of `loom` takes most
+  of a core, so a batch divides its experts among the cores.
+- **A host says which experts it lacks.** A plain refusal would make the caller leave out all sixteen.
+- **A spot check is of one row,** from about four saves. Taking the other experts' shares out of the sum would enlarge their drift and the rounding, and accuse honest hosts.
+
+## What went wrong
+
+- **First steps were three to five sequences.** A step's size followed the bytes until its arithmetic had been timed. In the stand-in, hosts refused half of the gradients as too large, and the worst
+  learned from 6% of its rows. A first step is now sized by its arithmetic too.
+- **A group stood still for each of its experts' optimizer steps.** The optimizer now takes its gradients away, and the weights are swapped at its end. A gradient that comes meanwhile counts as one
+  version older. We did not measure this change by itself.
+- **Calling a large sum's experts alone gave their host more say.** Four noisy answers then stood against three honest sums, and set the usual size themselves. In a toy with four groups in a layer and one
+  noisy host, honest trainers were accused of reversing their gradients in three seeds of four, and in none of three without groups. With a sum counted once for each of its experts, it is one seed of four.
+  In that one an honest trainer is still named. We guess that trainers disagree for some seconds on which experts get the penalty for size, and have not shown it.
+- **A narrow member hosted as much as the wide ones.** With a quarter of the bytes, its link no longer seemed to be its limit.
