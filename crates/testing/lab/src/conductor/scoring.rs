@@ -27,7 +27,7 @@ pub type ModelToWrite = Option<(Model, PartVersions)>;
 pub struct Scoring {
     gatherer: JoinHandle<Result<(), LabError>>,
     scorer: JoinHandle<ModelToWrite>,
-    /// Set once the nodes have stopped, and the scorer may take every core.
+    /// Set while no node runs here, and the scorer may take every core.
     has_machine: Arc<AtomicBool>,
 }
 
@@ -57,7 +57,8 @@ impl Scoring {
             let lab = lab.clone();
             move || gather(&lab, zero_s, take_place, samples)
         });
-        let has_machine = Arc::<AtomicBool>::default();
+        // A first machine that runs no node has only the sweeper.
+        let has_machine = Arc::new(AtomicBool::new(lab.addresses.hosts_on(lab.machine).count() == 1));
         let flag = has_machine.clone();
         Self {
             gatherer,
