@@ -21,7 +21,7 @@ Only the last was built. The others lost by arithmetic, at 4,000 trainers and 1,
 | sources send unasked, to those who have subscribed | 16 | 7 | A source must then know what each follower has, and both must mend that after every loss. It saves a quarter of a second. |
 | **stripes, and a follower asks with the versions that it has** | 16, and 70 owners if it relays | 7 | |
 
-With stripes an owner has a sixteenth of the followers: at most 250 among 4,000, which is 75 KB/s. A relay and its followers are new flows, at most 80. **That is calculated, and no run had over 59 members.**
+With stripes an owner has a sixteenth of the followers: at most 250 among 4,000, which is 75 KB/s. A relay and its followers are new flows, at most 80. **That is calculated.**
 
 - **A request names the versions that it has,** so a source keeps nothing that could be wrong, and any fault has one cure: ask elsewhere.
 - **The signature covers the version and the hash of the result,** as a pull's does, and not the parent's hash or the delta's bytes. Whatever bytes give the signed weights are right. The same signature
@@ -53,6 +53,12 @@ Five real nodes trained `small` with two layers for 100 s, once each way and in 
 That had no relays, and the newer build had other changes too.
 
 In a test with 32 relays, one trainer has every version within 5 s after all of them have died, and within 12 s when all forge or hold back.
+
+## The deltas' rate
+
+All of the above had 300 KB/s of deltas. In the study at a width of 256, twice that gained 0.04 to 0.06 bits. So the whole `loom` was run on 200 members with 600 KB/s. Its first pulls took 0.1 s a step, and relays
+carried 83% of the versions. But members under 15 Mbps fell behind: they spent 1.9 s of a step on pulls, and their downlinks dropped 2.7%. **We chose 450 KB/s, between the two, which has not been run.**
+Relays now give a quarter of their spare uplink, and not a fifth.
 
 ## What the first try got wrong
 

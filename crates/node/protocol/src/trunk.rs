@@ -13,9 +13,9 @@ use crate::calls::MESSAGE_BYTES_MAX;
 use crate::provenance::ShardProof;
 
 /// The deltas of all shards together. Every trainer takes in all of them and the average owner sends as
-/// much, so this must suit the slowest link: it is a quarter of 10 Mbps.
+/// much, so this must suit the slowest link: it is about a third of 10 Mbps (`journal/trees-for-the-trunk.md`).
 pub fn delta_bytes_per_s() -> f64 {
-    scaled(300_000.0)
+    scaled(450_000.0)
 }
 
 /// Asks another trainer for its copy of a shard, when the owner is away or has too many to serve.

@@ -13,8 +13,8 @@ use hivemesh_protocol::trunk::delta_bytes_per_s;
 use super::TrunkExchange;
 
 /// A relay gives its followers this share of what its uplink has beyond [`UPLINK_KEPT`]. Links of 10 to 50 Mbps then
-/// have nearly twice as many places as the trainers need.
-const UPLINK_SHARE: f64 = 0.2;
+/// have about half as many places again as the trainers need.
+const UPLINK_SHARE: f64 = 0.25;
 /// 10 Mbps, in bytes a second. A narrower link's own training needs all of it.
 const UPLINK_KEPT: f64 = 1_250_000.0;
 /// With its sources, a trainer then has at most 80 neighbours in the trees, which may each take a flow of its router.
@@ -116,7 +116,7 @@ impl TrunkExchange {
 #[allow(clippy::disallowed_methods, reason = "any instant will do")]
 fn places_follow_the_uplink_and_are_given_up_when_it_narrows() {
     let places = [11.0, 20.0, 50.0, 1000.0].map(|mbps| places_for(mbps * 125_000.0, 1.0));
-    assert_eq!(places, [0, 13, 53, 64]);
+    assert_eq!(places, [0, 11, 44, 64]);
 
     let (mut followers, now) = (Followers::default(), Instant::now());
     let mut admitted = |places| (0..10).filter(|&id| followers.admit(PeerId([id; 32]), places, now)).count();
@@ -135,5 +135,5 @@ fn a_follower_that_asks_without_end_gets_no_more_than_its_rate() {
             sent += 64_000;
         }
     }
-    assert!((7_000_000..8_500_000).contains(&sent), "{sent} bytes in 100 s");
+    assert!((11_000_000..12_500_000).contains(&sent), "{sent} bytes in 100 s");
 }

@@ -9,7 +9,7 @@ use hivemesh_protocol::trunk::{delta_bytes_per_s, is_sent_whole};
 use super::{TrunkExchange, follow};
 
 const REPAIR_EVERY: Duration = Duration::from_secs(1);
-/// A multiple of the deltas' own rate. It must gain on them, and twice their rate is half of the narrowest downlink.
+/// A multiple of the deltas' own rate. It must gain on them, and keep within half of the narrowest downlink.
 const REPAIR_RATE: f64 = 1.3;
 /// Longer than a pull takes.
 const PULLED_AGAIN_AFTER: Duration = Duration::from_secs(3);
