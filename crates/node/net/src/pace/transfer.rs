@@ -47,8 +47,15 @@ impl TransferPacer {
         }
     }
 
+    /// What was sent while the grant was awaited is charged again at the granted rate, so that it holds nothing up any longer.
     pub fn grant(&mut self, rate: f64) {
+        let before = self.rate();
         self.grant = rate;
+        if let Some(last) = self.last_sent.filter(|_| before <= scaled(RATE_MIN)) {
+            let bytes = self.bucket.queue(last).as_secs_f64() * before;
+            self.bucket = LeakyBucket::new(last);
+            self.bucket.charge(last, bytes as usize, self.rate());
+        }
     }
 
     /// Unless a transfer is under way, keeps to the lowest rate until the next grant. Many senders may begin at once.
