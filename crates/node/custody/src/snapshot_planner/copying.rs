@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId};
 
 use super::{Planner, SnapshotHolder, View};
@@ -15,6 +16,11 @@ use crate::wire::Keep;
 
 /// Each offer has the other holders read their copies.
 const SURPLUS_OFFERED_EVERY: Duration = Duration::from_secs(10);
+/// Copies beyond the third are made at this rate for each of the council's members: 1% of a home link. Among 200 members,
+/// `loom`'s parts all have a fourth after about ten minutes (journal/trickling-snapshots.md).
+const TRICKLE_BYTES_PER_S: f64 = 25_000.0;
+/// So much of that rate can be saved up, since a plan comes only now and then.
+const TRICKLE_SAVED_UP: Duration = Duration::from_secs(4);
 
 /// A call that is due.
 pub struct DueCall {
@@ -171,8 +177,8 @@ impl Planner {
         }
     }
 
-    /// Copies go from holder to holder, the scarcest first. The part's owner has no share in it.
-    fn repair(&self, view: &View<'_>, plan: &mut CallPlan, bytes_of: impl Fn(PartId) -> usize) {
+    /// Copies go from holder to holder, the scarcest first. Only the first three are made as fast as links allow.
+    fn repair(&mut self, view: &View<'_>, plan: &mut CallPlan, bytes_of: impl Fn(PartId) -> usize) {
         let is_room_needed = view.is_ordered_one_late();
         let manifests = view.catalog().entries();
         let manifests = manifests.filter(|one| !is_room_needed || view.is_ordered(one) || view.is_full(one));
@@ -183,6 +189,9 @@ impl Planner {
         });
         short.sort_unstable();
         short.dedup();
+        let (now, trickle_bytes_per_s) =
+            (view.time_as_leader, scaled(TRICKLE_BYTES_PER_S) * self.members.len() as f64);
+        self.trickled_until = self.trickled_until.max(now.saturating_sub(TRICKLE_SAVED_UP));
         for (copies, item) in short {
             let mut sources: Vec<PeerId> = self.holders_of(&item).collect();
             let mut taken = sources.clone();
@@ -191,8 +200,16 @@ impl Planner {
             if copies >= self.copies_wanted() {
                 taken.extend(view.save_holders(item.part));
             }
-            for _ in expected..self.copies_wanted().max(copies + 1) {
+            for made in expected..self.copies_wanted().max(copies + 1) {
+                let is_further = made >= COPIES_MIN;
+                if is_further && self.trickled_until > now {
+                    break;
+                }
                 let Some(peer) = self.choose(view, plan, &item, &taken) else { break };
+                if is_further {
+                    self.trickled_until +=
+                        Duration::from_secs_f64(bytes_of(item.part) as f64 / trickle_bytes_per_s);
+                }
                 taken.push(peer);
                 // So that the holders take turns to send.
                 let first = (item.part.0 as usize + taken.len()) % sources.len();

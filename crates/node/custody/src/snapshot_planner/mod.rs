@@ -47,6 +47,8 @@ pub struct Planner {
     failures: BTreeMap<PeerId, challenges::Failures>,
     /// Snapshots make do with three copies, to leave room for the next.
     is_squeezed: bool,
+    /// The time as leader until which the further copies that have been asked for use up their rate.
+    trickled_until: Duration,
     /// Another council has taken an automatic snapshot, which needs this one's share.
     pub has_begun_elsewhere: bool,
 }
