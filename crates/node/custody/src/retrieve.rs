@@ -22,6 +22,8 @@ use crate::wire::FetchCheckpoint;
 
 /// At most one expert's bytes of second copies are fetched at once, in case the first holder is slow.
 const HEDGE_BYTES_AT_ONCE: usize = 3_500_000;
+/// The rest of a long reply keeps to the rate that this node grants. To reserve the downlink for that too would hold up its calls.
+const RESERVED_BYTES_MAX: usize = 40 << 10;
 const FETCHES_CHECKED_EVERY: Duration = Duration::from_millis(500);
 
 /// How long a transfer of this size is waited for.
@@ -130,12 +132,15 @@ impl Retriever {
         let keep_asking = async {
             loop {
                 directory.world().sleep(HEDGE_AFTER).await;
-                directory.ask_for_leader(holder, 0, false).await;
+                if directory.net.heard_within(holder, HEDGE_AFTER).is_none() {
+                    directory.ask_for_leader(holder, 0, false).await;
+                }
             }
         };
+        let reserved_bytes = bytes_max.min(scaled(RESERVED_BYTES_MAX));
         let reply = tokio::select! {
             biased;
-            reply = directory.call_expecting(holder, &request, bytes_max, transfer_time(sharing_bytes)) => reply,
+            reply = directory.call_expecting(holder, &request, reserved_bytes, transfer_time(sharing_bytes)) => reply,
             never = keep_asking => never,
         };
         match reply {

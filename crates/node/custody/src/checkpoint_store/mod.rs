@@ -147,6 +147,11 @@ impl CheckpointStore {
         (index.len(), index.bytes(None) + snapshot_bytes + unconfirmed.bytes())
     }
 
+    /// By the index, which is as old as the last read.
+    pub fn has(&self, part: PartId, digest: Digest) -> bool {
+        self.state.lock().index.file_of(part, digest).is_some()
+    }
+
     pub fn has_copies_from(&self, sender: PeerId) -> bool {
         self.state.lock().index.bytes(Some(sender)) > 0
     }
@@ -193,7 +198,9 @@ impl CheckpointStore {
 
     /// Returns true once all the copies, which must be intact, are synced.
     pub async fn put(&self, bundle: Bundle) -> bool {
-        let file = bundle.to_file();
+        let (bytes, encoded) =
+            (bundle.copies.iter().map(|copy| copy.checkpoint.bytes.len()).sum(), bundle.clone());
+        let file = hashing(&self.world, bytes, move || encoded.to_file()).await;
         let bytes = file.len() as u64;
         let name = self.admit(&bundle, bytes);
         self.remove_empty_files().await;

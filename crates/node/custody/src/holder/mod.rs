@@ -4,6 +4,7 @@
 //! [checkpoint store](crate::checkpoint_store) and the [snapshot store](crate::snapshot_store::SnapshotStore).
 
 mod audit;
+mod relay;
 mod snapshots;
 mod spares;
 mod store;
@@ -43,6 +44,8 @@ pub struct CopyHolder {
     reading: Turns,
     storing: Turns,
     readings: Mutex<vouching::Readings>,
+    outbox: Mutex<relay::Outbox>,
+    fetched_bytes: tokio::sync::Semaphore,
 }
 
 impl CopyHolder {
@@ -54,6 +57,8 @@ impl CopyHolder {
             reading: Turns::of_bytes(2 * file_bytes),
             storing: Turns::of_bytes(4 * file_bytes),
             readings: Mutex::default(),
+            outbox: Mutex::default(),
+            fetched_bytes: tokio::sync::Semaphore::new(relay::FETCHED_BYTES_MAX),
             audits: memberships.iter().map(|_| Mutex::default()).collect(),
             snapshot_copying: memberships.iter().map(|_| Default::default()).collect(),
             spare_copying: memberships.iter().map(|_| Default::default()).collect(),
@@ -100,6 +105,9 @@ impl CopyHolder {
     }
 
     pub async fn answer_fetch(&self, from: PeerId, request: FetchCheckpoint) -> Option<Bytes> {
+        if let Some(delta) = self.outbox.lock().take(request.part, request.digest) {
+            return Some(delta);
+        }
         let member = self.context.directory.net.member_behind(from);
         self.reading.take(member, self.read_copy(request.part, request.digest)).await?
     }

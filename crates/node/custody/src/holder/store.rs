@@ -10,7 +10,7 @@ use hivemesh_world::{Offence, Suspicion};
 use super::CopyHolder;
 use crate::checkpoint::{Checkpoint, Digest, hashing};
 use crate::checkpoint_store::Bundle;
-use crate::limits::{BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX, CHECKPOINT_SLACK_BYTES};
+use crate::limits::{BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX, CHECKPOINT_SLACK_BYTES, HOLDERS_MAX};
 use crate::receipt::{CLOCK_SLACK, FIRST_CREDIT, StorageReceipt};
 use crate::wire::{
     AskSaveStatus, AskUnsaved, CopyOffer, PartCopy, SaveStatus, StoreCopies, StoreReply, Unsaved,
@@ -28,7 +28,7 @@ enum BadOffer {
 }
 
 impl CopyHolder {
-    pub async fn store(&self, from: PeerId, request: StoreCopies) -> StoreReply {
+    pub async fn store(&self, from: PeerId, mut request: StoreCopies) -> StoreReply {
         let (net, entries) = (&self.context.directory.net, request.receipt_entries());
         let signed = || {
             StoreReply::Signed(
@@ -61,6 +61,17 @@ impl CopyHolder {
         {
             return StoreReply::Refused;
         }
+        let (mut passed_on, mut _fetched) = (None, None);
+        if let (Some(relay), [offer]) = (&request.relay, &mut request.offers[..]) {
+            _fetched = self.complete(offer, relay).await;
+            if _fetched.is_none() {
+                return StoreReply::NeedsBase;
+            }
+            // The owner can send it sooner than a collapsed link can.
+            let Checkpoint { part, bytes, .. } = &offer.copy.checkpoint;
+            let is_kept = relay.is_passed_on && !self.context.link.lock().is_slow();
+            passed_on = is_kept.then(|| (*part, relay.label.digest, bytes.clone()));
+        }
         let rebuild_and_keep = async {
             match self.rebuild_all(from, request.offers).await {
                 Ok(whole) => keep(whole, request.vouchers).await,
@@ -68,7 +79,11 @@ impl CopyHolder {
                 Err(_) => StoreReply::Refused,
             }
         };
-        self.storing.take(from, rebuild_and_keep).await.unwrap_or_default()
+        let reply = self.storing.take(from, rebuild_and_keep).await.unwrap_or_default();
+        if let (StoreReply::Signed(..), Some((part, digest, delta))) = (&reply, passed_on) {
+            self.outbox.lock().put(part, digest, delta);
+        }
+        reply
     }
 
     /// Whether it could be a checkpoint of this run, in the council's present generation.
@@ -81,7 +96,7 @@ impl CopyHolder {
     }
 
     /// Checks all that can be checked without the disk and without the council.
-    fn is_well_formed(&self, from: PeerId, StoreCopies { offers, vouchers }: &StoreCopies) -> bool {
+    fn is_well_formed(&self, from: PeerId, StoreCopies { offers, vouchers, relay }: &StoreCopies) -> bool {
         let net = &self.context.directory.net;
         // An owner may have heard of a higher rate first, so that is no reason to accuse it.
         let (rate, now) = (self.context.orders.lock().rate_scale, self.world().now());
@@ -95,6 +110,9 @@ impl CopyHolder {
             || ((2..=BUNDLE_PARTS_MAX).contains(&offers.len())
                 && self.whole_bytes(offers) <= 2 * BUNDLE_BYTES_MAX);
         is_within_limits
+            && relay.as_ref().is_none_or(|relay| {
+                offers.len() == 1 && relay.base.iter().all(|base| base.holders.len() <= HOLDERS_MAX)
+            })
             && vouchers.len() <= offers.len() + 1
             && vouchers.iter().all(|voucher| voucher.receipt.entries.len() <= BUNDLE_PARTS_MAX)
             // Each sender has a quota, and a member can make any number of keys for its pure clients.

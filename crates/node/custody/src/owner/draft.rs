@@ -9,7 +9,7 @@ use super::PartOwner;
 use super::due::SaveJob;
 use super::part::{OwnedPart, PartPhase, SavedCheckpoint, Submission, version_in};
 use super::setback::Hindrance;
-use crate::checkpoint::{Checkpoint, Copies, hashing};
+use crate::checkpoint::{Checkpoint, Copies, Label, hashing};
 use crate::limits::{BUNDLE_PARTS_MAX, COPIES_MIN};
 use crate::receipt::Voucher;
 use crate::wire::{CopyOffer, LastSave, PartCopy};
@@ -47,6 +47,8 @@ pub struct Draft {
     /// See [`Setback::misses`](super::setback::Setback).
     pub misses: u32,
     pub heir: Option<PeerId>,
+    /// If it travels along a chain: the name by which one holder asks another for it.
+    pub relayed: Option<Label>,
     /// Those who were chosen to hold it, and those of them who have synced it.
     pub asked: Vec<PeerId>,
     pub holders: Vec<PeerId>,
@@ -295,6 +297,7 @@ impl Draft {
             is_refused: false,
             misses: owned.misses(),
             heir: job.heir,
+            relayed: None,
             asked: Vec::new(),
             holders: Vec::new(),
             vouchers: Vec::new(),
@@ -351,6 +354,21 @@ impl Draft {
         };
         self.delta.iter().for_each(|delta| offer.copy.checkpoint.bytes = delta.clone());
         offer
+    }
+
+    /// A number that differs from one part to the next, and from one save to the next.
+    pub fn turn(&self) -> usize {
+        self.part().0 as usize + self.copy.serial as usize
+    }
+
+    /// What a holder that has the base is sent.
+    pub fn payload(&self) -> &Bytes {
+        self.delta.as_ref().unwrap_or(&self.copy.checkpoint.bytes)
+    }
+
+    /// The last save, and who was known to have it.
+    pub fn base_copies(&self) -> Option<Copies> {
+        self.base.as_ref().map(|base| Copies { label: base.checkpoint.label, holders: base.holders.clone() })
     }
 
     /// The whole checkpoint, for this node's own disk.

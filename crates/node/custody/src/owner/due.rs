@@ -8,7 +8,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use parking_lot::Mutex;
 
 use super::draft::{Draft, SaveCost};
-use super::interval::{FIXED_COST, hastened, save_interval};
+use super::interval::{FIXED_COST, round_of_turns, save_interval, shortest};
 use super::part::{OwnedPart, PartPhase};
 use super::setback::Hindrance;
 use super::{CouncilParts, PartOwner};
@@ -19,6 +19,8 @@ use crate::wire::TaskKind;
 
 /// A batch of handovers is one full-size shard, or 15 of `tiny`'s experts. Four such shards together stood still for 20 s on a slow link.
 const HANDOVER_BYTES_MAX: usize = 128 << 10;
+/// A large expert's weights are rounded so that a delta is at most about one part in this many of a checkpoint.
+const CHECKPOINT_PER_DELTA: usize = 3;
 /// So many urgent repairs of a part keep ordinary saves waiting. Further ones take turns with its newest checkpoint,
 /// so that neither a repair that can't succeed nor a leader that keeps asking for one can stop the saving of new work.
 const PRESSING_REPAIRS_MAX: u32 = 3;
@@ -46,8 +48,8 @@ pub struct SaveQueue {
     /// When parts were last marked as due, and how long they then took to save.
     last_due: Option<Instant>,
     took: Duration,
-    /// Those who were then to hold the copies.
-    partners: BTreeSet<PeerId>,
+    /// The large part whose turn that was.
+    last_turn: Option<PartId>,
     /// Its batch has pressing repairs, which are still being sent.
     is_repairing: bool,
 }
@@ -79,14 +81,13 @@ enum Repair {
 }
 
 impl SaveQueue {
-    /// Parts are marked together so that they share bundles, even if it takes several batches to save them.
+    /// Small parts are marked together so that they share bundles, even if it takes several batches to save them.
     /// `cost` and `load` are as for [`save_interval`].
     fn mark_due(
         &mut self,
         parts: &mut [(PartId, &mut OwnedPart)],
         now: Instant,
         (cost, load): (Duration, f32),
-        partners: BTreeSet<PeerId>,
         is_leaving: bool,
     ) {
         // A part that has failed stays due, perhaps for long, and the others' turns must come all the same.
@@ -99,16 +100,42 @@ impl SaveQueue {
         // A part that has made one step is hardly worth saving, so its first save waits like any other.
         let learning_since = *self.learning_since.get_or_insert(now);
         let interval = save_interval(cost, now - learning_since, self.took, load);
-        // New partners are chosen so that the copies don't fail together, and only a save takes the copies there.
-        let interval = if self.last_due.is_some() && partners != self.partners {
-            hastened(interval, cost)
-        } else {
-            interval
-        };
         if is_leaving || now >= self.last_due.unwrap_or(learning_since) + interval {
-            (self.last_due, self.partners) = (Some(now), partners);
+            self.last_due = Some(now);
             parts.iter_mut().for_each(|(_, owned)| owned.is_due = owned.needs_save());
         }
+    }
+
+    /// Large parts take turns at even times, so that their bytes leave at a steady rate. Those whose turns come while a batch
+    /// is under way make the next.
+    fn take_turns(
+        &mut self,
+        parts: &mut [(PartId, &mut OwnedPart)],
+        now: Instant,
+        cost: Duration,
+        partners: &BTreeSet<PeerId>,
+    ) {
+        let has_work = parts.iter().any(|(_, owned)| owned.needs_save());
+        self.learning_since = self.learning_since.or(has_work.then_some(now));
+        let Some(learning_since) = self.learning_since else { return };
+        let (round, turns) = (round_of_turns(cost, now - learning_since), parts.len() as u32);
+        // Turns that are missed for want of work are not made up.
+        let lag_max = if has_work { round } else { round / turns };
+        let earliest = now.checked_sub(lag_max).unwrap_or(learning_since);
+        let mut last_due = self.last_due.unwrap_or(learning_since).max(earliest);
+        for _ in (0..turns).filter(|_| has_work) {
+            // New partners are chosen so that the copies don't fail together, and only a save takes the copies there.
+            let has_new_partners = parts.iter().any(|(_, owned)| owned.has_new_partners(partners));
+            let due = last_due + if has_new_partners { shortest(cost) } else { round } / turns;
+            if now < due {
+                break;
+            }
+            let next = parts.iter().position(|&(part, _)| Some(part) > self.last_turn);
+            let (part, owned) = &mut parts[next.unwrap_or(0)];
+            (owned.is_due, owned.partners) = (owned.needs_save(), Some(partners.clone()));
+            (last_due, self.last_turn) = (due, Some(*part));
+        }
+        self.last_due = Some(last_due);
     }
 }
 
@@ -120,6 +147,16 @@ impl OwnedPart {
             }
             _ => self.has_failed_holder.then_some(Repair::WithNextSave),
         }
+    }
+
+    /// Whether they are others than at its last turn. Before the first, they are compared with the holders that it came with.
+    fn has_new_partners(&self, partners: &BTreeSet<PeerId>) -> bool {
+        self.partners.as_ref().map_or_else(|| !self.is_saved_on(partners), |old| old != partners)
+    }
+
+    /// Whether each of them has the base of its next delta.
+    fn is_saved_on(&self, partners: &BTreeSet<PeerId>) -> bool {
+        self.saved.as_ref().is_none_or(|saved| partners.iter().all(|peer| saved.holders.contains(peer)))
     }
 
     pub fn is_short(&self) -> bool {
@@ -191,8 +228,7 @@ impl PartOwner {
         let workload = (self.cost_of_saving(size), self.load());
         let is_link_slow = context.link.lock().is_slow();
         let partners = self.membership(council).partners();
-        // Small parts are saved every few seconds in any case.
-        let sought = partners.iter().copied().take(COPIES - 1).filter(|_| size == SizeClass::Large).collect();
+        let sought = BTreeSet::from_iter(partners.iter().copied().take(COPIES - 1));
         let disks = partners.len() + usize::from(context.store.is_writable());
         let (can_save, is_repairing) = (disks >= COPIES_MIN, self.is_repairing());
 
@@ -203,11 +239,18 @@ impl PartOwner {
         }
         let parts = parts.iter_mut().map(|(&part, owned)| (part, owned));
         let mut parts: Vec<_> = parts.filter(|&(part, _)| self.size_of(part) == size).collect();
-        queue.mark_due(&mut parts, now, workload, sought, is_leaving);
+        if size == SizeClass::Large && !is_leaving {
+            queue.take_turns(&mut parts, now, workload.0, &sought);
+        } else {
+            queue.mark_due(&mut parts, now, workload, is_leaving);
+        }
 
         let job = |(part, owned): &(PartId, &mut OwnedPart)| {
             Some((owned.job(*part, now, can_save, is_leaving)?, owned.is_pressing(), owned.setback))
         };
+        if size == SizeClass::Large {
+            parts.sort_by_key(|(_, owned)| owned.unsaved_since);
+        }
         let mut jobs = Vec::from_iter(parts.iter().filter_map(job));
         // Repairs have the link to themselves, but for handovers.
         if is_repairing || (can_save && parts.iter().any(|(_, owned)| owned.is_pressing())) {
@@ -245,13 +288,21 @@ impl PartOwner {
             true => scaled(HANDOVER_BYTES_MAX),
             false => scaled(SAVE_BATCH_BYTES_MAX),
         };
+        // A group's experts are called together, so they move in one commit.
+        let moving = is_handover_first.then(|| context.layout.group_of(jobs[0].part));
         let mut bytes = 0;
         jobs.retain(|job| {
-            let had_room = bytes < bytes_max;
-            let cost = parts.iter().find(|(part, _)| *part == job.part).and_then(|(_, owned)| owned.cost);
-            bytes += match cost.filter(|_| job.is_handover && is_link_slow) {
+            let had_room =
+                bytes < bytes_max || (job.is_handover && moving == Some(context.layout.group_of(job.part)));
+            let owned = parts.iter().find(|(part, _)| *part == job.part).map(|(_, owned)| owned);
+            let needs_no_base = owned.is_some_and(|owned| owned.is_saved_on(&sought));
+            let whole_bytes = context.config.checkpoint_bytes_of(job.part);
+            bytes += match owned.and_then(|owned| owned.cost).filter(|_| job.is_handover && is_link_slow) {
                 Some(cost) => cost.sent_bytes,
-                None => context.config.checkpoint_bytes_of(job.part),
+                // That makes a dozen full-size experts. A batch's round trips take about 8 s whatever its size, so with fewer a
+                // host of many would fall behind.
+                None if size == SizeClass::Large && needs_no_base && !job.is_handover => whole_bytes / 2,
+                None => whole_bytes,
             };
             had_room
         });
@@ -332,7 +383,11 @@ impl PartOwner {
         let uplink_bytes_per_s = self.context.directory.net.uplink_bytes_per_s().max(1) as f64;
         let of_part = |(&part, owned): (&PartId, &OwnedPart)| {
             // Until a save has been measured, an expert is taken to change all over, and a shard hardly at all.
-            let guess = if layout.is_shard(part) { 0 } else { config.checkpoint_bytes_of(part) };
+            let guess = match (layout.is_shard(part), size) {
+                (true, _) => 0,
+                (false, SizeClass::Small) => config.checkpoint_bytes_of(part),
+                (false, SizeClass::Large) => config.checkpoint_bytes_of(part) / CHECKPOINT_PER_DELTA,
+            };
             let SaveCost { sent_bytes, work } =
                 owned.cost.unwrap_or(SaveCost { sent_bytes: guess, work: Duration::ZERO });
             let copies = layout.copies_wanted(part) as u32;

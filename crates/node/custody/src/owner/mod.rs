@@ -5,6 +5,7 @@ mod attack;
 mod certificate;
 mod challenges;
 mod commit;
+mod delivery;
 mod departure;
 mod draft;
 mod due;
@@ -23,13 +24,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_world::World;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
 use crate::context::Context;
-use crate::limits::RESTORES_AT_ONCE;
+use crate::limits::FETCH_BYTES_AT_ONCE;
 use crate::membership::{CouncilMembership, Memberships};
 use challenges::FailedChallenges;
 use departure::Departure;
@@ -45,7 +47,7 @@ pub struct PartOwner {
     memberships: Memberships,
     /// By the council's number.
     councils: Vec<Mutex<CouncilParts>>,
-    /// Bounds the parts that are being fetched and loaded at once.
+    /// Bounds the bytes that are being fetched and loaded at once. With more, on a busy link none would arrive in time.
     loads: Semaphore,
     failed_challenges: Mutex<FailedChallenges>,
     /// `None` unless this node is leaving.
@@ -76,7 +78,7 @@ impl PartOwner {
     pub fn new(context: Arc<Context>, memberships: Memberships) -> Arc<Self> {
         Arc::new(Self {
             councils: memberships.iter().map(|_| Mutex::default()).collect(),
-            loads: Semaphore::new(RESTORES_AT_ONCE),
+            loads: Semaphore::new(scaled(FETCH_BYTES_AT_ONCE)),
             failed_challenges: Mutex::default(),
             departure: Mutex::default(),
             context,

@@ -1,5 +1,6 @@
 //! What an owner knows of one epoch of one part.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use hivemesh_ids::{PartId, PeerId, Version};
@@ -47,6 +48,8 @@ pub struct OwnedPart {
     pub unsaved_since: Option<Instant>,
     /// Its turn to be saved has come.
     pub is_due: bool,
+    /// For a large part, those who were to hold its copies at its last turn.
+    pub partners: Option<BTreeSet<PeerId>>,
     /// A holder of its last save has failed a challenge, so it is saved again even if it doesn't step.
     pub has_failed_holder: bool,
     /// A checkpoint that reached too few holders, and is to be sent again as it is.
@@ -131,6 +134,7 @@ impl OwnedPart {
             cost: None,
             unsaved_since: None,
             is_due: false,
+            partners: None,
             has_failed_holder: false,
             to_repeat: None,
             setback: None,

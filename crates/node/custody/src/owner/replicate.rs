@@ -4,18 +4,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hivemesh_ids::PeerId;
 use hivemesh_ids::stand_in::scaled;
+use hivemesh_ids::{Fingerprint, PeerId};
 
 use super::PartOwner;
+use super::delivery::{Bundle, Delivery, Hop};
 use super::draft::Draft;
+use super::due::SizeClass;
 use super::setback::Hindrance;
+use crate::PartState;
+use crate::checkpoint::{Checkpoint, Copies, hashing};
 use crate::limits::{BUNDLE_BYTES_MAX, CALL_TIME, COPIES, COPIES_MIN, TRANSFER_BYTES_PER_S_MIN};
 use crate::receipt::{StorageReceipt, Voucher};
 use crate::retrieve::transfer_time;
-use crate::wire::{CopyOffer, ShowReceipts, StoreCopies, StoreReply};
+use crate::wire::{CopyOffer, Relay, ShowReceipts, StoreCopies, StoreReply};
 
 /// A partner is asked last once it has this many marks. It gets one when a save goes ahead without it, and all of them
 /// when a save fails for want of it.
@@ -32,13 +37,14 @@ const SPARING_FROM: Duration = Duration::from_secs(3);
 const DOUBLINGS_MAX: u32 = 4;
 /// A partner whose transfers have failed is asked last for this long.
 const PARTNER_BACKOFF: Duration = Duration::from_secs(60);
+/// The slowest planned link sends a smaller delta to two more holders in less than the round trips that a chain adds.
+const RELAYED_BYTES_MIN: usize = 128 << 10;
+/// Transfers have at least this share of an uplink.
+const UPLINK_SHARE_MIN: f64 = 0.25;
 
 /// For each partner whose last transfers have failed: its marks, and when it got the last.
 #[derive(Default)]
 pub struct FailedTransfers(BTreeMap<PeerId, (u8, Instant)>);
-
-/// One bundle for one peer: some of the drafts, by their places in the batch.
-type Transfer = (PeerId, Vec<usize>);
 
 impl PartOwner {
     /// Sends each holder its share in few bundles, and notes in the drafts who has synced what. If so many fail or fall
@@ -79,51 +85,55 @@ impl PartOwner {
             let enough = if may_give_way { COPIES } else { COPIES_MIN };
             !is_hurried || has_base(&&peer) || candidates.iter().filter(has_base).count() < enough
         };
-        let mut unsent = plan_transfers(drafts, &candidates, is_worth_asking, |draft| {
+        let bundles = plan_transfers(drafts, &candidates, is_worth_asking, |draft| {
             match is_sparing && draft.is_resent && draft.is_urgent {
                 true => COPIES_MIN,
                 false => context.layout.copies_wanted(draft.part()),
             }
         });
-        let bases = unsent
+        // A part is alone in its batch if the uplink keeps up. The owner then sends it sooner than another holder would.
+        let may_relay = drafts.len() > 1 || was_slow;
+        let patience = self.form_chains(drafts, may_relay).await;
+        let bases = bundles
             .iter()
             .flat_map(|(peer, places)| places.iter().map(|&place| drafts[place].extra_bytes_for(*peer)));
-        let upload_bytes = unsent.iter().map(|(_, places)| bytes_of(drafts, places)).chain(bases).sum();
+        let upload_bytes = bundles.iter().map(|(_, places)| bytes_of(drafts, places)).chain(bases).sum();
         // Each attempt begins again from nothing, so a link or a disk that is too slow for one would otherwise never save.
         let misses = drafts.iter().map(|draft| draft.misses).max().unwrap_or(0);
         let usual_timeout = transfer_time(upload_bytes);
         let (began, timeout) = (world.now(), usual_timeout * (1 << misses.min(DOUBLINGS_MAX)));
         let (mut deadline, mut has_enough) = (began + timeout, false);
         let (mut sending, mut refusers) = (FuturesUnordered::new(), BTreeSet::new());
-        let mut unanswered = BTreeMap::<PeerId, usize>::new();
+        let (mut delivery, mut dropped_out) = (Delivery::new(context.id(), patience), Vec::new());
+        delivery.add(bundles, drafts);
         loop {
-            let is_ready = |(peer, places): &mut Transfer| {
-                // The owner's own copy waits for a holder's receipt, which is kept with it.
-                *peer != context.id() || places.iter().all(|&place| !drafts[place].vouchers.is_empty())
-            };
-            for (peer, places) in unsent.extract_if(.., is_ready) {
-                *unanswered.entry(peer).or_default() += 1;
-                let requests = self.requests(peer, places.iter().map(|&place| &drafts[place]).collect());
-                sending.push(async move { (peer, places, self.send(peer, requests, timeout).await) });
+            for begun in delivery.begin(drafts, &dropped_out, world.now()) {
+                let (peer, bundle) = (begun.peer, Vec::from_iter(begun.places.iter().map(|&at| &drafts[at])));
+                let relay = self.relay(peer, bundle[0], begun.hop, &candidates).filter(|_| may_relay);
+                let base_bytes = drafts.iter().map(|draft| draft.extra_bytes_for(peer)).sum();
+                let times = [patience + at_least_rate(base_bytes), timeout];
+                let requests = self.requests(peer, bundle);
+                sending.push(async move { (begun, self.send(peer, requests, relay, times).await) });
             }
             match world.before(deadline.min(world.now() + HOLDERS_CHECKED_EVERY), sending.next()).await {
                 // A holder has signed for a bundle.
-                Some(Some((peer, places, Ok(voucher)))) => {
-                    for place in places {
+                Some(Some((begun, Ok(voucher)))) => {
+                    for place in begun.places {
                         let Draft { holders, vouchers, .. } = &mut drafts[place];
-                        holders.push(peer);
-                        if peer != context.id() {
+                        holders.push(begun.peer);
+                        if begun.peer != context.id() {
                             vouchers.push(voucher.clone());
                         }
                     }
-                    unanswered.entry(peer).and_modify(|bundles| *bundles -= 1);
+                    delivery.end(begun.number, true);
                 }
                 // It has refused, or the call has failed.
-                Some(Some((peer, places, Err(why)))) => {
-                    places
-                        .into_iter()
-                        .for_each(|place| drafts[place].is_refused |= why == Hindrance::Refused);
-                    refusers.insert(peer);
+                Some(Some((begun, Err(why)))) => {
+                    for place in begun.places {
+                        drafts[place].is_refused |= why == Hindrance::Refused;
+                    }
+                    refusers.insert(begun.peer);
+                    delivery.end(begun.number, false);
                 }
                 // Nobody has answered lately, so it is time to look for holders that have fallen silent.
                 None if world.now() < deadline => {}
@@ -139,21 +149,20 @@ impl PartOwner {
                 return true;
             }
             if !has_enough && drafts.iter().all(|draft| draft.holders.len() >= COPIES_MIN) {
-                (deadline, has_enough) = (world.now() + straggler_wait(drafts, world.since(began)), true);
+                (deadline, has_enough) =
+                    (world.now() + straggler_wait(context.id(), drafts, world.since(began), patience), true);
             }
             let has_dropped_out =
                 |peer: &PeerId| refusers.contains(peer) || context.directory.net.is_silent(*peer);
-            let dropped_out: Vec<PeerId> = candidates.iter().copied().filter(has_dropped_out).collect();
+            dropped_out = candidates.iter().copied().filter(has_dropped_out).collect();
             // The extra time is not for holders that have fallen silent, unless that may be this link's doing.
             let is_overtime = !was_slow && world.since(began) >= usual_timeout;
-            if (has_enough || is_overtime)
-                && unanswered.iter().all(|(peer, &bundles)| bundles == 0 || dropped_out.contains(peer))
-            {
+            if (has_enough || is_overtime) && !delivery.awaits_any(&dropped_out) {
                 break;
             }
             let spares: Vec<PeerId> =
                 candidates.iter().copied().filter(|peer| !dropped_out.contains(peer)).collect();
-            unsent.extend(plan_transfers(
+            let for_spares = plan_transfers(
                 drafts,
                 &spares,
                 |_, _| true,
@@ -162,12 +171,13 @@ impl PartOwner {
                         |peer: &&PeerId| dropped_out.contains(peer) && !draft.holders.contains(peer);
                     COPIES_MIN + draft.asked.iter().filter(was_asked_in_vain).count()
                 },
-            ));
+            );
+            delivery.add(for_spares, drafts);
         }
         let FailedTransfers(failures) = &mut self.council(council).failed_transfers;
-        for (peer, bundles) in unanswered {
+        for (peer, has_signed) in delivery.outcomes() {
             let marks = failures.remove(&peer).map_or(0, |(marks, _)| marks);
-            if bundles > 0 {
+            if !has_signed {
                 failures.insert(
                     peer,
                     (marks.saturating_add(if has_enough { 1 } else { MARKS_MAX }), world.now()),
@@ -175,6 +185,57 @@ impl PartOwner {
             }
         }
         false
+    }
+
+    /// Names the deltas that are to travel along chains. Returns how long a holder in a chain is waited for.
+    async fn form_chains(&self, drafts: &mut [Draft], may_relay: bool) -> Duration {
+        let mut relayed_bytes = 0;
+        for draft in drafts {
+            let (part, label, bytes) = (draft.part(), draft.copy.checkpoint.label, draft.payload().clone());
+            draft.relayed = None;
+            if may_relay && self.may_be_fetched(draft) && bytes.len() >= scaled(RELAYED_BYTES_MIN) {
+                relayed_bytes += bytes.len();
+                let state = PartState { version: label.version, weights: Fingerprint::default(), bytes };
+                let (length, name) =
+                    (state.bytes.len(), move || Checkpoint::new(part, state, label.rollback));
+                draft.relayed = Some(hashing(self.world(), length, name).await.label);
+            }
+        }
+        let uplink_bytes_per_s = self.context.directory.net.uplink_bytes_per_s().max(1) as f64;
+        let bytes_per_s = (UPLINK_SHARE_MIN * uplink_bytes_per_s).min(scaled(TRANSFER_BYTES_PER_S_MIN));
+        CALL_TIME + Duration::from_secs_f64(relayed_bytes as f64 / bytes_per_s)
+    }
+
+    /// Whether holders may be left to fetch the draft's bytes, or its base, from each other. After an attempt that reached too
+    /// few, the owner relies on nobody else.
+    fn may_be_fetched(&self, draft: &Draft) -> bool {
+        self.size_of(draft.part()) == SizeClass::Large && draft.misses == 0
+    }
+
+    /// What `peer` is told of the other holders. Only the `running` are named.
+    fn relay(&self, peer: PeerId, draft: &Draft, hop: Hop, running: &[PeerId]) -> Option<Relay> {
+        let me = self.context.id();
+        (peer != me && self.may_be_fetched(draft)).then_some(())?;
+        let base = draft.base_copies().and_then(|Copies { label, mut holders }| {
+            holders.retain(|holder| *holder != peer && running.contains(holder));
+            if holders.len() > 2 {
+                holders.retain(|&holder| holder != me);
+            }
+            // They take turns. With several to choose from, a holder that is slow itself would come to fetch from them all. And
+            // a lone one has enough to send, as a founder has with its import.
+            (holders.len() > 1)
+                .then(|| Copies { label, holders: vec![holders[draft.turn() % holders.len()]] })
+        });
+        let others = base.iter().flat_map(|base| &base.holders).chain(&hop.source);
+        let others = BTreeSet::from_iter(others.copied().filter(|&other| other != me));
+        Some(Relay {
+            label: draft.relayed.unwrap_or(draft.copy.checkpoint.label),
+            bytes: draft.payload().len() as u32,
+            source: hop.source,
+            is_passed_on: hop.is_passed_on,
+            contacts: self.context.directory.contacts(others),
+            base,
+        })
     }
 
     /// Strikes out the `doubted` holders, and sends what that leaves short of copies to any but the `passed_over`. A
@@ -254,20 +315,36 @@ impl PartOwner {
             let entries = offers[0].iter().map(CopyOffer::receipt_entry).collect();
             vouchers.push(Voucher::sign(&self.context.directory.net, entries));
         }
-        offers.map(|offers| StoreCopies { offers, vouchers: vouchers.clone() })
+        offers.map(|offers| StoreCopies { offers, vouchers: vouchers.clone(), relay: None })
     }
 
+    /// A holder that can't fetch in time what the `relay` leaves to it is sent that after all. Either it or its source may be
+    /// at fault, so that counts against neither.
     async fn send(
         &self,
         holder: PeerId,
-        [first, with_bases]: [StoreCopies; 2],
-        timeout: Duration,
+        [mut first, mut with_bases]: [StoreCopies; 2],
+        relay: Option<Relay>,
+        [fetching_time, timeout]: [Duration; 2],
     ) -> Result<Voucher, Hindrance> {
         let directory = &self.context.directory;
         let omits_base = |offer: &CopyOffer| {
             offer.training.is_some() && offer.copy.base().is_some() && offer.base.is_none()
         };
-        let mut reply = directory.call(holder, &first, timeout).await.or(Err(Hindrance::Unreached))?;
+        let mut fetched = None;
+        if let Some(relay) = relay {
+            if let Some(lean) = without_what_is_fetched(&first, &relay) {
+                let reply = directory.call(holder, &lean, fetching_time).await;
+                fetched = reply.ok().filter(|reply| *reply != StoreReply::NeedsBase);
+                tracing::debug!(is_fetched = fetched.is_some(), "a holder was left to fetch a save");
+            }
+            first.relay = Some(Relay { source: None, ..relay });
+            with_bases.relay.clone_from(&first.relay);
+        }
+        let mut reply = match fetched {
+            Some(reply) => reply,
+            None => directory.call(holder, &first, timeout).await.or(Err(Hindrance::Unreached))?,
+        };
         if reply == StoreReply::NeedsBase && first.offers.iter().any(omits_base) {
             reply = directory.call(holder, &with_bases, timeout).await.or(Err(Hindrance::Unreached))?;
         }
@@ -280,15 +357,37 @@ impl PartOwner {
     }
 }
 
+/// `None` if the request has nothing that the holder could fetch.
+fn without_what_is_fetched(request: &StoreCopies, relay: &Relay) -> Option<StoreCopies> {
+    let mut lean = StoreCopies { relay: Some(relay.clone()), ..request.clone() };
+    let offer = lean.offers.first_mut()?;
+    let omits_base = offer.base.take_if(|_| relay.base.is_some()).is_some();
+    if relay.source.is_some() {
+        offer.copy.checkpoint.bytes = Bytes::new();
+    }
+    (omits_base || relay.source.is_some()).then_some(lean)
+}
+
+fn at_least_rate(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / scaled(TRANSFER_BYTES_PER_S_MIN))
+}
+
 /// How long a save whose first three copies `took` this long waits for the rest. A new holder is also given time to
-/// receive the bases. Otherwise it would always be too late, and would never come to have one.
-fn straggler_wait(drafts: &[Draft], took: Duration) -> Duration {
-    let extra_bytes = |draft: &Draft| {
-        let awaited = draft.asked.iter().filter(|peer| !draft.holders.contains(peer));
-        awaited.map(|&peer| draft.extra_bytes_for(peer)).max().unwrap_or(0)
-    };
-    let extra_s = drafts.iter().map(extra_bytes).sum::<usize>() as f64 / scaled(TRANSFER_BYTES_PER_S_MIN);
-    STRAGGLER_WAIT + took / 2 + Duration::from_secs_f64(extra_s)
+/// receive the bases, unless one of those three had to as well. Otherwise it would always be too late, and would never come to
+/// have one. The last of a chain has time to ask its source in vain, and then to be sent the delta.
+fn straggler_wait(owner: PeerId, drafts: &[Draft], took: Duration, patience: Duration) -> Duration {
+    let (mut base_bytes, mut in_chain) = (0, Duration::ZERO);
+    for draft in drafts {
+        let awaited = draft.asked.iter().filter(|&&peer| peer != owner && !draft.holders.contains(&peer));
+        let awaited = Vec::from_iter(awaited.map(|&peer| draft.extra_bytes_for(peer)));
+        if draft.vouchers.iter().all(|voucher| draft.extra_bytes_for(voucher.receipt.holder) == 0) {
+            base_bytes += awaited.iter().max().unwrap_or(&0);
+        }
+        if draft.relayed.is_some() && awaited.contains(&0) {
+            in_chain = 2 * patience;
+        }
+    }
+    STRAGGLER_WAIT + took / 2 + in_chain + at_least_rate(base_bytes)
 }
 
 /// Chooses more peers for each draft, until the `wanted` number have been asked: its heir first, and then the
@@ -298,7 +397,7 @@ fn plan_transfers(
     candidates: &[PeerId],
     is_worth_asking: impl Fn(&Draft, PeerId) -> bool,
     wanted: impl Fn(&Draft) -> usize,
-) -> Vec<Transfer> {
+) -> Vec<Bundle> {
     let mut bundles = BTreeMap::<PeerId, Vec<Vec<usize>>>::new();
     for place in 0..drafts.len() {
         let wanted = wanted(&drafts[place]);

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::join;
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, Version};
 
 use super::part::{OwnedPart, PartPhase, SavedCheckpoint, version_in};
 use super::wasted_work::Reign;
 use super::{CouncilParts, PartOwner};
-use crate::limits::RESTORE_RETRY;
+use crate::limits::{FETCH_BYTES_AT_ONCE, RESTORE_RETRY, RESTORES_AT_ONCE};
 use crate::wire::{CheckSaves, PartTask, TaskKind};
 
 /// The highest epochs of a part that this life has begun. A lower one may follow, if those were of a history that it has left.
@@ -170,7 +171,9 @@ impl PartOwner {
         let (is_carried_over, mut set_aside) =
             (self.with_part(part, epoch, |owned| owned.is_carried_over)?, None);
         let (saved, _permit) = loop {
-            let permit = self.loads.acquire().await;
+            let most = scaled(FETCH_BYTES_AT_ONCE);
+            let bytes = context.config.checkpoint_bytes_of(part).clamp(most / RESTORES_AT_ONCE, most);
+            let permit = self.loads.acquire_many(bytes as u32).await;
             // The order to roll back also restores the rate, so the weights wait until this node has that order.
             let obeyed = context.orders.lock().rollback_number();
             let task =

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_net::{Certificate, Signature, at_most};
+use hivemesh_net::{Certificate, Contact, Signature, at_most};
 use hivemesh_trust::Endorsement;
 use serde::{Deserialize, Serialize};
 
 use crate::Training;
-use crate::checkpoint::{Checkpoint, Digest, Label};
-use crate::limits::{BUNDLE_PARTS_MAX, SAVE_BATCH_PARTS_MAX};
+use crate::checkpoint::{Checkpoint, Copies, Digest, Label};
+use crate::limits::{BUNDLE_PARTS_MAX, HOLDERS_MAX, SAVE_BATCH_PARTS_MAX};
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
 
 /// Owner to holder: check these, sync them and sign for them.
@@ -20,6 +20,23 @@ pub struct StoreCopies {
     /// They are kept with the copies: the owner's for the whole bundle, or on its own disk another holder's for each.
     #[serde(deserialize_with = "at_most::<{ BUNDLE_PARTS_MAX + 1 }, _, _>")]
     pub vouchers: Vec<Voucher>,
+    /// Only with a single offer.
+    pub relay: Option<Relay>,
+}
+
+/// Where a holder finds what the owner has left out of a large offer, and whether another holder will ask it in turn.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relay {
+    /// The name under which the offer's bytes are fetched, with their digest, and their length. They are mostly a delta.
+    pub label: Label,
+    pub bytes: u32,
+    /// The holder that has them, if the offer doesn't.
+    pub source: Option<PeerId>,
+    pub is_passed_on: bool,
+    /// For a holder that lacks it.
+    pub base: Option<Copies>,
+    #[serde(deserialize_with = "at_most::<{ HOLDERS_MAX + 1 }, _, _>")]
+    pub contacts: Vec<Contact>,
 }
 
 impl StoreCopies {
@@ -32,7 +49,7 @@ impl StoreCopies {
 pub enum StoreReply {
     /// All of it is checked and synced. This is the signature of a [`StorageReceipt`], and the holder's certificate.
     Signed(Signature, Option<Box<Certificate>>),
-    /// A checkpoint could not be rebuilt from the base that the holder has.
+    /// A checkpoint could not be rebuilt from the base that the holder has, or from what it could fetch.
     NeedsBase,
     #[default]
     Refused,

@@ -58,7 +58,7 @@ pub async fn store_copy(
     offer: &CopyOffer,
     vouchers: &[Voucher],
 ) -> Option<Voucher> {
-    let store = StoreCopies { offers: vec![offer.clone()], vouchers: vouchers.to_vec() };
+    let store = StoreCopies { offers: vec![offer.clone()], vouchers: vouchers.to_vec(), relay: None };
     let StoreReply::Signed(signature, certificate) = call(swarm, from, holder, &store).await else {
         return None;
     };

@@ -45,7 +45,7 @@ fn a_members_pure_clients_can_fill_no_disk() {
             for part in swarm.parts() {
                 stores.push(StoreCopies {
                     offers: vec![offer(&swarm, far_ahead(part)).await],
-                    vouchers: Vec::new(),
+                    ..StoreCopies::default()
                 });
             }
             let fill = async |holder| {

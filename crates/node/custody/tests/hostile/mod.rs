@@ -17,6 +17,7 @@ mod last_resort;
 mod manifests;
 mod neglect;
 mod omissions;
+mod relays;
 mod restart;
 mod signers;
 mod snapshots;

@@ -208,14 +208,10 @@ fn a_long_save_turns_to_a_spare_when_two_of_its_holders_die() {
         let leader = swarm.voters()[0];
         let part = swarm.parts().find(|&part| !swarm.holders(part).contains(&leader)).unwrap();
         let (owner, saved) = (swarm.owner(part), swarm.saved(part));
-        // Only an expert's copies fill the link for so long.
-        loop {
-            let before = swarm.machine(owner).sent_bytes();
-            swarm.wait(2).await;
-            if swarm.machine(owner).sent_bytes() - before > 1_500_000 {
-                break;
-            }
-        }
+        let checkpointed = || swarm.life(owner).host.checkpointed.lock().remove(&part);
+        checkpointed();
+        swarm.until("its next save begins", 100, |_| checkpointed()).await;
+        swarm.wait(2).await;
         let others: Vec<_> = swarm.holders(part).into_iter().filter(|&holder| holder != owner).collect();
         swarm.kill(&others[..2]);
         assert_eq!(swarm.saved(part), saved);
