@@ -48,7 +48,9 @@ The last three columns are of the last windows. These runs came before the last 
 2. Transfers get a quarter of a busy link, and a batch goes at the pace of its narrowest member. Saves need about a fifth of the *mean* link.
 
 **Slowing training for the saves' sake did not pay there.** Half of the downlink bought 35 s for a fifth of the tokens, so the share stays a quarter, and nothing else slows a trainer for a late save.
-With groups, calls take far fewer bytes, and that should be measured again.
+
+With groups and the final code, the same run had first saves at 107 s (the last at 329), a mean age of 170 to 190 s, and 500 KB/s a member, at 199 tokens/s. Other changes are in it too, and
+no run without these saves is beside it. The half share has not been tried with groups.
 
 ## What it replaces
 

@@ -281,8 +281,7 @@ fn known_bug_full_size_experts_are_saved_within_85_s() {
 
 /// Each member has one of `loom`'s experts. See `journal/bug-unsaved-around-a-crash.md`.
 #[test]
-#[should_panic(expected = "stayed unsaved")]
-fn known_bug_a_full_size_expert_is_saved_within_85_s_though_two_holders_crash() {
+fn a_full_size_expert_is_saved_within_85_s_though_two_holders_crash() {
     let sets = [
         "train_s=340",
         "swarm.nodes=128",
