@@ -46,6 +46,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [The quick study](the-quick-study.md): what each of the swarm's taxes costs, and the designs that lost.
 - [Groups of experts](groups-of-experts.md): two groups of 16, their bits, score and balance.
 - [Sharing the bytes](sharing-the-bytes.md): rows, pushes and deltas, and relays that sum pushes.
+- [The recipe at width](the-recipe-at-width.md): steadier steps, and what pushes, deltas and backward rounds are worth.
 - [Drawing sequences evenly](drawing-evenly.md): whole contexts or a ring, and what fixed cuts cost a small model.
 - [First weights that can copy](first-weights.md): a large gain that is off by default, because they aren't random.
 - [The first optimizer](optimizer.md): SOAP, and learning rates given per round trip of a gradient.
@@ -57,6 +58,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Staying with calls](staying-with-calls.md): why trainers hold no copies of the experts.
 - [A backward pass by hand](trunk-arithmetic.md): a third of the memory of autodiff.
 - [Arithmetic on the processor](processor-arithmetic.md): 16-bit integers, straight from the stored weights.
+- [Products in 8-bit integers](eight-bit-products.md): experts and the trunk, with the roofline for each instruction set.
 - [Calls in 32 bits are exact](exact-calls.md): floats for callers who ask for them.
 - [The trunk on a graphics card](gpu.md): hand-written shaders, in a process that may crash.
 - [On a real card](on-a-real-card.md): right at the first try, and limited by the processor's share.
@@ -68,6 +70,10 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 ## Training over slow links
 
 - [One rate](one-rate.md): hosts say what they can take, and nobody waits for a late one.
+- [Sums for groups](sums-for-groups.md): a row goes to a group once, and one sum comes back.
+- [Trees for the trunk](trees-for-the-trunk.md): signed deltas reach trainers through relays, and why `tiny` still pulls.
+- [Pushes without pulls](pushes-without-pulls.md): counters in place of tickets, and close steps share a push.
+- [The first step](the-first-step.md): what a new trainer waited for.
 - [Messages for groups](messages-for-groups.md): a design for packets that stand alone, and what will bind next.
 - [Where a step's time goes](a-shorter-step.md): from 25 s to 16.
 - [Sharing a node's cores](sharing-the-cores.md): a lane for each kind of arithmetic.
@@ -89,6 +95,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Work follows capacity](work-follows-capacity.md): measured shares, in place of hosts that passed their experts round.
 - [Roles by capacity](roles-by-capacity.md): links are tested before the first placement, and the narrowest only train.
 - [Heirs are holders](heirs-are-holders.md): a failover moves no checkpoint.
+- [A group has one host](groups-have-one-host.md): how councils place groups without asking each other.
+- [Moves that help](moves-that-help.md): why experts moved in circles, and what made failover's tail.
 - [Owners that are only cut off](healed-partitions.md): none is deposed unless an heir could take over.
 - [Deposing an owner, and confirming its heir](deposing-and-confirming.md): a roll call first, and no second mark.
 - [Ordinary absences](ordinary-absences.md): nights, mass departures and leaders on thin links.
@@ -109,6 +117,9 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 - [Saving shards by their deltas](saving-shards-by-their-deltas.md): and why experts are saved no sooner.
 - [Cheap saves](cheap-saves.md): large experts are rounded only as finely as they are saved.
+- [Steady saves](steady-saves.md): large parts take turns, and the bytes that two minutes need.
+- [A chain of holders](a-chain-of-holders.md): the owner uploads a delta once.
+- [Trickling snapshots](trickling-snapshots.md): further copies come slowly, and an erasure code by arithmetic.
 - [Forgotten saves](forgotten-saves.md): telling a save that disks forgot from one that was never confirmed.
 - [Saves](saves.md): deltas, and a square-root rule for when.
 - [Waiting for holders](waiting-for-holders.md): no timer gives up a save.
@@ -142,6 +153,9 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [The engine's layers](engine-layers.md): splitting one large object, with the same replay before and after.
 - [The pacer](pacer.md): finding the rate of a link that nobody tells us about.
 - [Estimates that rose past the link](estimates-past-the-link.md): a peer's queue was taken for a new route.
+- [Rounds of datagrams](rounds-of-datagrams.md): built, no better than streams, and removed.
+- [Parity where it pays](parity-where-it-pays.md): none for saves and the trunk.
+- [The network thread's time](the-network-threads-time.md): a third of what we had blamed on it.
 - [Lost packets](tail-loss.md): parity, at a round trip of one second.
 - [NAT](nat.md): hole punching and relays with no server.
 - [Flows](flows.md): keeping within a small router's NAT table.
@@ -163,6 +177,9 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Planning a run](planning-a-run.md): a roofline, and a comparison with one graphics card.
 - [Streaming a dataset](streaming-a-dataset.md): even drawing with no index, and fetching at most twice.
 - [Growing a run](growing-a-run.md): how experts are copied onto a larger grid.
+- [Chat tuning](chat-tuning.md): finding the assistant's turns in any template.
+- [Building on an open model](building-on-an-open-model.md): it works, and LoRA learns more.
+- [The command in the wheel](the-command-in-the-wheel.md): one install for both.
 - [Upgrading early](upgrading-early.md): a folder that is left as it is until the swarm follows.
 - [Stopping together](stopping-together.md): why `leave` waited for a minute.
 - [Stopping a diverged run](stopping-a-diverged-run.md): with no vote, and past one liar.
@@ -218,6 +235,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 ## Benchmarks
 
 - [The whole `loom` with roles](the-loom-with-roles.md): a steadier rate, a worse worst host, and a loss that falls no sooner.
+- [The whole `loom` with groups](the-loom-with-groups.md): its table, and two short runs before it.
 - [Where the time goes](where-the-time-goes.md): the whole `loom` of 1.0.0-rc.4, on 200 and on 4,000 members.
 - [The hollow loom](the-hollow-loom.md): 200 real peers without the arithmetic, and how far to trust them.
 - [What the fixes of 1.0.0-rc.4 cost](cost-of-rc4.md): short runs of `home` and `full-size` reach a loss 5 and 10% later.
