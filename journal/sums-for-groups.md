@@ -34,7 +34,7 @@ These were argued, unless they have figures.
   sizes would fit both.
 - **The gate's numbers** are bounded by four times what the sum and its gradient could give, and shifted to agree with the sum. Without them, as from a host that the round didn't wait
   for, all of a row's experts get the same, and the gate learns only which group to choose. With them, every shard's gradient is within 2% of that of experts called alone.
-- **One queue for a group, and not one for each expert.** A ticket must be spent on all of its experts or on none, which is simple only under all of their locks. One group of `loom` takes most
+- **One queue for a group, and not one for each expert.** A ticket is checked for all of its experts at once, which is simple only under all of their locks. One group of `loom` takes most
   of a core, so a batch divides its experts among the cores.
 - **A host says which experts it lacks.** A plain refusal would make the caller leave out all sixteen.
 - **A spot check is of one row,** from about four saves. Taking the other experts' shares out of the sum would enlarge their drift and the rounding, and accuse honest hosts.
@@ -48,4 +48,6 @@ These were argued, unless they have figures.
 - **Calling a large sum's experts alone gave their host more say.** Four noisy answers then stood against three honest sums, and set the usual size themselves. In a toy with four groups in a layer and one
   noisy host, honest trainers were accused of reversing their gradients in three seeds of four, and in none of three without groups. With a sum counted once for each of its experts, it is one seed of four.
   In that one an honest trainer is still named. We guess that trainers disagree for some seconds on which experts get the penalty for size, and have not shown it.
-- **A narrow member hosted as much as the wide ones.** With a quarter of the bytes, its link no longer seemed to be its limit.
+- **One frozen expert made its host refuse the whole group's gradients,** for the minutes that a handover took among 200 real members. A ticket now skips the experts that are moving, and the reply names them.
+- **A narrow member hosted as much as the wide ones.** With a quarter of the bytes, its link no longer seemed to be its limit. In the stand-in an 11 Mbps downlink then lost 16% of its
+  packets, and its experts learned from 74% of their rows. Placement had reckoned with one step in flight at a trainer, where groups give about 2.5. With that, links under 11.4 Mbps only train.

@@ -3,7 +3,9 @@
 use futures::future::{OptionFuture, join};
 use hivemesh_ids::CallId;
 use hivemesh_model::OutputDots;
-use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, InputGradient, Push, Refusal, WereTaken};
+use hivemesh_protocol::calls::{
+    Accepted, Backward, BackwardItem, InputGradient, Push, Refusal, Skipped, WereTaken,
+};
 use hivemesh_world::Work;
 use hivemesh_world::history::{Event, Op};
 
@@ -101,17 +103,25 @@ impl Client {
         }
         let mut refusals = refusals.into_iter();
         let refuse = |(position, Gradient { ticket, .. })| {
-            let error = self.earlier(ticket.id).error_for(refusals.next().unwrap_or(Refusal::Forgotten));
-            self.record_ends(&Vec::from_iter(self.ends_of(&ticket, Some(&error))), timing);
+            let refusal = refusals.next().unwrap_or(Refusal::Forgotten);
+            let error = self.earlier(ticket.id).error_for(refusal);
+            self.record_ends(&Vec::from_iter(self.ends_of(&ticket, Some(&error), refusal.skipped())), timing);
             (position, Err(error))
         };
         calls.into_iter().map(refuse).collect()
     }
 
-    /// A ticket is spent whole, so all of its calls end alike.
-    fn ends_of(&self, ticket: &Ticket, error: Option<&CallError>) -> impl Iterator<Item = Event<'static>> {
-        let calls = ticket.calls(self.spec().expert_width);
-        calls.map(move |(id, visited)| ended(visited.part, Op::Backward, id, error, None))
+    /// A ticket's calls end alike, except those that its host skipped.
+    fn ends_of(
+        &self,
+        ticket: &Ticket,
+        error: Option<&CallError>,
+        skipped: Skipped,
+    ) -> impl Iterator<Item = Event<'static>> {
+        ticket.calls(self.spec().expert_width).enumerate().map(move |(place, (id, visited))| {
+            let error = if skipped.has(place) { Some(&CallError::Moved) } else { error };
+            ended(visited.part, Op::Backward, id, error, None)
+        })
     }
 
     async fn send_gradients(
@@ -150,10 +160,14 @@ impl Client {
 
         let mut ends = Vec::with_capacity(calls.len());
         let finish = |(position, ticket, earlier): (_, Ticket, Earlier)| {
+            let mut skipped = Skipped::default();
             let result = reply.as_mut().map_err(|error| error.clone()).and_then(|results| {
+                let result = results.next().unwrap_or(Err(Refusal::Invalid));
+                skipped =
+                    result.as_ref().map_or_else(|why| why.skipped(), |taken| taken.input_gradient.skipped());
                 let Accepted { staleness, counted, input_gradient } =
-                    results.next().unwrap_or(Err(Refusal::Invalid)).map_err(|why| earlier.error_for(why))?;
-                self.note_taken(&ticket, f32::from(counted) / 255.0);
+                    result.map_err(|why| earlier.error_for(why))?;
+                self.note_taken(&ticket, skipped, f32::from(counted) / 255.0);
                 Ok(GradientAck { input_gradient, staleness })
             });
             let known = match result {
@@ -162,7 +176,7 @@ impl Client {
                 Err(_) => earlier,
             };
             self.note_sending(ticket.id, known);
-            ends.extend(self.ends_of(&ticket, result.as_ref().err()));
+            ends.extend(self.ends_of(&ticket, result.as_ref().err(), skipped));
             (position, result)
         };
         let arrival = calls.into_iter().map(finish).collect();
@@ -170,12 +184,12 @@ impl Client {
         arrival
     }
 
-    fn note_taken(&self, ticket: &Ticket, counted_share: f32) {
+    fn note_taken(&self, ticket: &Ticket, skipped: Skipped, counted_share: f32) {
         if self.spec().is_expert(ticket.part) {
             let width = self.spec().expert_width;
-            self.world().saw_work(Work::Hosting, ticket.host, ticket.expert_rows(width) as u64);
+            self.world().saw_work(Work::Hosting, ticket.host, ticket.rows_taught(width, skipped) as u64);
             let mut owners = self.shared.owners.lock();
-            for (_, Visited { part, rows, .. }) in ticket.calls(width) {
+            for Visited { part, rows, .. } in ticket.taught(width, skipped) {
                 owners.note_taught(part, rows as f64 * f64::from(counted_share));
             }
         }

@@ -70,7 +70,7 @@ impl From<Refusal> for CallError {
             Refusal::Busy => Self::Busy,
             Refusal::Moved | Refusal::PartlyMoved(_) | Refusal::Forgotten => Self::Moved,
             Refusal::Stale => Self::Stale,
-            Refusal::Duplicate => Self::Duplicate,
+            Refusal::Duplicate | Refusal::PartlyTaken(_) => Self::Duplicate,
             Refusal::Expired => Self::Expired,
             Refusal::Rationed => Self::Rationed,
             Refusal::Invalid => Self::Invalid(

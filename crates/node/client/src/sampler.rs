@@ -48,6 +48,9 @@ impl Client {
     pub async fn sample_backward(&self, part: PartId) -> Option<CallSample> {
         let (id, row, mut sample) = copy_of(&self.shared.sampler.forward, part).await?;
         let (sent, ack) = copy_of(&self.shared.sampler.backward, id).await?;
+        if matches!(ack.input_gradient, InputGradient::Partial(..)) {
+            return None;
+        }
         let (dy, dx) = (sent.payload.rows()?, ack.input_gradient.rows()?);
         match &mut sample.answer {
             Served::Expert { gradient, output, .. } => (*gradient, *output) = (Some(dy.clone()), dx.clone()),

@@ -1,7 +1,7 @@
 //! What calls take and return.
 
 use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
-use hivemesh_protocol::calls::Payload;
+use hivemesh_protocol::calls::{Payload, Skipped};
 
 /// The right to one backward call. Using a copy of it is a resend, which is never applied twice.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,7 +33,17 @@ impl Ticket {
         ids.zip(self.visited.is_empty().then_some(alone).into_iter().chain(self.visited.iter().copied()))
     }
 
-    /// The rows of all those calls.
+    /// The parts that have taken its gradient, if their host accepted it.
+    pub(crate) fn taught(&self, width: usize, skipped: Skipped) -> impl Iterator<Item = Visited> {
+        let calls = self.calls(width).enumerate();
+        calls.filter(move |&(place, _)| !skipped.has(place)).map(|(_, (_, visited))| visited)
+    }
+
+    pub fn rows_taught(&self, width: usize, skipped: Skipped) -> usize {
+        self.taught(width, skipped).map(|visited| visited.rows).sum()
+    }
+
+    /// The rows of all of its calls.
     pub fn expert_rows(&self, width: usize) -> usize {
         self.calls(width).map(|(_, visited)| visited.rows).sum()
     }

@@ -21,7 +21,7 @@ use hivemesh_custody::PartState;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::offload::offering;
-use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, BackwardReply, Refusal};
+use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, BackwardReply, Refusal, Skipped};
 use hivemesh_world::history::Op;
 use hivemesh_world::{Lane, Offence, Suspicion, Work};
 use tokio::sync::OwnedMutexGuard;
@@ -54,7 +54,13 @@ impl Host {
             let alone = || vec![TicketCall { part: item.part, version: item.version, rows }];
             let calls = self.expert_tickets.lock().calls_of(&item, caller, width).unwrap_or_else(alone);
             let size = (calls.len(), calls.iter().map(|call| call.rows).sum());
-            let cost = self.cost(item.part, Op::Backward, item.gradient.rows(), size, reply_bits);
+            let cost = self.cost(
+                self.lowest_here(&calls).unwrap_or(item.part),
+                Op::Backward,
+                item.gradient.rows(),
+                size,
+                reply_bits,
+            );
             (QueuedBackward { caller, item, calls, reply_bits }, cost)
         };
         let (visits, costs): (Vec<_>, Vec<_>) = message.items.into_iter().map(queue).unzip();
@@ -71,7 +77,7 @@ impl Host {
         for (result, ticket) in results.iter_mut().zip(tickets) {
             let Err(refusal) = result else { continue };
             let as_void = self.refuse_void(ticket);
-            if *refusal == Refusal::Moved || as_void == Refusal::Duplicate {
+            if *refusal == Refusal::Moved || matches!(as_void, Refusal::Duplicate | Refusal::PartlyTaken(_)) {
                 *refusal = as_void;
             }
         }
@@ -83,9 +89,14 @@ impl Host {
         self.tickets_for(part).lock().refuse_void(ticket, part, version)
     }
 
+    fn lowest_here(&self, calls: &[TicketCall]) -> Option<PartId> {
+        calls.iter().map(|call| call.part).find(|&expert| self.part(expert).is_some())
+    }
+
     /// 2. Each gradient joins its group's next batch.
     async fn backward_one(&self, visit: QueuedBackward, cost: CallCost) -> Result<Accepted, Refusal> {
-        let first = self.queue_for(visit.item.part).ok_or(Refusal::Moved)?;
+        let first =
+            self.lowest_here(&visit.calls).and_then(|lowest| self.queue_for(lowest)).ok_or(Refusal::Moved)?;
         if !self.spec.is_expert(first.id) {
             return Err(Refusal::Invalid);
         }
@@ -134,22 +145,30 @@ impl Host {
     }
 
     /// Promise 4: a ticket can be spent once, and only while its gradient is fresh enough for every one of its experts.
+    /// Those that have moved, or are frozen for a move, are skipped: a group can take minutes to hand over.
     fn spend_ticket(
         &self,
         experts: &mut LockedExperts,
         visit: QueuedBackward,
     ) -> Result<BackwardVisit, Refusal> {
         let (QueuedBackward { caller, item, calls, .. }, now) = (&visit, self.world.now());
-        let mut is_succeeding = false;
-        for call in calls {
-            let expert =
-                experts.get(&call.part).filter(|expert| expert.part.is_serving(now)).ok_or(Refusal::Moved)?;
+        let (mut is_succeeding, mut skipped) = (false, Skipped::default());
+        for (place, call) in calls.iter().enumerate() {
+            let expert = experts.get(&call.part).filter(|expert| expert.part.is_serving(now));
+            // One that has come back in a later epoch is skipped too.
+            let Some(expert) = expert.filter(|expert| expert.state.version.same_epoch(call.version)) else {
+                skipped.0 |= 1 << place;
+                continue;
+            };
             if expert.state.is_full() {
                 self.world.meter().count("refusals", "host_step_full", 1);
                 return Err(Refusal::Busy);
             }
             expert.state.staleness(call.version)?;
             is_succeeding |= expert.part.summary.lock().is_succeeding;
+        }
+        if skipped.0.count_ones() as usize == calls.len() {
+            return Err(Refusal::Moved);
         }
         if self.refuses_gradients.load(Ordering::Relaxed) || is_succeeding {
             return Err(Refusal::Busy);
@@ -164,10 +183,13 @@ impl Host {
             tickets.note_refused(item.ticket);
             return Err(Refusal::Invalid);
         }
-        for call in calls {
+        if skipped != Skipped::default() {
+            tickets.note_skipped(item.ticket, skipped);
+        }
+        for (_, call) in calls.iter().enumerate().filter(|&(place, _)| !skipped.has(place)) {
             experts.entry(call.part).and_modify(|expert| expert.rows += call.rows);
         }
-        Ok(BackwardVisit::new(visit, ticket, &self.spec, now))
+        Ok(BackwardVisit::new(visit, ticket, skipped, &self.spec, now))
     }
 
     pub(crate) fn report_reversing(&self, suspect: PeerId, part: PartId) {

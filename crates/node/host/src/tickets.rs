@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{CallId, PartId, PeerId, Version};
 use hivemesh_model::Quantized;
-use hivemesh_protocol::calls::{BackwardItem, ForwardInput, Refusal};
+use hivemesh_protocol::calls::{BackwardItem, ForwardInput, Refusal, Skipped};
 use hivemesh_protocol::{RecentNumbers, STALENESS_MAX};
 
 use crate::earlier_weights::ProgramsHold;
@@ -27,6 +27,8 @@ const TICKET_BYTES: usize = 160;
 /// A trainer holds at most a few tickets to each of a host's shards.
 const SHARD_TICKETS_PER_CALLER: usize = 4096;
 const SHARD_TICKETS: usize = 64 << 10;
+/// Minutes of a busy group's tickets, which is far longer than a trainer goes on resending one.
+const PARTLY_TAKEN_MAX: usize = 64 << 10;
 /// A greedy caller of a busy host gets this many times less room for tickets. Without that, a storm took 20 MB more.
 const CROWDING_DIVISOR: usize = 8;
 
@@ -55,7 +57,7 @@ impl TicketRecord {
     }
 }
 
-/// One of the experts that a ticket is for. It is spent on all of them or on none.
+/// One of the experts that a ticket is for.
 #[derive(Clone, Copy)]
 pub struct TicketCall {
     pub part: PartId,
@@ -102,6 +104,8 @@ pub struct TicketTable {
     last_issued: u64,
     /// Those whose gradients were taken.
     taken: RecentNumbers,
+    /// Those of them that skipped some of their experts.
+    partly_taken: BTreeMap<u64, Skipped>,
     /// The lowest version of each part's tickets. A ticket below it has its number from an earlier life of this host.
     lowest: BTreeMap<PartId, Version>,
     highest: BTreeMap<PartId, Version>,
@@ -120,6 +124,7 @@ impl TicketTable {
             bytes: 0,
             last_issued: 0,
             taken: RecentNumbers::default(),
+            partly_taken: BTreeMap::new(),
             lowest: BTreeMap::new(),
             highest: BTreeMap::new(),
             is_paused: false,
@@ -201,6 +206,13 @@ impl TicketTable {
         self.taken.remove(number);
     }
 
+    pub fn note_skipped(&mut self, number: u64, skipped: Skipped) {
+        self.partly_taken.insert(number, skipped);
+        if self.partly_taken.len() > PARTLY_TAKEN_MAX {
+            self.partly_taken.pop_first();
+        }
+    }
+
     pub fn was_taken(&self, number: u64, part: PartId, version: Version) -> bool {
         self.taken.contains(number) && self.is_of_this_life(part, version)
     }
@@ -212,7 +224,10 @@ impl TicketTable {
     /// What to say of a ticket whose epoch has ended.
     pub fn refuse_void(&self, number: u64, part: PartId, version: Version) -> Refusal {
         match self.is_of_this_life(part, version) {
-            true if self.taken.contains(number) => Refusal::Duplicate,
+            true if self.taken.contains(number) => self
+                .partly_taken
+                .get(&number)
+                .map_or(Refusal::Duplicate, |&skipped| Refusal::PartlyTaken(skipped)),
             true => Refusal::Moved,
             false => Refusal::Forgotten,
         }

@@ -290,12 +290,28 @@ pub enum InputGradient {
     Rows(Quantized),
     /// Of several experts' input, with what the gate needs to tell them apart.
     Mixed(Quantized, OutputDots),
+    /// Of the input of only some of them. The others have moved, or are moving, and didn't take the gradient.
+    Partial(Quantized, Skipped),
+}
+
+/// A bit for each of a ticket's calls, in their order, that its gradient did not reach.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Skipped(pub u32);
+
+impl Skipped {
+    pub fn has(self, place: usize) -> bool {
+        self.0.checked_shr(place as u32).is_some_and(|rest| rest & 1 == 1)
+    }
 }
 
 impl InputGradient {
+    pub fn skipped(&self) -> Skipped {
+        if let Self::Partial(_, skipped) = self { *skipped } else { Skipped::default() }
+    }
+
     pub fn rows(&self) -> Option<&Quantized> {
         match self {
-            Self::Rows(rows) | Self::Mixed(rows, _) => Some(rows),
+            Self::Rows(rows) | Self::Mixed(rows, _) | Self::Partial(rows, _) => Some(rows),
             Self::Push => None,
         }
     }
@@ -321,15 +337,21 @@ pub enum Refusal {
     Forgotten,
     /// It serves only some of a visit's experts. Each that it doesn't has a bit here, from the lowest up.
     PartlyMoved(u32),
+    /// As `Duplicate`, but some of the ticket's experts were skipped then.
+    PartlyTaken(Skipped),
 }
 
 impl Refusal {
+    pub fn skipped(self) -> Skipped {
+        if let Self::PartlyTaken(skipped) = self { skipped } else { Skipped::default() }
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Busy => "busy",
             Self::Moved | Self::PartlyMoved(_) => "moved",
             Self::Stale => "stale",
-            Self::Duplicate => "duplicate",
+            Self::Duplicate | Self::PartlyTaken(_) => "duplicate",
             Self::Expired => "expired",
             Self::Invalid => "invalid",
             Self::Rationed => "rationed",
@@ -376,7 +398,7 @@ impl Rpc for WereTaken {
     const CLASS: Class = Class::Call;
     const PURPOSE: Purpose = Purpose::Calls;
     const BYTES_MAX: usize = 40 * ITEMS_MAX;
-    const REPLY_BYTES_MAX: usize = 2 * ITEMS_MAX;
+    const REPLY_BYTES_MAX: usize = 8 * ITEMS_MAX;
 }
 
 /// From an heir to an earlier owner of its part, which may be cut off from their council.

@@ -30,7 +30,8 @@ pub fn send(
             while let Some(arrival) = replies.next().await {
                 for (call, result) in &arrival {
                     use CallError::{Busy, Congested, Duplicate, Starved, Timeout};
-                    let rows = calls[*call].ticket.expert_rows(client.spec().expert_width);
+                    let skipped = result.as_ref().map(|ack| ack.input_gradient.skipped()).unwrap_or_default();
+                    let rows = calls[*call].ticket.rows_taught(client.spec().expert_width, skipped);
                     result.iter().for_each(|ack| client.offer_for_sampling(&calls[*call], ack));
                     match result {
                         Err(Timeout) if attempt > 1 && client.net().is_silent(calls[*call].ticket.host) => {}

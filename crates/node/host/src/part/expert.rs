@@ -5,7 +5,9 @@ use std::time::Instant;
 
 use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
 use hivemesh_model::{Bits, Choice, ChosenRows, ModelSpec, OutputDots, Quantized, RowGradients};
-use hivemesh_protocol::calls::{BackwardItem, ForwardInput, ForwardItem, InputGradient, Payload, Refusal};
+use hivemesh_protocol::calls::{
+    BackwardItem, ForwardInput, ForwardItem, InputGradient, Payload, Refusal, Skipped,
+};
 use hivemesh_world::history::Op;
 use parking_lot::Mutex;
 
@@ -52,6 +54,7 @@ pub struct QueuedBackward {
 pub struct BackwardVisit {
     ticket: TicketRecord,
     calls: Vec<TicketCall>,
+    skipped: Skipped,
     gradient: Option<Quantized>,
     now: Instant,
     layout: Layout,
@@ -165,17 +168,23 @@ impl BatchedVisit for ForwardVisit {
 }
 
 impl BackwardVisit {
-    pub fn new(queued: QueuedBackward, ticket: TicketRecord, spec: &Arc<ModelSpec>, now: Instant) -> Self {
+    pub fn new(
+        queued: QueuedBackward,
+        ticket: TicketRecord,
+        skipped: Skipped,
+        spec: &Arc<ModelSpec>,
+        now: Instant,
+    ) -> Self {
         let (QueuedBackward { item, calls, reply_bits, .. }, numbers) = (queued, OnceLock::new());
         let gradient = if let Payload::Rows(rows) = item.gradient { Some(rows) } else { None };
         let bits = gradient.as_ref().map_or(reply_bits, |rows| rows.bits().min(reply_bits));
         let layout = Layout::new(ticket.part, &ticket.input, spec, bits);
         let dots = vec![0.0; if calls.len() > 1 { layout.choices.len() } else { 0 }];
         let sums = Mutex::new(BackwardSums { dx: vec![0.0; layout.len], dots, taken: Ok(Taken::default()) });
-        Self { ticket, calls, gradient, now, layout, numbers, sums }
+        Self { ticket, calls, skipped, gradient, now, layout, numbers, sums }
     }
 
-    /// All of its experts find the same, so either all learn from it or none does.
+    /// All of its experts find the same, so none learns from a bad one.
     fn numbers(&self) -> Option<&[Vec<f32>; 2]> {
         let read = |rows: Option<&Quantized>| rows?.dequantize(self.layout.spec.expert_width).ok();
         let both = || Some([read(self.ticket.input.rows())?, read(self.gradient.as_ref())?]);
@@ -185,10 +194,14 @@ impl BackwardVisit {
     /// The expert's part of it, if that is sound.
     fn call_to(&self, expert: PartId, state: &TrainingState) -> Option<ExpertGradient<'_>> {
         let (own, [x, dy]) = (self.layout.of(expert)?, self.numbers()?);
-        let (place, call) = (0..).zip(&self.calls).find(|(_, call)| call.part == expert)?;
+        let (place, call) = self
+            .calls
+            .iter()
+            .enumerate()
+            .find(|&(place, call)| call.part == expert && !self.skipped.has(place))?;
         let (member, answer_bits) = (self.ticket.member, self.layout.answer_bits);
         let rows = RowGradients { member, x: own.inputs(x), dy: own.output_gradients(dy), answer_bits };
-        let id = CallId { number: self.ticket.call.number.wrapping_add(place), ..self.ticket.call };
+        let id = CallId { number: self.ticket.call.number.wrapping_add(place as u64), ..self.ticket.call };
         let staleness = state.version.step - call.version.step;
         // A program's input gradient is of the weights that gave its output. It calls each expert alone.
         let kept =
@@ -249,6 +262,7 @@ impl BatchedVisit for BackwardVisit {
         self.numbers().ok_or(Refusal::Invalid)?;
         let BackwardSums { dx, dots, taken } = self.sums.into_inner();
         let input_gradient = match self.layout.quantize(&dx) {
+            rows if self.skipped != Skipped::default() => InputGradient::Partial(rows, self.skipped),
             rows if dots.is_empty() => InputGradient::Rows(rows),
             rows => InputGradient::Mixed(rows, OutputDots::new(&dots)),
         };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hivemesh_client::{Answer, CallError, InputGradient};
+use hivemesh_client::{Answer, CallError, InputGradient, Ticket};
 use hivemesh_custody::PartHost;
 use hivemesh_ids::PartId;
 use hivemesh_model::{
@@ -10,6 +10,7 @@ use hivemesh_model::{
     TrainablePart, Trunk, Visit,
 };
 use hivemesh_protocol::STALENESS_MAX;
+use hivemesh_protocol::calls::{Refusal, Skipped, WereTaken};
 use hivemesh_testbed::{Links, Testbed};
 
 use crate::harness::*;
@@ -118,12 +119,12 @@ fn sums_give_the_loss_and_the_gradients_that_each_expert_alone_would() {
 }
 
 #[test]
-fn a_ticket_is_spent_on_all_of_its_experts_or_on_none() {
+fn a_ticket_is_spent_once_on_all_of_its_experts_that_still_learn_or_on_none() {
     hivemesh_testbed::run(2, |bed| async move {
         let swarm = swarm(&bed).await;
         let (host, caller, gradient) = (&swarm.members[0], &swarm.members[2], rows(2));
         let mut tickets = Vec::new();
-        for lowest in [0, 0, 0, 8] {
+        for lowest in [0, 0, 0, 8, 8] {
             tickets.push(call(caller, visit(lowest)).await.unwrap().ticket);
         }
         let send = async |ticket, gradient| caller.run(caller.client.backward(ticket, gradient)).await.err();
@@ -132,8 +133,19 @@ fn a_ticket_is_spent_on_all_of_its_experts_or_on_none() {
         let enormous = [1e20; 64];
         assert!(matches!(send(&tickets[1], &enormous).await, Some(CallError::Invalid(_))));
 
-        host.host.evict(PartId(10));
-        assert_eq!(send(&tickets[3], &gradient).await, Some(CallError::Moved));
+        host.host.evict(PartId(8));
+        host.run(host.host.freeze(PartId(10))).await.unwrap();
+        let call = vec![caller.client.gradient(&tickets[3], &gradient).unwrap()];
+        let ack = caller.run(async { caller.client.backward_quantized(call).all().await }).await.remove(0);
+        assert_eq!(ack.unwrap().input_gradient.skipped(), Skipped(0b101));
+        let Ticket { part, version, number, host: owner, .. } = tickets[3];
+        let (question, deadline) =
+            (WereTaken(vec![(part, version, number)]), caller.client.world().now() + seconds(2));
+        let told = caller.run(caller.client.net().call(owner, &question, deadline)).await.unwrap();
+        assert_eq!(told, [Refusal::PartlyTaken(Skipped(0b101))]);
+        assert_eq!(send(&tickets[3], &gradient).await, Some(CallError::Duplicate));
+        host.run(host.host.freeze(PartId(9))).await.unwrap();
+        assert_eq!(send(&tickets[4], &gradient).await, Some(CallError::Moved));
         while host.host.version(PartId(2)).unwrap().step <= STALENESS_MAX {
             let answer = caller.run(caller.client.forward(PartId(2), &gradient)).await.unwrap();
             caller.run(caller.client.backward(&answer.ticket, &gradient)).await.unwrap();
@@ -144,7 +156,7 @@ fn a_ticket_is_spent_on_all_of_its_experts_or_on_none() {
         let applied = tickets
             .iter()
             .map(|ticket| Vec::from_iter(ticket.calls(32).map(|(id, _)| swarm.times_applied(id))));
-        assert_eq!(Vec::from_iter(applied), [[1; 3], [0; 3], [0; 3], [0; 3]]);
+        assert_eq!(Vec::from_iter(applied), [[1; 3], [0; 3], [0; 3], [0, 1, 0], [0; 3]]);
     });
 }
 
