@@ -23,6 +23,8 @@ const WITH_A_GROUPS_SAVES: f64 = 2.0;
 const TRUNK_BYTES_PER_S: f64 = 300_000.0;
 /// A step's rounds over the longest planned round trips, with its arithmetic.
 const STEP_S: f64 = 10.0;
+/// With groups a step has a quarter of the bytes, and a trainer keeps this many going: about 250 tokens/s of `loom`.
+const STEPS_WITH_GROUPS: f64 = 2.5;
 /// The weight of the average shard.
 const WEIGHT_USUAL: f64 = 16.0;
 
@@ -62,9 +64,10 @@ impl Host {
         let sent = self.spec.groups().map_or(self.spec.top_k, |groups| groups.per_token);
         let row_bytes = BYTES_PER_NUMBER * (self.spec.expert_width * sent) as f64 / self.spec.top_k as f64;
         let step_bytes = (self.spec.context * self.spec.expert_layers() * self.spec.top_k) as f64 * row_bytes;
-        let with_saves = if self.spec.groups().is_some() { WITH_A_GROUPS_SAVES } else { 1.0 };
+        let (with_saves, steps) =
+            self.spec.groups().map_or((1.0, 1.0), |_| (WITH_A_GROUPS_SAVES, STEPS_WITH_GROUPS));
         Throughput {
-            training_bytes_per_s: (scaled(TRUNK_BYTES_PER_S) + step_bytes / STEP_S) as u64,
+            training_bytes_per_s: (scaled(TRUNK_BYTES_PER_S) + steps * step_bytes / STEP_S) as u64,
             processor_bytes_per_s: (rows_per_s * row_bytes * with_saves * CALLS_PROCESSOR_SHARE) as u64,
             pressure: self.pressure(),
             dropped_share,
