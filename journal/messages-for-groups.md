@@ -9,7 +9,7 @@ model without groups, so stored runs use the same path. [sums-for-groups.md](sum
 
 | designed | built |
 | --- | --- |
-| Packets of 11 rows, as datagrams | Visits of up to 256 rows, each with its own ticket, in one message for each host on a stream. Parity, instalments and the notice in every reply stay. |
+| Packets of 11 rows, as datagrams | One visit for each group, with its own ticket, in one message for each host on a stream. Parity, instalments and the notice in every reply stay. |
 | A hash only when it is asked for | Each expert's version and hash, in every reply. |
 | Shares of the weight | Shares whose squares add up to 1, so that sums of any number of experts are alike in size. |
 | A large sum's experts are called alone at once | The sum is dropped, and they are called alone from the next step. |

@@ -47,7 +47,9 @@ These were argued, unless they have figures.
   version older. We did not measure this change by itself.
 - **Calling a large sum's experts alone gave their host more say.** Four noisy answers then stood against three honest sums, and set the usual size themselves. In a toy with four groups in a layer and one
   noisy host, honest trainers were accused of reversing their gradients in three seeds of four, and in none of three without groups. With a sum counted once for each of its experts, it is one seed of four.
-  In that one an honest trainer is still named. We guess that trainers disagree for some seconds on which experts get the penalty for size, and have not shown it.
+- **In that seed an honest trainer was still named.** We guessed at the penalty for size, and a trace showed none on those experts. Visits were then cut at 256 rows, so one step made three calls to an expert, and
+  its host counted them as three independent signs of the trainer's direction. After a pause for saves, three steps came at once, and nine like signs pass the bar. A round now has one visit for each group. Nobody was accused in eight seeds, against four before.
 - **One frozen expert made its host refuse the whole group's gradients,** for the minutes that a handover took among 200 real members. A ticket now skips the experts that are moving, and the reply names them.
 - **A narrow member hosted as much as the wide ones.** With a quarter of the bytes, its link no longer seemed to be its limit. In the stand-in an 11 Mbps downlink then lost 16% of its
   packets, and its experts learned from 74% of their rows. Placement had reckoned with one step in flight at a trainer, where groups give about 2.5. With that, links under 11.4 Mbps only train.
+  Counting the trunk's 450 KB/s as well, and not 300, moved that line to 14 Mbps. The stand-in for 320 members then had a host that learned from 5% of its rows, and moved parts in a calm run, so it was left out.

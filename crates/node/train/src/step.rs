@@ -26,9 +26,6 @@ const SCORING_BACKOFF: Duration = Duration::from_millis(500);
 const STRETCH_MAX: u32 = 3;
 const CARD_TIME_MAX: Duration = Duration::from_secs(10);
 
-/// A longer visit is sent as several that each stand alone. It keeps a host's batch short, and a message within its bound.
-const VISIT_ROWS_MAX: usize = 256;
-
 /// One step in flight, and what it has cost so far.
 struct Step<'a> {
     trainer: &'a Arc<Shared>,
@@ -217,12 +214,7 @@ impl<'a> Step<'a> {
         let (pass, visits, rows, routes) = self
             .compute(move || {
                 let host_of = &|PartId(expert)| *hosts.get(expert as usize)?;
-                let gathering = if has_groups {
-                    Gathering { host_of, rows_max: VISIT_ROWS_MAX }
-                } else {
-                    Gathering::ALONE
-                };
-                let visits = pass.dispatch_visits(&routes, gathering);
+                let visits = pass.dispatch_visits(&routes, Gathering { host_of });
                 let rows = visits
                     .iter()
                     .flat_map(|visit| visit.mix.expert_rows(visit.part, visit.rows.len() / width));

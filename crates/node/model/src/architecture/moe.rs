@@ -21,18 +21,17 @@ pub struct ExpertRows {
     pub rows: Vec<f32>,
 }
 
-/// How rows are gathered into visits.
+/// How rows are gathered into visits. An expert is in only one of a round's, since its host takes each call for separate
+/// evidence of which way its trainer pushes.
 #[derive(Clone, Copy)]
 pub struct Gathering<'a> {
     /// Neighbours share visits if this gives them the same number, as for their host. One that has none is called alone.
     pub host_of: &'a dyn Fn(PartId) -> Option<u32>,
-    /// More rows for the same experts go in another visit.
-    pub rows_max: usize,
 }
 
 impl Gathering<'_> {
     /// One visit for each expert.
-    pub const ALONE: Self = Self { host_of: &|_| None, rows_max: usize::MAX };
+    pub const ALONE: Self = Self { host_of: &|_| None };
 }
 
 /// How a token's experts are weighted.
@@ -145,7 +144,7 @@ impl MoeLayer {
     pub fn route(
         spec: &ModelSpec,
         routes: &Routes,
-        Gathering { host_of, rows_max }: Gathering,
+        Gathering { host_of }: Gathering,
         layer: usize,
         x: &[f32],
         scores: &[f32],
@@ -167,13 +166,7 @@ impl MoeLayer {
                 gathered.entry((first, host)).or_default().push(chosen);
             }
         }
-        let mut visits = Vec::new();
-        for chosen in gathered.values() {
-            let rows = Vec::from_iter(by_row(chosen));
-            let even = rows.len().div_ceil(rows.len().div_ceil(rows_max));
-            visits.extend(rows.chunks(even).map(|rows| LayerVisit::new(rows.concat(), x, width)));
-        }
-        let (visits, asked) = visits.into_iter().unzip();
+        let (visits, asked) = gathered.into_values().map(|chosen| LayerVisit::new(chosen, x, width)).unzip();
         (Self { weighting, width, gate_width, columns, visits, mixed: vec![0.0; x.len()] }, asked)
     }
 

@@ -55,8 +55,6 @@ fn sums_give_the_loss_and_the_gradients_that_each_expert_alone_would() {
     hivemesh_testbed::run(1, |bed| async move {
         let (swarm, spec) = (swarm(&bed).await, Arc::new(grouped_spec()));
         let (caller, client) = (&swarm.members[2], swarm.members[2].client.with_bits(Bits::Full));
-        // An expert may step between two of a round's visits to it.
-        swarm.members.iter().for_each(|member| member.host.set_rate_scale(0.0));
         let (trunk, routes, hosts) = (Trunk::initial(&spec), Routes::full(&spec), client.host_numbers());
         let begin = || {
             let batch = Batch::new((0..4 * 17).map(|index| index * 31 % 256).collect(), 16);
@@ -66,7 +64,7 @@ fn sums_give_the_loss_and_the_gradients_that_each_expert_alone_would() {
         let mut experts =
             Vec::from_iter((0..spec.experts()).map(|part| TrainablePart::initial(&spec, PartId(part))));
         for round in 0..spec.rounds {
-            let gathering = Gathering { host_of: &|part| hosts[part.0 as usize], rows_max: 11 };
+            let gathering = Gathering { host_of: &|part| hosts[part.0 as usize] };
             let visits = remote.dispatch_visits(&routes, gathering).into_iter();
             let visits = Vec::from_iter(visits.map(|visit| visit.quantize(32, Bits::Full)));
             let sent: usize = visits.iter().map(|visit| visit.rows.rows(32)).sum();
