@@ -102,6 +102,7 @@ pub struct Host {
     dht: Dht,
     spec: Arc<ModelSpec>,
     footprint: Footprint,
+    reading_rows: usize,
     /// Each shard's share of the trunk's bytes.
     shard_shares: Vec<f64>,
     rates: Mutex<RateSettings>,
@@ -155,6 +156,7 @@ impl Host {
         let host = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             footprint: Footprint::of(&spec),
+            reading_rows: spec.reading_rows(),
             shard_shares: spec.shard_shares(),
             rates: Mutex::new(RateSettings { planned: config.planned, rate_scale: 1.0 }),
             peak_rate: config.peak_rate.unwrap_or(1.0),

@@ -21,8 +21,6 @@ use crate::cpu::{AdmittedWork, CpuScheduler};
 use crate::part::{Part, TrainingState};
 use crate::tickets::TicketTable;
 
-/// Reading an expert's weights at all costs about as much as this many rows.
-const READING_ROWS: usize = 16;
 /// Batches are spaced so that reading the weights takes at most this share of the time.
 const READING_SHARE_MAX: f32 = 0.1;
 /// No call waits longer than this for others, which is little beside a home link's round trip.
@@ -90,7 +88,7 @@ impl Host {
         let (width, bits) = (self.spec.expert_width, rows.bits().min(reply_bits));
         let dots = if op == Op::Backward && experts > 1 { OutputDots::bytes_for(choices) } else { 0 };
         CallCost {
-            flops: self.flops(&part, op, choices + experts.saturating_sub(1) * READING_ROWS),
+            flops: self.flops(&part, op, choices + experts.saturating_sub(1) * self.reading_rows),
             reply_bytes: Quantized::bytes_for(rows.rows(width), width, bits) + dots,
             rows: choices,
         }
@@ -99,8 +97,8 @@ impl Host {
     pub(crate) fn flops(&self, part: &Part, op: Op, rows: usize) -> f64 {
         // An expert's backward call repeats the first half of forward, then does twice forward's work.
         let per_weight = match op {
-            Op::Forward => 2 * (rows + READING_ROWS),
-            Op::Backward => 5 * (rows + READING_ROWS),
+            Op::Forward => 2 * (rows + self.reading_rows),
+            Op::Backward => 5 * (rows + self.reading_rows),
         };
         (per_weight * part.len) as f64
     }

@@ -80,8 +80,8 @@ mod tests {
             Capacity::of(&run, &Allowance { memory_bytes, disk_bytes, ..Allowance::default() }, true)
         };
         let experts = |room: Capacity| room.parts_bytes / Footprint::of(&run.model).expert;
-        assert!(!room(2000, 8000).can_train && (28..35).contains(&experts(room(2000, 8000))));
-        assert!(room(4000, 8000).can_train && (28..35).contains(&experts(room(4000, 8000))));
+        assert!(!room(2000, 8000).can_train && (25..32).contains(&experts(room(2000, 8000))));
+        assert!(room(4000, 8000).can_train && (25..32).contains(&experts(room(4000, 8000))));
         assert_eq!(experts(room(4000, 100)), 2);
         assert_eq!(room(300, 8000).members_needed(&run), None);
     }

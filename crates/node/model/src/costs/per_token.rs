@@ -1,5 +1,6 @@
 //! What one token costs, for whoever plans a step or counts a run's work.
 
+use crate::kernels::product::ROUNDED_LEN_MIN;
 use crate::{Bits, ModelSpec, Quantized};
 
 impl ModelSpec {
@@ -11,6 +12,12 @@ impl ModelSpec {
     /// The rows that it sends for that, while each group is whole on one host.
     pub fn rows_sent_per_token(&self) -> usize {
         self.expert_layers() * self.groups().map_or(self.top_k, |groups| groups.per_token.min(self.top_k))
+    }
+
+    /// Reading an expert's weights at all costs about as much as this many rows. A large one's rows are cheaper, since they
+    /// are multiplied in 8 bits.
+    pub fn reading_rows(&self) -> usize {
+        if self.full_size().expert_params() >= ROUNDED_LEN_MIN { 16 } else { 8 }
     }
 
     /// The trunk, and the experts that one token visits.
