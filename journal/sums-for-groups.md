@@ -52,4 +52,5 @@ These were argued, unless they have figures.
 - **One frozen expert made its host refuse the whole group's gradients,** for the minutes that a handover took among 200 real members. A ticket now skips the experts that are moving, and the reply names them.
 - **A narrow member hosted as much as the wide ones.** With a quarter of the bytes, its link no longer seemed to be its limit. In the stand-in an 11 Mbps downlink then lost 16% of its
   packets, and its experts learned from 74% of their rows. Placement had reckoned with one step in flight at a trainer, where groups give about 2.5. With that, links under 11.4 Mbps only train.
-  Counting the trunk's 450 KB/s as well, and not 300, moved that line to 14 Mbps. The stand-in for 320 members then had a host that learned from 5% of its rows, and moved parts in a calm run, so it was left out.
+  A member's need for the trunk is still counted as 300 KB/s in `host/src/capacity.rs`, though a large one's deltas take 450. Using `delta_bytes_per_s()` there, for trunks of over 4.5M weights,
+  moved that line to 14 Mbps, which leaves fewer hosts. The stand-in for 320 members then had a host that learned from 5% of its rows, and moved parts in a calm run, so it was left out.
