@@ -1,5 +1,6 @@
 //! What one token costs, for whoever plans a step or counts a run's work.
 
+use crate::codecs::quantized::GROUP_SIZE;
 use crate::kernels::product::ROUNDED_LEN_MIN;
 use crate::{Bits, ModelSpec, Quantized};
 
@@ -14,10 +15,13 @@ impl ModelSpec {
         self.expert_layers() * self.groups().map_or(self.top_k, |groups| groups.per_token.min(self.top_k))
     }
 
-    /// Reading an expert's weights at all costs about as much as this many rows. A large one's rows are cheaper, since they
-    /// are multiplied in 8 bits.
+    /// Reading an expert's weights at all costs about as much as this many rows. Rows are cheaper where they are
+    /// multiplied in 8 bits, which takes a large expert whose sides are whole groups of codes.
     pub fn reading_rows(&self) -> usize {
-        if self.full_size().expert_params() >= ROUNDED_LEN_MIN { 16 } else { 8 }
+        let full = self.full_size();
+        let has_whole_groups =
+            [full.expert_width, full.expert_hidden].iter().all(|side| side.is_multiple_of(GROUP_SIZE));
+        if has_whole_groups && full.expert_params() >= ROUNDED_LEN_MIN { 16 } else { 8 }
     }
 
     /// The trunk, and the experts that one token visits.
