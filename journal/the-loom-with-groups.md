@@ -16,3 +16,7 @@ And before the whole run, and its control:
 
 5. When does the saved loss reach 1.7? *Our guess:* after 750 s, and it ends at 1.55.
 6. How much of the gain is these machines'? 1.0.0-rc.4 runs on the same ones for its first ten minutes. *Our guess:* it reaches 2.12 after 500 s, as before.
+
+The whole run then fell behind the first short one, whose rates decayed four times as fast. So:
+
+7. Are the rates too high at this width? A last run has 0.6 of them, for its first eight minutes. *Our guess:* 0.08 bits lower at 450 s.
