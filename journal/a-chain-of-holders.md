@@ -21,9 +21,17 @@ A source that sends other bytes fails the digest. The owner can't tell that from
 - **Bases were fetched from the founder of an import,** whose uplink the owners needed. A lone holder is not named.
 - **A holder with several sources hedged** when it was slow itself, and fetched the base twice. It is given one.
 - **One slow newcomer held up a commit for 29 s,** though another had fetched the same bases in 9. A save now waits longer for a base only if none of its three copies needed one.
-- **A link that fell to 0.3 Mbps without warning lost its parts by failover** in one seed of four, while every save went along a chain. We suspect replies that were under way, which a holder can't break off,
-  and did not trace it. That story's saves are now mostly direct, so it shows less than it seems to.
+- **A nearly full holder refused the same two parts for good.** It takes the first that come, and their chains always began elsewhere. A batch with a refused part is sent directly, oldest first.
+
+A second reader found two more. An owner could call its deltas empty, and so have a holder fetch any number at once. And it could have a delta served in place of the last save, by giving it that digest.
+Each fetch now counts for 1 MB at least, within a share for each owner, and a holder checks the digest before it keeps a delta for the next.
 
 ## Left to do
 
-A repair no longer takes the owner's uplink, but ordinary saves still wait for urgent ones, since an owner has one batch under way in each council. A group that is handed over takes no gradients until all its deltas have arrived.
+The stories of two dying holders and of a collapsing link have few parts, which are sent directly. With many parts both fail, and are `known_bug_` tests. Neither variant was run on the earlier code.
+
+- **Ordinary saves still wait for urgent repairs,** since an owner has one batch under way in each council. When two holders die, the batch gives way after 5 s, though finishing it would repair its parts too.
+- **A link that falls from 37 to 0.3 Mbps** while transfers are under way took 33 s to learn its rate, and its member is taken for dead after 27. A holder can't break off the replies that it has begun.
+  It depends on the moment: of nine seeds, three dropped steps at one of four moments, three at none, and three runs were not finished.
+
+A group that is handed over takes no gradients until all its deltas have arrived.

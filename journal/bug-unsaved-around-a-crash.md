@@ -1,10 +1,11 @@
 # A full-size expert stays unsaved for over 85 s when its holders crash
 
-**Who found it.** [A run of `full-size`](long-checks.md), in which work stayed unsaved for up to 106 s. **It is open.**
+**Who found it.** [A run of `full-size`](long-checks.md), in which work stayed unsaved for up to 106 s. Since [large parts take turns](steady-saves.md), its test passes on all three seeds. Why was not traced, and
+[a host of many experts still waits](a-chain-of-holders.md#left-to-do).
 
 **Cause, by reading.** Saves are spaced so that work is 85 s old when one ends. After a crash the last save is first copied again, whole, and the next waits for that.
 
-**Test.** `known_bug_a_full_size_expert_is_saved_within_85_s_though_two_holders_crash`, in the stand-in.
+**Test.** `a_full_size_expert_is_saved_within_85_s_though_two_holders_crash`, in the stand-in.
 
 **Attempts.** Eight toy members stood in for 128, with one expert each, and two holders crashed. These are the runs in which a part stalled:
 

@@ -1,6 +1,6 @@
 # Large parts take turns to be saved
 
-**Decision.** An owner saves its large parts one after another, from their first step on, and aims at a round of 65 s however many it has.
+**Decision.** An owner saves its large parts one after another, from their first step on, and aims at a round of 60 s however many it has.
 **We aimed at an unsaved age of 120 s on 450 KB/s a member, and the stand-in with 32 visits a token reaches neither.** The first saves come in
 under half the time, and the age falls by a third. What binds then is the links' share for transfers.
 
@@ -51,6 +51,8 @@ The last three columns are of the last windows. These runs came before the last 
 
 With groups and the final code, the same run had first saves at 107 s (the last at 329), a mean age of 170 to 190 s, and 500 KB/s a member, at 199 tokens/s. Other changes are in it too, and
 no run without these saves is beside it. The half share has not been tried with groups.
+
+The runs above had a round of 65 s. A story on idle links then found a part unsaved for over 85 s, since it can wait for one batch and travel in the next, at 11 s each. So it is 60.
 
 ## What it replaces
 

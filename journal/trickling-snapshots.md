@@ -10,7 +10,8 @@ Among 200 members, the first snapshot's fetches were 18% of all bytes for over f
 ## The rate
 
 A council of 80 members with 410 experts now moves 2 MB/s. Every part has a fourth copy, outside its save's holders, after about ten minutes, and all are in place after half an hour. A member in four councils
-fetches 100 KB/s meanwhile, which is 5% of what it sent in that run, and 2.5% over the hour. A part with fewer than three copies is repaired at full speed, as before.
+fetches 100 KB/s meanwhile, which is 5% of what it sent in that run, and 2.5% over the hour. A part with fewer than three copies is repaired at full speed, as before. So is any part while no member has unsaved steps:
+a story of a resting swarm showed that it would otherwise wait for nothing.
 
 The price is that a new snapshot is on only three disks for those minutes. In a swarm of under about 40, the last moves of one hourly snapshot are not over before the next, and the scarcest go first.
 

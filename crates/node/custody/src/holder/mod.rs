@@ -12,6 +12,7 @@ mod successors;
 mod thinning;
 mod vouching;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -45,7 +46,8 @@ pub struct CopyHolder {
     storing: Turns,
     readings: Mutex<vouching::Readings>,
     outbox: Mutex<relay::Outbox>,
-    fetched_bytes: tokio::sync::Semaphore,
+    /// The bytes that are being fetched for each owner's saves.
+    fetching: Mutex<BTreeMap<PeerId, usize>>,
 }
 
 impl CopyHolder {
@@ -58,7 +60,7 @@ impl CopyHolder {
             storing: Turns::of_bytes(4 * file_bytes),
             readings: Mutex::default(),
             outbox: Mutex::default(),
-            fetched_bytes: tokio::sync::Semaphore::new(relay::FETCHED_BYTES_MAX),
+            fetching: Mutex::default(),
             audits: memberships.iter().map(|_| Mutex::default()).collect(),
             snapshot_copying: memberships.iter().map(|_| Default::default()).collect(),
             spare_copying: memberships.iter().map(|_| Default::default()).collect(),

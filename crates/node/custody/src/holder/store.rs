@@ -63,14 +63,14 @@ impl CopyHolder {
         }
         let (mut passed_on, mut _fetched) = (None, None);
         if let (Some(relay), [offer]) = (&request.relay, &mut request.offers[..]) {
-            _fetched = self.complete(offer, relay).await;
+            _fetched = self.complete(from, offer, relay).await;
             if _fetched.is_none() {
                 return StoreReply::NeedsBase;
             }
             // The owner can send it sooner than a collapsed link can.
             let Checkpoint { part, bytes, .. } = &offer.copy.checkpoint;
             let is_kept = relay.is_passed_on && !self.context.link.lock().is_slow();
-            passed_on = is_kept.then(|| (*part, relay.label.digest, bytes.clone()));
+            passed_on = is_kept.then(|| Checkpoint { part: *part, label: relay.label, bytes: bytes.clone() });
         }
         let rebuild_and_keep = async {
             match self.rebuild_all(from, request.offers).await {
@@ -80,8 +80,8 @@ impl CopyHolder {
             }
         };
         let reply = self.storing.take(from, rebuild_and_keep).await.unwrap_or_default();
-        if let (StoreReply::Signed(..), Some((part, digest, delta))) = (&reply, passed_on) {
-            self.outbox.lock().put(part, digest, delta);
+        if let (StoreReply::Signed(..), Some(delta)) = (&reply, passed_on) {
+            self.pass_on(delta).await;
         }
         reply
     }

@@ -12,9 +12,9 @@ const NEGLIGIBLE_SHARE: RangeInclusive<f32> = 0.01..=0.03;
 const UNSAVED_AGE_AIM: Duration = Duration::from_secs(85);
 /// Saves take no more than this share of a node's time, unless they would then come less often than a round.
 const SHARE_USUAL: f32 = 0.1;
-/// This leaves 20 s of the aim for the save itself. It is the same for a host of one expert and for a host
+/// This leaves the rest of the aim for two batches, a part's own and the one before. It is the same for a host of one expert and for a host
 /// of forty, since each expert has as much to lose (journal/steady-saves.md).
-const ROUND: Duration = Duration::from_secs(65);
+const ROUND: Duration = Duration::from_secs(60);
 /// The rest is for serving the parts, without which there would be nothing to save.
 const SHARE_MAX: f32 = 0.5;
 /// A save takes 2 to 3 s: a round trip to the holders, and two to commit.
@@ -86,7 +86,7 @@ mod tests {
 
     #[test]
     fn saves_take_up_to_half_of_a_link_before_they_come_less_often_than_a_round() {
-        assert_eq!([30.0, 150.0, 400.0].map(|cost_s| intervals_s(cost_s, 400, 0.5)[3]), [65, 300, 800]);
+        assert_eq!([30.0, 150.0, 400.0].map(|cost_s| intervals_s(cost_s, 400, 0.5)[3]), [60, 300, 800]);
     }
 
     #[test]
@@ -95,6 +95,6 @@ mod tests {
             let round = |age_s| round_of_turns(Duration::from_secs(cost_s), Duration::from_secs(age_s));
             [0, 100, 3600].map(|age_s| round(age_s).as_secs_f64().round() as u64)
         };
-        assert_eq!([1, 20, 50].map(rounds_s), [[10, 20, 65], [65, 65, 65], [100, 100, 100]]);
+        assert_eq!([1, 20, 50].map(rounds_s), [[10, 20, 60], [60, 60, 60], [100, 100, 100]]);
     }
 }

@@ -92,7 +92,8 @@ impl PartOwner {
             }
         });
         // A part is alone in its batch if the uplink keeps up. The owner then sends it sooner than another holder would.
-        let may_relay = drafts.len() > 1 || was_slow;
+        // A holder that is nearly full takes the first that come, and along chains the oldest might never be first.
+        let may_relay = (drafts.len() > 1 && drafts.iter().all(|draft| draft.refusals == 0)) || was_slow;
         let patience = self.form_chains(drafts, may_relay).await;
         let bases = bundles
             .iter()

@@ -16,7 +16,7 @@ use crate::wire::Keep;
 
 /// Each offer has the other holders read their copies.
 const SURPLUS_OFFERED_EVERY: Duration = Duration::from_secs(10);
-/// Copies beyond the third are made at this rate for each of the council's members: 1% of a home link. Among 200 members,
+/// During training, copies beyond the third are made at this rate for each of the council's members: 1% of a home link. Among 200 members,
 /// `loom`'s parts all have a fourth after about ten minutes (journal/trickling-snapshots.md).
 const TRICKLE_BYTES_PER_S: f64 = 25_000.0;
 /// So much of that rate can be saved up, since a plan comes only now and then.
@@ -192,6 +192,8 @@ impl Planner {
         let (now, trickle_bytes_per_s) =
             (view.time_as_leader, scaled(TRICKLE_BYTES_PER_S) * self.members.len() as f64);
         self.trickled_until = self.trickled_until.max(now.saturating_sub(TRICKLE_SAVED_UP));
+        // A swarm that isn't learning has nothing better to do with its links.
+        let is_training = self.members.values().any(|member| member.status.has_unsaved);
         for (copies, item) in short {
             let mut sources: Vec<PeerId> = self.holders_of(&item).collect();
             let mut taken = sources.clone();
@@ -201,7 +203,7 @@ impl Planner {
                 taken.extend(view.save_holders(item.part));
             }
             for made in expected..self.copies_wanted().max(copies + 1) {
-                let is_further = made >= COPIES_MIN;
+                let is_further = made >= COPIES_MIN && is_training;
                 if is_further && self.trickled_until > now {
                     break;
                 }

@@ -5,11 +5,13 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use hivemesh_ids::PartId;
+use futures::future::join_all;
+use hivemesh_ids::{PartId, Version};
 use hivemesh_testbed::{Testbed, run};
 
-use super::swarm::Swarm;
-use crate::wire::FetchCheckpoint;
+use super::claims::{call, forgery, offer};
+use super::swarm::{Swarm, seconds};
+use crate::wire::{AskSaveStatus, FetchCheckpoint, Relay, StoreCopies, StoreReply};
 
 const EXPERTS: u32 = 32;
 const EXPERT_BYTES: usize = 1_100_000;
@@ -137,4 +139,69 @@ fn a_holder_that_passes_on_forged_deltas_costs_no_copy() {
 #[test]
 fn a_holder_that_passes_no_delta_on_costs_no_copy() {
     costs_no_copy(std::future::pending);
+}
+
+/// The batch gives way to the repair of all the other parts. See `journal/a-chain-of-holders.md`.
+#[test]
+#[should_panic(expected = "until the batch is saved")]
+fn known_bug_a_batch_that_travels_along_chains_turns_to_a_spare_when_two_of_its_holders_die() {
+    run(38, async |bed| {
+        let (swarm, mut holders) = saved_once(bed).await;
+        holders.sort_by_key(|&holder| holder == swarm.voters()[0]);
+        let mut batch = Vec::new();
+        while batch.len() < 2 {
+            swarm.life(OWNER).host.checkpointed.lock().clear();
+            swarm.wait(1).await;
+            let taken = swarm.life(OWNER).host.checkpointed.lock().clone();
+            batch = Vec::from_iter(
+                experts().filter(|part| taken.contains(part)).map(|part| (part, swarm.saved(part))),
+            );
+        }
+        swarm.kill(&holders[..2]);
+        let are_saved = |swarm: &Swarm| batch.iter().all(|&(part, saved)| swarm.saved(part) > saved);
+        swarm.until("the batch is saved", 20, are_saved).await;
+    });
+}
+
+/// A resting swarm, an owner and a holder of one part, and a request that the holder would take. It names the part's last save.
+async fn with_a_request(bed: Testbed) -> (Swarm, [usize; 2], StoreCopies, Relay) {
+    let swarm = Swarm::training(bed, 6, 8).await;
+    swarm.rest().await;
+    let ((part, owner), leader) = (swarm.ordinary_part(), swarm.voters()[0]);
+    let holder = swarm.holders(part).into_iter().find(|&holder| holder != owner).unwrap();
+    let question = AskSaveStatus { council: 0, generation: 0, parts: [part].into() };
+    let label = call(&swarm, leader, leader, &question).await.unwrap()[0].saved.unwrap();
+    let offers = vec![offer(&swarm, forgery(part, Version { step: 1000, ..label.version })).await];
+    let relay = Relay { label, bytes: 0, source: None, is_passed_on: true, base: None, contacts: Vec::new() };
+    (swarm, [owner, holder], StoreCopies { offers, ..StoreCopies::default() }, relay)
+}
+
+#[test]
+fn an_owner_cannot_have_a_holder_serve_other_bytes_in_place_of_the_last_save() {
+    run(6, async |bed| {
+        let (swarm, [owner, holder], request, relay) = with_a_request(bed).await;
+        let fetch =
+            FetchCheckpoint { part: request.offers[0].copy.checkpoint.part, digest: relay.label.digest };
+        let saved = call(&swarm, owner, holder, &fetch).await.unwrap();
+        let reply = call(&swarm, owner, holder, &StoreCopies { relay: Some(relay), ..request }).await;
+        assert!(matches!(reply, StoreReply::Signed(..)));
+        assert!(call(&swarm, owner, holder, &fetch).await == Some(saved));
+    });
+}
+
+#[test]
+fn an_owner_that_calls_its_deltas_empty_has_only_a_few_fetched_at_once() {
+    run(7, async |bed| {
+        let (swarm, [owner, holder], request, relay) = with_a_request(bed).await;
+        let (net, asked) = (&swarm.life(owner).net, Arc::new(AtomicUsize::new(0)));
+        let counted = asked.clone();
+        net.serve(move |_, _: FetchCheckpoint| {
+            counted.fetch_add(1, Relaxed);
+            std::future::pending()
+        });
+        let request = StoreCopies { relay: Some(Relay { source: Some(net.id()), ..relay }), ..request };
+        let (holder, deadline) = (swarm.life(holder).net.id(), net.world().now() + seconds(10));
+        swarm.machine(owner).run(join_all((0..200).map(|_| net.call(holder, &request, deadline)))).await;
+        assert!((1..=24).contains(&asked.load(Relaxed)), "{asked:?} were fetched");
+    });
 }

@@ -264,6 +264,43 @@ fn a_handover_ends_with_every_step_on_a_link_of_half_a_megabit_or_less() {
     }
 }
 
+/// Each node has so many experts that their saves travel in batches, along chains, so the slow one is passing deltas on too.
+fn hand_over_among_chains(seed: u64, slow_down: fn(&Swarm, usize)) {
+    run(seed, async |bed| {
+        let mut swarm = Swarm::new(bed, 122);
+        (swarm.config.checkpoint_bytes, swarm.config.retention.tiers) = ((1_100_000, 2000), Vec::new());
+        swarm.grow(6).await;
+        swarm.settle(120).await;
+        for node in swarm.up() {
+            swarm.life(node).host.makes_deltas.store(true, std::sync::atomic::Ordering::Relaxed);
+            swarm.life(node).host.delta_padding.store(300_000, std::sync::atomic::Ordering::Relaxed);
+        }
+        swarm.train(true);
+        swarm.save_all(300).await;
+        swarm.wait(2).await;
+        let (_, slow) = swarm.ordinary_part();
+        slow_down(&swarm, slow);
+        swarm.life(slow).custody.set_parts_max(Some(0));
+        swarm.until("it has handed over", 900, |swarm| owned(swarm, slow) == 0).await;
+        swarm.serve_all(60).await;
+        assert_eq!(steps_dropped(&swarm), 0, "steps were dropped");
+    });
+}
+
+#[test]
+fn a_handover_among_chains_ends_with_every_step_at_the_lowest_upload_limit() {
+    hand_over_among_chains(942, |swarm, slow| swarm.life(slow).net.set_upload_limit(Some(62_500)));
+}
+
+/// It depends on what is under way when the link falls. See `journal/a-chain-of-holders.md`.
+#[test]
+#[should_panic(expected = "steps were dropped")]
+fn known_bug_a_handover_among_chains_ends_with_every_step_on_a_link_that_collapses() {
+    for seed in [946, 945, 944, 943, 942] {
+        hand_over_among_chains(seed, |swarm, slow| swarm.machine(slow).set_mbps(0.3, 10.0));
+    }
+}
+
 /// The owner is told at each second of its round of saves, so some of these handovers wait for a save that has just begun.
 #[test]
 #[should_panic(expected = "handovers took")]
