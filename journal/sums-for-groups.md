@@ -48,7 +48,10 @@ These were argued, unless they have figures.
 - **Calling a large sum's experts alone gave their host more say.** Four noisy answers then stood against three honest sums, and set the usual size themselves. In a toy with four groups in a layer and one
   noisy host, honest trainers were accused of reversing their gradients in three seeds of four, and in none of three without groups. With a sum counted once for each of its experts, it is one seed of four.
 - **In that seed an honest trainer was still named.** We guessed at the penalty for size, and a trace showed none on those experts. Visits were then cut at 256 rows, so one step made three calls to an expert, and
-  its host counted them as three independent signs of the trainer's direction. After a pause for saves, three steps came at once, and nine like signs pass the bar. A round now has one visit for each group. Nobody was accused in eight seeds, against four before.
+  its host counted them as three independent signs of the trainer's direction. After a pause for saves, three steps came at once, and nine like signs pass the bar. A round now has one visit for each group. Nobody was accused in eight seeds of that toy, against four before.
+- **That was only one cause, and the other is open.** [An outside check](outside-check-of-groups.md) gave the noisy host a third of a layer. An honest trainer was named in 1 seed of 12, and in 6 the liar kept its parts past 120 s.
+  In the seed that we traced, three trainers of four left out none of its experts, and the fourth, which did, was named. A third of the answers sets the upper quartile, which may then be three medians, so noise
+  of ten times the size is about at the bound of four. Without groups a host's experts are spread over the layers, and it seldom has such a share. Two `known_bug_` tests in `races/liars.rs` show both.
 - **One frozen expert made its host refuse the whole group's gradients,** for the minutes that a handover took among 200 real members. A ticket now skips the experts that are moving, and the reply names them.
 - **A narrow member hosted as much as the wide ones.** With a quarter of the bytes, its link no longer seemed to be its limit. In the stand-in an 11 Mbps downlink then lost 16% of its
   packets, and its experts learned from 74% of their rows. Placement had reckoned with one step in flight at a trainer, where groups give about 2.5. With that, links under 11.4 Mbps only train.

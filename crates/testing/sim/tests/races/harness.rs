@@ -53,10 +53,12 @@ pub fn race(story: impl AsyncFn(&Harness)) -> Outcome {
 
 /// The usual swarm, but for some keys.
 pub fn scenario(sets: &[&str]) -> Scenario {
+    let has_seed = sets.iter().any(|set| set.starts_with("seed="));
     let sets = sets.iter().map(|&set| set.into()).collect();
     // A story forces its case, so it should hold on other links and with other luck too.
     let seed = std::env::var("HIVEMESH_STORY_SEED").map_or(1, |seed| seed.parse().unwrap());
-    Scenario::parse(SCENARIO, &Overrides { sets, seed: Some(seed), ..Overrides::default() }).unwrap()
+    Scenario::parse(SCENARIO, &Overrides { sets, seed: (!has_seed).then_some(seed), ..Overrides::default() })
+        .unwrap()
 }
 
 /// As [`race`], in a [`scenario`] with these keys. Its faults aren't played, but a crowd gives [`Harness::spares`].

@@ -20,7 +20,7 @@ const SWARM: [&str; 9] = [
 ];
 
 /// The same, with rows that are answered by sums.
-fn with_groups() -> Vec<&'static str> {
+pub fn with_groups() -> Vec<&'static str> {
     [&SWARM[..], &["model.architecture.groups={size=4,per_token=2}"]].concat()
 }
 
