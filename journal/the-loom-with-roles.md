@@ -21,8 +21,8 @@ Its machines turned out to be of an older processor than rc.4's were, and its sa
 
 ## The runs
 
-The whole `loom` ran once, at `9fbc6424`, as [rc.4's did](where-the-time-goes.md#the-runs). [Its table](../docs/results/whole-loom-rc5-1601.txt) and
-[its report](../docs/results/whole-loom-rc5-1601.json) are in `docs/results`. Six of 74 machines were left out beforehand, by a short probe of their processors.
+The whole `loom` ran once, at `9fbc6424`, as [rc.4's did](where-the-time-goes.md#the-runs). [Its table](../docs/results/whole-loom-roles-1601.txt) and
+[its report](../docs/results/whole-loom-roles-1601.json) are in `docs/results`. Six of 74 machines were left out beforehand, by a short probe of their processors.
 A first start was broken off to take in a fix. The build lacks the last changes to the rate and to shares, which the quarters have.
 
 **All five runs are void,** as rc.4's was: on the worst machine 1.2 to 3.0% of the packets were over 100 ms late. The lab's judge found no broken promise and no loss in any.
