@@ -63,7 +63,6 @@ impl Weighting {
 
 pub(crate) struct MoeLayer {
     weighting: Weighting,
-    has_groups: bool,
     width: usize,
     gate_width: usize,
     /// For each expert that was chosen, the gate's scores that add up to its own.
@@ -168,18 +167,7 @@ impl MoeLayer {
             }
         }
         let (visits, asked) = gathered.into_values().map(|chosen| LayerVisit::new(chosen, x, width)).unzip();
-        (
-            Self {
-                has_groups: spec.groups().is_some(),
-                weighting,
-                width,
-                gate_width,
-                columns,
-                visits,
-                mixed: vec![0.0; x.len()],
-            },
-            asked,
-        )
+        (Self { weighting, width, gate_width, columns, visits, mixed: vec![0.0; x.len()] }, asked)
     }
 
     /// Takes one reply for each visit, and makes the layer's output. A reply of the wrong size
@@ -233,7 +221,7 @@ impl MoeLayer {
             .iter()
             .zip(&sizes)
             .flat_map(|(visit, &size)| std::iter::repeat_n(size, visit.experts));
-        let quartile = usual_output(by_expert.flatten(), self.has_groups).filter(|_| penalizes);
+        let quartile = usual_output(by_expert.flatten()).filter(|_| penalizes);
         let gradient = |(visit, size): (&mut LayerVisit, Option<f32>)| {
             let (reply, size) = (visit.left_out.as_ref().or(visit.reply.as_ref())?, size?);
             let mut dy = Vec::with_capacity(reply.len());

@@ -29,8 +29,6 @@ const SINGLE_RATIO_MAX: f32 = 16.0;
 const UNPENALIZED_RATIO_MAX: f32 = 2.0;
 /// The outputs' quartile counts for at most this many medians, or a host with over a quarter of them would set it.
 const QUARTILE_MEDIANS_MAX: f32 = 3.0;
-/// With groups one host may have a third of a layer, and sums differ far less in size than single answers do.
-const QUARTILE_MEDIANS_MAX_WITH_GROUPS: f32 = 1.5;
 /// With fewer answers than this, a liar's may be the quartile.
 const ANSWERS_MIN: usize = 4;
 const SIZE_EMA_RATE: f32 = 0.1;
@@ -43,9 +41,8 @@ fn quantiles(sizes: impl Iterator<Item = f32>) -> Option<(f32, f32)> {
 }
 
 /// What a layer's outputs are measured by.
-pub(crate) fn usual_output(sizes: impl Iterator<Item = f32>, has_groups: bool) -> Option<f32> {
-    let medians = if has_groups { QUARTILE_MEDIANS_MAX_WITH_GROUPS } else { QUARTILE_MEDIANS_MAX };
-    quantiles(sizes).map(|(quartile, median)| quartile.min(medians * median))
+pub(crate) fn usual_output(sizes: impl Iterator<Item = f32>) -> Option<f32> {
+    quantiles(sizes).map(|(quartile, median)| quartile.min(QUARTILE_MEDIANS_MAX * median))
 }
 
 /// The size of the gradient that shrinks an output of this size, as a share of a usual token's gradient. It is all of
@@ -122,9 +119,7 @@ impl OutputFilter {
             let are_many = 4 * experts.iter().filter(|&&(part, _)| is_large(part)).count() > experts.len();
             let all_count = are_many || experts.len() == ANSWERS_MIN;
             let counted = experts.iter().filter(|&&(part, _)| all_count || !is_large(part));
-            let Some(quartile) = usual_output(counted.map(|&(_, size)| size), spec.groups().is_some()) else {
-                continue;
-            };
+            let Some(quartile) = usual_output(counted.map(|&(_, size)| size)) else { continue };
             for (part, size, place) in layer {
                 if let Some((_, sums)) = outputs[place].as_ref().filter(|_| !mix_at(place).is_alone()) {
                     let is_outlier = size > MEAN_RATIO_MAX * quartile;
