@@ -7,8 +7,6 @@ use hivemesh_ids::PartId;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_protocol::trunk::is_sent_whole;
 
-use hivemesh_protocol::trunk::delta_bytes_per_s;
-
 use crate::Host;
 
 /// A row's arithmetic for each of its expert's weights, there and back, with its share of reading them.
@@ -21,10 +19,8 @@ const CALLS_PROCESSOR_SHARE: f64 = 0.65;
 const BYTES_PER_NUMBER: f64 = 0.8;
 /// A group's saves take about as much of a link as its rows, which are a quarter of single experts'.
 const WITH_A_GROUPS_SAVES: f64 = 2.0;
-/// What following a small trunk takes of a trainer's link.
+/// What following the trunk takes of a trainer's link.
 const TRUNK_BYTES_PER_S: f64 = 300_000.0;
-/// A trunk that would take longer to send whole fills the budget of its deltas.
-const LARGE_TRUNK_AFTER_S: f64 = 10.0;
 /// A step's rounds over the longest planned round trips, with its arithmetic.
 const STEP_S: f64 = 10.0;
 /// With groups a step has a quarter of the bytes, and a trainer keeps this many going: about 250 tokens/s of `loom`.
@@ -70,10 +66,8 @@ impl Host {
         let step_bytes = (self.spec.context * self.spec.expert_layers() * self.spec.top_k) as f64 * row_bytes;
         let (with_saves, steps) =
             self.spec.groups().map_or((1.0, 1.0), |_| (WITH_A_GROUPS_SAVES, STEPS_WITH_GROUPS));
-        let is_large = self.spec.trunk_params() as f64 > LARGE_TRUNK_AFTER_S * delta_bytes_per_s();
-        let trunk_bytes_per_s = if is_large { delta_bytes_per_s() } else { scaled(TRUNK_BYTES_PER_S) };
         Throughput {
-            training_bytes_per_s: (trunk_bytes_per_s + steps * step_bytes / STEP_S) as u64,
+            training_bytes_per_s: (scaled(TRUNK_BYTES_PER_S) + steps * step_bytes / STEP_S) as u64,
             processor_bytes_per_s: (rows_per_s * row_bytes * with_saves * CALLS_PROCESSOR_SHARE) as u64,
             pressure: self.pressure(),
             dropped_share,
