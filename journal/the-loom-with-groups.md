@@ -98,6 +98,11 @@ The other three changes came with it, and took 0.2 cores, so this doesn't show w
 4. **Narrow members have cores to spare, and wide ones links.** Hosting takes little link now, so the narrow could host more, and leave the wide ones to train.
 5. **Each change's gain by itself is not known at this size.** The entries of the pieces have small runs. Tokens rose 1.7 times, which the study values at 1.3, and the step fell by over a third.
 
+## The control
+
+1.0.0-rc.4 then ran on 67 of the same machines, and was stopped after eight minutes. It made 35 to 45 tokens/s a member by the progress display. Its saved loss was 2.62 at 210 s and 2.28 at 422 s, which its own whole run had reached by 370 s.
+The new code passed 2.28 at 257 s. So these machines are no kinder than rc.4's were, and the gain is not theirs.
+
 ## Our guesses
 
 - **First: wrong.** The trainers' own processors bound, and not the hosts', at 106 tokens/s and not 170.
@@ -105,3 +110,4 @@ The other three changes came with it, and took 0.2 cores, so this doesn't show w
 - **Third: right,** for the short run, which passed 2.12 at about 285 s.
 - **Fourth: wrong,** as above.
 - **Fifth: near for the time, and too gloomy for the end.**
+- **Sixth: a little too quick.** At that pace rc.4 would have passed 2.12 at about 550 s.
