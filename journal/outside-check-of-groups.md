@@ -59,9 +59,15 @@ worked from copies that old. The late join was to it. It moved none of its shard
 
 `check/history.py` also fails on these runs' reports. It takes each expert's line for a call, where the report counts one for a group, and it expects a score every 20 s. We left it as it is.
 
+## On the final code
+
+On `2f84290b`, eight real nodes went through leaves, kills, sleep, a partition, empty and stale disks and a power cut. Both judges found every promise held, for 84,009 calls, 31,846 gradients and 266 heirs.
+One group was split for 55 s, and 11% of the calls timed out, against 3% before, for no reason that we know. In the stand-in, experts waited up to 402 s for a save, and one join took 10.3 s during a partition.
+A sum's ticket now skips experts that are moving, so "all or none" was checked only among calls that ended alike. The stories of liars were last run on `7f7839c3`, and the folders of 1.0.0-rc.4 on `7b09890c`.
+
 ## Not checked
 
-- The whole `loom`, groups of 16 with real arithmetic, graphics cards, and anything after `7f7839c3`.
+- The whole `loom`, groups of 16 with real arithmetic, and graphics cards.
 - A sum's value against its experts' saves, other than by trainers' own spot checks and by the saved loss.
 - Relays among real processes. No attack of the lab's lies as a relay or in a chain.
 - [The stories](../check/strict/README.md) and the Python client, which had no current build.

@@ -52,8 +52,9 @@ These were argued, unless they have figures.
 - **That was only one cause, and the other is open.** [An outside check](outside-check-of-groups.md) gave the noisy host a third of a layer. An honest trainer was named in 1 seed of 12, and in 6 the liar kept its parts past 120 s.
   In the seed that we traced, three trainers of four left out none of its experts, and the fourth, which did, was named. A third of the answers sets the upper quartile, which may then be three medians, so noise
   of ten times the size is about at the bound of four. Without groups a host's experts are spread over the layers, and it seldom has such a share. Two `known_bug_` tests in `races/liars.rs` show both.
+  The commit "Bound a layer's usual size by one and a half medians where there are groups" named nobody honest in 12 seeds. It also changes which honest answers are shrunk, and no long run has tried that, so we took it back.
 - **One frozen expert made its host refuse the whole group's gradients,** for the minutes that a handover took among 200 real members. A ticket now skips the experts that are moving, and the reply names them.
 - **A narrow member hosted as much as the wide ones.** With a quarter of the bytes, its link no longer seemed to be its limit. In the stand-in an 11 Mbps downlink then lost 16% of its
   packets, and its experts learned from 74% of their rows. Placement had reckoned with one step in flight at a trainer, where groups give about 2.5. With that, links under 11.4 Mbps only train.
   A member's need for the trunk is still counted as 300 KB/s in `host/src/capacity.rs`, though a large one's deltas take 450. Using `delta_bytes_per_s()` there, for trunks of over 4.5M weights,
-  moved that line to 14 Mbps, which leaves fewer hosts. The stand-in for 320 members then had a host that learned from 5% of its rows, and moved parts in a calm run, so it was left out.
+  moved that line to 14 Mbps, which leaves fewer hosts. The stand-in for 320 members then had a host that learned from 5% of its rows, and moved parts in a calm run, so it was left out. The commit "Leave a large trunk's whole budget of deltas to training" has it.

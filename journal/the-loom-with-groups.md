@@ -103,6 +103,17 @@ The other three changes came with it, and took 0.2 cores, so this doesn't show w
 1.0.0-rc.4 then ran on 67 of the same machines, and was stopped after eight minutes. It made 35 to 45 tokens/s a member by the progress display. Its saved loss was 2.62 at 210 s and 2.28 at 422 s, which its own whole run had reached by 370 s.
 The new code passed 2.28 at 257 s. So these machines are no kinder than rc.4's were, and the gain is not theirs.
 
+## Lower rates
+
+The same build, machines and plan then ran with all learning rates at 0.6, for nine minutes. The whole run's figures are interpolated.
+
+| saved loss at | 178 s | 346 s | 476 s |
+| --- | --- | --- | --- |
+| the rates as they are | 2.50 | 2.14 | 1.95 |
+| **0.6 of them** | **2.357** | **2.055** | **1.887** |
+
+That is about a minute sooner, at the same tokens. The gap narrows, and we don't know whether it lasts to 1.7, or what it costs at the end. So **the rates are unchanged,** until a whole run has tried it.
+
 ## Our guesses
 
 - **First: wrong.** The trainers' own processors bound, and not the hosts', at 106 tokens/s and not 170.
@@ -111,3 +122,4 @@ The new code passed 2.28 at 257 s. So these machines are no kinder than rc.4's w
 - **Fourth: wrong,** as above.
 - **Fifth: near for the time, and too gloomy for the end.**
 - **Sixth: a little too quick.** At that pace rc.4 would have passed 2.12 at about 550 s.
+- **Seventh: about right.**
