@@ -3,6 +3,7 @@
 import argparse
 import json
 import sys
+import tomllib
 from collections import defaultdict
 from pathlib import Path
 
@@ -37,7 +38,9 @@ def judge(folders):
     whole = history_format.check_report(report, shape)
     verdicts = {"lines": history_lines.judge(events)}
     if whole:
-        verdicts["report"] = history_report.judge(report, events)
+        setup = json.loads((folders[0] / "setup.json").read_text())
+        scenario = tomllib.loads((folders[0] / "scenario.toml").read_text())
+        verdicts["report"] = history_report.judge(report, events, history_report.Run.of(setup, scenario))
     return {"format": shape, **verdicts}
 
 

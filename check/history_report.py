@@ -7,18 +7,36 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from functools import partial
 from itertools import accumulate, pairwise
-from math import inf, isclose
+from math import inf, isclose, prod
+from typing import Any, NamedTuple
 
 from history_lines import grouped
 from verdict import Verdict
 
-SAMPLE_GAP_S = 20
+#: Scoring a model with more weights than this can take longer than the time between samples.
+LARGE_WEIGHTS = 1e9
 #: A killed process loses this much of its counters.
 COUNTER_LAG_S = 5
 #: Histograms round to a bucket.
 ROUNDING = 0.05
 #: A process dies a moment before the lab writes that down.
 KILL_LAG_S = 0.1
+
+
+class Run(NamedTuple):
+    """What a run was asked to be."""
+
+    train_s: float
+    score_every_s: float = 20
+    group_size: int = 1
+    is_large: bool = False
+
+    @classmethod
+    def of(cls, setup: dict[str, Any], scenario: dict[str, Any]) -> "Run":
+        spec = setup["spec"]
+        groups = (spec.get("architecture") or {}).get("groups") or {"size": 1}
+        weights = prod(spec["grid"]) * 2 * spec["expert_width"] * spec["expert_hidden"]
+        return cls(setup["train_s"], scenario["record"]["score_every_s"], groups["size"], weights > LARGE_WEIGHTS)
 
 
 def in_time_order(events):
@@ -75,7 +93,30 @@ def unsaved_ages_s(events):
     return ages
 
 
-def judge(report, events):
+def first_ids_of_sums(events, group_size):
+    """A call for a sum has a line for each of its experts. Their ids count up, as their places in the group do."""
+    firsts, lasts = {}, {}
+    for e in events["ask"]:
+        prefix, _, place = e["part"].rpartition(".")
+        if group_size > 1 and e["op"] == "forward" and prefix != "trunk":
+            group, number = (e["client"], prefix, int(place) // group_size), int(e["id"].rpartition("-")[2])
+            last_number, last_place, first = lasts.get(group, (inf, 0, None))
+            firsts[e["id"]] = first if 0 < number - last_number <= int(place) - last_place else e["id"]
+            lasts[group] = number, int(place), firsts[e["id"]]
+    return firsts
+
+
+def stalenesses(steps, events, group_size):
+    """One for each gradient that a host took. That of a sum is as stale as for the stalest of its experts."""
+    firsts, found = first_ids_of_sums(events, group_size), defaultdict(int)
+    for step in steps:
+        for name, version in step["gradients"]:
+            gradient = firsts.get(name) or (name, step["part"])
+            found[gradient] = max(found[gradient], step["parent"][-1] - version[-1])
+    return list(found.values())
+
+
+def judge(report, events, run):
     verdict, samples = Verdict(), report["saved_bpb"]
 
     def at_least(key, reported, found):
@@ -87,7 +128,11 @@ def judge(report, events):
             reached == report["time_to_target_s"], "time_to_target_s doesn't follow from saved_bpb", reached
         )
     for a, b in pairwise(samples):
-        verdict.require(0 < b[0] - a[0] < 1.5 * SAMPLE_GAP_S, "saved_bpb misses a sample", a, b)
+        # No model is scored while a power cut leaves parts with no running holder.
+        is_cut = any(a[0] <= cut["t"] <= b[0] for cut in report.get("power_cuts", []))
+        gap_max_s = inf if run.is_large or is_cut else 1.5 * run.score_every_s
+        verdict.require(0 < b[0] - a[0] < gap_max_s, "saved_bpb misses a sample", a, b)
+    verdict.require(samples[-1][0] >= run.train_s, "saved_bpb ends early", samples[-1])
     first_save_t = min(e["t"] for e in events["saved"] if e["version"][-1] > 0)
     for t, bpb in samples:
         verdict.require(t >= first_save_t or bpb == samples[0][1], "the loss moved before anything was saved", t)
@@ -97,10 +142,10 @@ def judge(report, events):
     agrees = isclose(mean, report["useful_tokens_per_s"], rel_tol=ROUNDING)
     verdict.require(agrees, "useful_tokens_per_s isn't the mean of useful_tokens", mean)
 
-    faults, end_t = Faults(events), samples[-1][0]
+    faults = Faults(events)
 
     def counted(node, t):
-        return 0 <= t <= end_t - 1 and not faults.crashed(node, t, t + COUNTER_LAG_S)
+        return 0 <= t <= run.train_s - 1 and not faults.crashed(node, t, t + COUNTER_LAG_S)
 
     calls = [e for e in events["call"] if 0 <= e["t0"] and counted(e["node"], e["t1"])]
     steps = [e for e in events["step"] if counted(e["node"], e["t"])]
@@ -109,7 +154,7 @@ def judge(report, events):
     spans = {
         "call_s": [e["t1"] - e["t0"] for e in calls if not faults.stopped(e["node"], e["t0"], e["t1"])],
         "join_s": [e["t1"] - e["t0"] for e in events["join"] if e["outcome"] == "ok"],
-        "staleness": [s["parent"][-1] - version[-1] for s in steps for _, version in s["gradients"]],
+        "staleness": stalenesses(steps, events, run.group_size),
         "failover_s": failovers_s(events),
         "unsaved_age_s": unsaved_ages_s(events),
     }

@@ -71,6 +71,14 @@ class Planted(unittest.TestCase):
         self.backward["outcome"] = "stale"
         self.finds("a gradient that was refused or never sent was applied")
 
+    def test_a_gradient_for_a_sum_counts_once(self):
+        self.events.clear()
+        for number, part in enumerate(["0.0", "0.2", "0.4", "0.0", "trunk.0", "trunk.1"]):
+            self.add("ask", client="x", op="forward", id=f"x-{number}", part=part)
+            self.add("step", part=part, parent=[0, 1, number], gradients=[[f"x-{number}", [0, 1, 0]]])
+        for group_size, expected in [(1, [0, 1, 2, 3, 4, 5]), (4, [1, 2, 3, 4, 5])]:
+            self.assertEqual(history_report.stalenesses(self.events["step"], self.events, group_size), expected)
+
     def test_a_flattering_report(self):
         report = {
             **{key: {"n": 9, "max": 99} for key in history_format.SPREADS.split()},
@@ -87,6 +95,8 @@ class Planted(unittest.TestCase):
             ({"useful_tokens_per_s": 3}, 1),
             ({"failover_s": {"n": 1, "max": 10}}, 1),
             ({"staleness": {"n": 1, "max": 8}}, 1),
+            ({"saved_bpb": [[0, 8], [40, 8], [60, 2], [80, 2], [100, 2]]}, 1),
+            ({"saved_bpb": [[0, 8], [20, 8], [40, 8], [60, 2], [80, 2]]}, 1),
         ]:
-            verdict = history_report.judge(report | flattery, self.events)
+            verdict = history_report.judge(report | flattery, self.events, history_report.Run(train_s=100))
             self.assertEqual(len(verdict.violations), complaints, flattery)

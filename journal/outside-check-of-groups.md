@@ -57,7 +57,8 @@ The last column is after each group got one visit in a round, which was meant to
 **A new leader that owns shards stalls them.** After the stand-in's power cut, a member with seven shards and a group took the lead, with 132 parts to restart. For the remaining 130 s most pushes to it failed, and trainers
 worked from copies that old. The late join was to it. It moved none of its shards, and the handover of its group was unfinished after a minute. A leader's upkeep weighs 16 times too much in the stand-in, so real members may be spared, but we did not show that.
 
-`check/history.py` also fails on these runs' reports. It takes each expert's line for a call, where the report counts one for a group, and it expects a score every 20 s. We left it as it is.
+`check/history.py` also fails on these runs' reports. It took each expert's line for a gradient, where the report's `staleness` counts one for a sum, and it expected a score every 20 s.
+It now finds a sum's lines by their ids, and reads the time between scores from the scenario. On eight real nodes with groups of 4 it found 9,392 gradients of the report's 9,427, where it had asked for 14,506.
 
 ## On the final code
 
