@@ -120,11 +120,11 @@ impl<D: Device> Stages for OnDevice<D> {
     fn loss(&mut self, work: &mut Work, replies: Replies) -> (f32, Vec<Vec<f32>>) {
         let (stage, h) = self.begin_stage(work, replies);
         let (mut model, x) = (Transformer { device: &self.device, work, cache: None }, self.device.norm(&h));
-        let (nats, d_logits) = model.cross_entropy(model.head(&x.rows));
         if !self.requires_grad {
-            return (nats, Vec::new());
+            return (model.cross_entropy(model.head(&x.rows)).0, Vec::new());
         }
-        let d_h = self.device.norm_backward(&x, model.head_backward(&x.rows, &d_logits));
+        let (nats, d_x) = model.learn_head(&x.rows);
+        let d_h = self.device.norm_backward(&x, d_x);
         (nats, self.end_stage(work, &stage.replies, d_h))
     }
 

@@ -21,7 +21,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::architecture::layout::Weight;
-use crate::kernels::device::{Attention, Device, Lookup, Mixer, NOT_LEARNED, Normed, WeightGradient};
+use crate::kernels::device::{
+    Attention, Device, Head, HeadLoss, Lookup, Mixer, NOT_LEARNED, Normed, StoredMatrix, WeightGradient,
+};
 use crate::{Batch, Trunk};
 
 /// Where the channels of the current token, and of each token before it, begin and end, in sixteenths of the width.
@@ -113,7 +115,7 @@ impl<D: Device> Transformer<'_, D> {
         let [key, value] = remembered;
         let inputs = [query, key, value];
         let (attended, kept) = self.device.attention(self.attention_shape(), &inputs);
-        self.device.add(h, &self.linear(Weight::Output(layer), &attended));
+        self.add_linear(h, Weight::Output(layer), &attended);
         AttentionActivations { inputs, attended, kept }
     }
 
@@ -149,7 +151,7 @@ impl<D: Device> Transformer<'_, D> {
         let state = self.cache.as_mut().map(|cache| cache.mamba_states.entry(layer).or_default());
         let (mixed, kept) = self.device.mamba(self.work.mixer(layer), &projected, state);
         let mixed = self.device.norm(&mixed);
-        self.device.add(h, &self.linear(Weight::MambaOutput(layer), &mixed.rows));
+        self.add_linear(h, Weight::MambaOutput(layer), &mixed.rows);
         MambaActivations { projected, mixed, kept }
     }
 
@@ -186,7 +188,7 @@ impl<D: Device> Transformer<'_, D> {
 
     /// Adds the experts' mixed output `[N, E]` to `h`.
     pub fn add_experts(&self, layer: usize, mixed: &D::Tensor, h: &mut D::Tensor) {
-        self.device.add(h, &self.linear(Weight::Up(layer), mixed));
+        self.add_linear(h, Weight::Up(layer), mixed);
     }
 
     /// Returns the gradient of `mixed`.
@@ -204,7 +206,22 @@ impl<D: Device> Transformer<'_, D> {
         logits
     }
 
-    pub fn head_backward(&mut self, x: &D::Tensor, d_logits: &D::Tensor) -> D::Tensor {
+    /// The batch's loss in nats, and the gradient of `x`.
+    pub fn learn_head(&mut self, x: &D::Tensor) -> (f32, D::Tensor) {
+        let [weights, bias] = [Weight::Head, Weight::HeadBias].map(|weight| self.work.trunk.matrix(weight));
+        let head = Head { weights, bias, bias_gate: self.work.trunk.head_bias_gate() };
+        let targets = self.within_vocabulary(self.work.batch.targets());
+        let Some(HeadLoss { nats, d_x, d_weights, d_bias }) = self.device.learn_head(head, x, &targets)
+        else {
+            let (nats, d_logits) = self.cross_entropy(self.head(x));
+            return (nats, self.head_backward(x, &d_logits));
+        };
+        self.work.gradients.insert(Weight::Head, Arc::new(d_weights));
+        self.work.gradients.insert(Weight::HeadBias, Arc::new(d_bias));
+        (nats, d_x)
+    }
+
+    fn head_backward(&mut self, x: &D::Tensor, d_logits: &D::Tensor) -> D::Tensor {
         let (device, mut d_x) = (self.device, self.linear_backward(Weight::Head, x, d_logits));
         let d_bias = match self.work.trunk.head_bias_gate() {
             Some(gate) => {
@@ -227,6 +244,13 @@ impl<D: Device> Transformer<'_, D> {
     fn linear(&self, weight: Weight, x: &D::Tensor) -> D::Tensor {
         let matrix = self.work.trunk.matrix(weight);
         if matrix.shards.is_empty() { x.clone() } else { self.device.linear(matrix, x) }
+    }
+
+    fn add_linear(&self, sum: &mut D::Tensor, weight: Weight, x: &D::Tensor) {
+        match self.work.trunk.matrix(weight) {
+            StoredMatrix { shards: [], .. } => self.device.add(sum, x),
+            matrix => self.device.add_linear(sum, matrix, x),
+        }
     }
 
     /// Keeps the weight's gradient, and returns that of `x`.

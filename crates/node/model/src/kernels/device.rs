@@ -91,6 +91,27 @@ pub trait Device: Send + 'static {
 
     /// The summed loss in nats, and the gradient of the logits. A target may be [`NOT_LEARNED`].
     fn cross_entropy(&self, logits: Self::Tensor, targets: &[u32]) -> (f32, Self::Tensor);
+
+    /// The head, the loss and their backward pass, if this device has a quicker way than one operation after another.
+    fn learn_head(&self, _head: Head, _x: &Self::Tensor, _targets: &[u32]) -> Option<HeadLoss<Self>> {
+        None
+    }
+}
+
+/// The logits are `x · weightsᵀ + bias`. With a gate, each row's bias is first multiplied by `x · gateᵀ`.
+#[derive(Clone, Copy)]
+pub struct Head<'a> {
+    pub weights: StoredMatrix<'a>,
+    pub bias: StoredMatrix<'a>,
+    pub bias_gate: Option<StoredMatrix<'a>>,
+}
+
+/// The summed loss, and its gradients.
+pub struct HeadLoss<D: Device + ?Sized> {
+    pub nats: f32,
+    pub d_x: D::Tensor,
+    pub d_weights: D::Gradient,
+    pub d_bias: D::Gradient,
 }
 
 /// The gradient of one whole matrix, summed over a batch, in whatever form its device keeps it.
