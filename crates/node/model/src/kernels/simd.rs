@@ -21,17 +21,22 @@ pub(crate) fn softmax(row: &mut [f32]) -> f32 {
     for value in row.iter_mut() {
         *value = exp_of_negative(*value - top);
     }
-    let total = reduce(
-        row,
-        0.0,
-        #[inline(always)]
-        |a, b| a + b,
-    );
+    let total = sum(row);
     let factor = total.recip();
     for value in row.iter_mut() {
         *value *= factor;
     }
     top + total.ln()
+}
+
+#[inline(always)]
+pub(crate) fn sum(values: &[f32]) -> f32 {
+    reduce(
+        values,
+        0.0,
+        #[inline(always)]
+        |a, b| a + b,
+    )
 }
 
 #[inline(always)]

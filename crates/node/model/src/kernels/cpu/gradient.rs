@@ -22,14 +22,18 @@ impl WeightGradient for Gradient {
 }
 
 impl Gradient {
+    pub(super) fn new(rows: impl Fn(Range<usize>) -> Vec<f32> + Send + Sync + 'static) -> Self {
+        Self(Box::new(rows))
+    }
+
     pub(super) fn of_vector(values: Vec<f32>) -> Self {
-        Self(Box::new(move |rows| values[rows].to_vec()))
+        Self::new(move |rows| values[rows].to_vec())
     }
 
     /// `d_yᵀ · x`. A shard's rows stay in the cache for whoever reads them, and `x` is packed once for all shards.
     pub(super) fn of_linear(precision: Precision, x: Rows, d_y: Rows) -> Self {
         let packed = OnceLock::new();
-        Self(Box::new(move |rows| {
+        Self::new(move |rows| {
             let left = d_y.view().subcols(rows.start, rows.len()).transpose();
             let is_rounded = precision.rounds([d_y.columns, left.ncols(), x.columns]);
             let right = packed
@@ -48,11 +52,11 @@ impl Gradient {
                 [0, 0],
             );
             values
-        }))
+        })
     }
 
     pub(super) fn of_embedding(lookups: Vec<Lookup>, d_h: Rows) -> Self {
-        Self(Box::new(move |rows| {
+        Self::new(move |rows| {
             let wanted = rows.start * d_h.columns..rows.end * d_h.columns;
             let mut d_table = vec![0.0; wanted.len()];
             for_each_embedding(&lookups, d_h.columns, |in_h, in_table| {
@@ -62,7 +66,7 @@ impl Gradient {
                 }
             });
             d_table
-        }))
+        })
     }
 }
 

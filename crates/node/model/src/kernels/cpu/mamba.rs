@@ -15,7 +15,7 @@
 //! The backward pass runs the scan again, a head at a time, since the states of all positions are too many to keep.
 //! In the shapes, `T` is the sequence's length, `S` the state's size and `P` a head's width.
 
-mod spans;
+mod stateless;
 
 use crate::kernels::matrix::{add_scaled, dot, scale};
 use crate::kernels::simd::{exp_of_negative, sigmoid, softplus, with_simd};

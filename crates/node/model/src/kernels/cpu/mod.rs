@@ -3,6 +3,7 @@
 
 mod attention;
 mod gradient;
+mod head;
 mod mamba;
 
 use std::ops::Range;
@@ -12,7 +13,9 @@ use faer::MatRef;
 
 use self::gradient::Gradient;
 use self::mamba::{MambaBlock, MambaState};
-use super::device::{Attention, Device, Lookup, Mixer, NORM_EPSILON, NOT_LEARNED, Normed, StoredMatrix};
+use super::device::{
+    Attention, Device, Head, HeadLoss, Lookup, Mixer, NORM_EPSILON, NOT_LEARNED, Normed, StoredMatrix,
+};
 use super::matrix::{add_scaled, dot, scale, view};
 use super::product::{Operand, Precision};
 use super::simd::{softmax, with_simd};
@@ -153,8 +156,9 @@ impl Device for Cpu {
     }
 
     fn add_linear(&self, sum: &mut Rows, weights: StoredMatrix, x: &Rows) {
+        let precision = self.precision_for(weights.shape);
         self.with_operand(weights, |weights| {
-            self.precision.add_product(sum.values_mut(), 1.0, x.view(), weights.transpose())
+            precision.add_product(sum.values_mut(), 1.0, x.view(), weights.transpose())
         });
     }
 
@@ -224,23 +228,32 @@ impl Device for Cpu {
     }
 
     fn mamba(&self, mixer: Mixer, projected: &Rows, mut state: Option<&mut MambaState>) -> (Rows, ()) {
-        let (block, mut output) = (MambaBlock::new(mixer.sizes, &mixer.vectors.values()), Vec::new());
-        for sequence in projected.values.chunks(mixer.length * projected.columns) {
+        let (block, inner) =
+            (MambaBlock::new(mixer.sizes, &mixer.vectors.values()), mixer.sizes.inner_width());
+        let mut output = vec![0.0; projected.values.len() / projected.columns * inner];
+        let sequences = projected.values.chunks(mixer.length * projected.columns);
+        for (sequence, output) in sequences.zip(output.chunks_mut(mixer.length * inner)) {
             match state.take() {
-                Some(state) => output.extend(block.forward(sequence, state)),
-                None => block.forward_in_spans(sequence, &mut output),
+                None if mixer.sizes.state == 0 => block.forward_without_state(sequence, output),
+                state => output
+                    .copy_from_slice(&block.forward(sequence, state.unwrap_or(&mut MambaState::default()))),
             }
         }
-        (Rows::new(output, mixer.sizes.inner_width()), ())
+        (Rows::new(output, inner), ())
     }
 
     fn mamba_backward(&self, mixer: Mixer, projected: &Rows, (): (), d_output: &Rows) -> (Rows, Gradient) {
         let block = MambaBlock::new(mixer.sizes, &mixer.vectors.values());
-        let (mut d_projected, mut d_vectors) = (Vec::new(), vec![0.0; mixer.sizes.vectors_len()]);
+        let (mut d_projected, mut d_vectors) =
+            (vec![0.0; projected.values.len()], vec![0.0; mixer.sizes.vectors_len()]);
         let [sequences, d_outputs] =
             [projected, d_output].map(|rows| rows.values.chunks(mixer.length * rows.columns));
-        for (sequence, d_output) in sequences.zip(d_outputs) {
-            block.backward_in_spans(sequence, d_output, &mut d_projected, &mut d_vectors);
+        let d_sequences = d_projected.chunks_mut(mixer.length * projected.columns);
+        for ((sequence, d_output), d_sequence) in sequences.zip(d_outputs).zip(d_sequences) {
+            match mixer.sizes.state {
+                0 => block.backward_without_state(sequence, d_output, d_sequence, &mut d_vectors),
+                _ => d_sequence.copy_from_slice(&block.backward(sequence, d_output, &mut d_vectors)),
+            }
         }
         (Rows::new(d_projected, projected.columns), Gradient::of_vector(d_vectors))
     }
@@ -260,6 +273,10 @@ impl Device for Cpu {
             },
         );
         (nats.iter().sum::<f64>() as f32, logits)
+    }
+
+    fn learn_head(&self, head: Head, x: &Rows, targets: &[u32]) -> Option<HeadLoss<Self>> {
+        self.sampled_loss(head, x, targets)
     }
 }
 
