@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::codecs::golomb::{GolombCoded, SparseEntry};
 use crate::codecs::huffman::HuffmanCoded;
 use crate::codecs::quantized::{GROUP_SIZE, max_abs};
+use crate::kernels::simd::with_simd;
 use crate::stand_in::Ballast;
 use crate::{DequantizeError, Quantized};
 
@@ -121,29 +122,30 @@ impl Delta {
 /// Sets about `moves` of the 8-bit `weights` to the `master` weights: those with the largest residual, in units of
 /// their group's scale. `values` are the `weights` dequantized.
 pub(crate) fn apply_top_k(weights: &mut Quantized, values: &[f32], master: &[f32], moves: usize) {
-    let scales: Vec<f32> = weights.bytes().chunks(GROUP_BYTES).map(|group| scale(group).to_f32()).collect();
-    let residual =
-        |at: usize| (master[at] - values[at]).abs() / scales[at / GROUP_SIZE].max(f32::MIN_POSITIVE);
+    let scale_at = |at: usize| scale(&weights.bytes()[at / GROUP_SIZE * GROUP_BYTES..]).to_f32();
+    let residual = |at: usize| (master[at] - values[at]).abs() / scale_at(at).max(f32::MIN_POSITIVE);
     // A residual under half a scale is only rounding.
     let residual_max = top_k_threshold(master.len(), moves, residual).clamp(0.5, LARGEST_CODE_RANGE.end);
 
-    let groups = weights
-        .bytes_mut()
-        .chunks_mut(GROUP_BYTES)
-        .zip(values.chunks(GROUP_SIZE).zip(master.chunks(GROUP_SIZE)));
-    for (group, (values, master)) in groups {
-        let (old_scale, mut wanted) = (scale(group).to_f32(), [0.0; GROUP_SIZE]);
-        for ((wanted, &value), &master) in wanted.iter_mut().zip(values).zip(master) {
-            *wanted = if (master - value).abs() <= residual_max * old_scale { value } else { master };
-        }
-        if wanted[..values.len()] == *values {
-            continue;
-        }
-        if !LARGEST_CODE_RANGE.contains(&(max_abs(&wanted) / old_scale)) {
-            group[..2].copy_from_slice(&bf16::from_f32(max_abs(&wanted) / LARGEST_CODE_TARGET).to_le_bytes());
-        }
-        quantize_group(group, &wanted);
-    }
+    for_each_group(
+        weights.bytes_mut(),
+        #[inline(always)]
+        |group, own| {
+            let (old_scale, mut wanted, mut moves) = (scale(group).to_f32(), [0.0; GROUP_SIZE], false);
+            for ((wanted, &value), &master) in wanted.iter_mut().zip(&values[own.clone()]).zip(&master[own]) {
+                *wanted = if (master - value).abs() <= residual_max * old_scale { value } else { master };
+                moves |= *wanted != value;
+            }
+            if !moves {
+                return;
+            }
+            let largest = max_abs(&wanted);
+            if !LARGEST_CODE_RANGE.contains(&(largest / old_scale)) {
+                group[..2].copy_from_slice(&bf16::from_f32(largest / LARGEST_CODE_TARGET).to_le_bytes());
+            }
+            quantize_group(group, &wanted);
+        },
+    );
 }
 
 /// Master weights that round to these 8-bit `weights`, each drawn evenly from those that do.
@@ -185,11 +187,32 @@ pub(super) fn sampled_places(len: usize, count: usize) -> impl Iterator<Item = u
     (0..count as u64).map(move |at| (at * STRIDE % len as u64) as usize)
 }
 
+/// Visits each group's bytes with the places of its weights, and with the widest vectors. The bits are the same with any.
+#[inline(always)]
+pub(super) fn for_each_group(bytes: &mut [u8], mut visit: impl FnMut(&mut [u8], Range<usize>)) {
+    with_simd(
+        #[inline(always)]
+        || {
+            // Groups of a known length need no loop of their own.
+            let ((whole, last), mut start) = (bytes.as_chunks_mut::<GROUP_BYTES>(), 0);
+            for group in whole {
+                visit(group, start..start + GROUP_SIZE);
+                start += GROUP_SIZE;
+            }
+            if let Some(len) = last.len().checked_sub(2) {
+                visit(last, start..start + len);
+            }
+        },
+    );
+}
+
+#[inline(always)]
 pub(super) fn scale(group: &[u8]) -> bf16 {
     bf16::from_le_bytes([group[0], group[1]])
 }
 
 /// Quantizes a group's weights again at another scale.
+#[inline(always)]
 fn rescale(group: &mut [u8], new_scale: bf16) {
     let (old_scale, mut values) = (scale(group).to_f32(), [0.0; GROUP_SIZE]);
     values.iter_mut().zip(&group[2..]).for_each(|(value, &code)| *value = f32::from(code as i8) * old_scale);
@@ -197,6 +220,7 @@ fn rescale(group: &mut [u8], new_scale: bf16) {
     quantize_group(group, &values);
 }
 
+#[inline(always)]
 fn quantize_group(group: &mut [u8], values: &[f32; GROUP_SIZE]) {
     let codes = crate::codecs::quantized::codes(values, scale(group));
     let len = group.len() - 2;

@@ -6,7 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::codecs::quantized::{MAGNITUDE_MAX, max_abs};
-use crate::kernels::matrix::{add_matmul, add_scaled, dot, flush_denormal, matmul, scale, view};
+use crate::kernels::matrix::{add_matmul, add_scaled, flush_denormal, matmul, scale, sum_of_squares, view};
 use crate::kernels::simd::with_simd;
 use crate::stand_in::{charge_shard, hollow};
 use crate::{Bits, DequantizeError, Kernel, LazyGradient, Quantized};
@@ -110,7 +110,7 @@ impl ShardGradient {
         };
 
         // One round of subspace iteration from a random start, which the gradient's own bits seed.
-        let mut thin = Self::random_start(dot(gradient, gradient).to_bits(), rank * columns);
+        let mut thin = Self::random_start(sum_of_squares(gradient).to_bits(), rank * columns);
         for factor in [matrix.transpose(), matrix] {
             thin = at_most_one(matmul(view(&thin, factor.nrows()), factor));
         }

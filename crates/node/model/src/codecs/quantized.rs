@@ -166,6 +166,22 @@ impl Quantized {
         root_mean_square(&values) / size.max(f32::MIN_POSITIVE)
     }
 
+    /// Of weights that have passed [`Self::check_weights`], without forming their floats.
+    pub(crate) fn root_mean_square(&self) -> f32 {
+        let (whole, last) = self.bytes.as_chunks::<{ 2 + GROUP_SIZE }>();
+        let squares = with_simd(
+            #[inline(always)]
+            || {
+                let mut squares = if last.is_empty() { 0.0 } else { squares_of_group(last) };
+                for group in whole {
+                    squares += squares_of_group(group);
+                }
+                squares
+            },
+        );
+        (squares / f64::from(self.width)).sqrt() as f32
+    }
+
     /// A few groups of these weights, which `draw` chooses. It costs the same for any number. They must have passed
     /// [`Self::check_weights`].
     pub fn sample(&self, draw: usize) -> Vec<f32> {
@@ -282,6 +298,13 @@ pub(crate) fn dequantize_group(bytes: &[u8], group: &mut [f32]) {
     for (value, &code) in group.iter_mut().zip(&bytes[2..]) {
         *value = f32::from(code as i8) * scale;
     }
+}
+
+#[inline(always)]
+fn squares_of_group(bytes: &[u8]) -> f64 {
+    let square = |&code: &u8| i32::from(code as i8).wrapping_mul(i32::from(code as i8));
+    let codes = bytes[2..].iter().map(square).fold(0, i32::wrapping_add);
+    f64::from(codes) * f64::from(f32::from_le_bytes([0, 0, bytes[0], bytes[1]])).powi(2)
 }
 
 /// `factor` times these numbers.

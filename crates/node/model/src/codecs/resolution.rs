@@ -11,7 +11,7 @@ use std::time::Duration;
 use half::bf16;
 use hivemesh_ids::PartId;
 
-use crate::codecs::delta::{GROUP_BYTES, LARGEST_CODE_RANGE, LARGEST_CODE_TARGET, scale};
+use crate::codecs::delta::{GROUP_BYTES, LARGEST_CODE_RANGE, LARGEST_CODE_TARGET, for_each_group, scale};
 use crate::codecs::quantized::{GROUP_SIZE, codes, max_abs};
 use crate::kernels::matrix::{root_mean_square, update_ema};
 use crate::{ModelSpec, Quantized};
@@ -68,10 +68,14 @@ impl Resolution {
         for matrix in &mut self.0 {
             let Range { start, end } = matrix.range;
             matrix.choose_scale(&master[start..end], elapsed);
-            let groups = served.bytes_mut().chunks_mut(GROUP_BYTES).zip(master.chunks(GROUP_SIZE));
-            for (group, master) in groups.take(end.div_ceil(GROUP_SIZE)).skip(start / GROUP_SIZE) {
-                round_group(group, master, matrix.scale);
-            }
+            let (first, bytes) = (start / GROUP_SIZE, served.bytes_mut());
+            let own = first * GROUP_BYTES..bytes.len().min(end.div_ceil(GROUP_SIZE) * GROUP_BYTES);
+            let master = &master[first * GROUP_SIZE..];
+            for_each_group(
+                &mut bytes[own],
+                #[inline(always)]
+                |group, own| round_group(group, &master[own], matrix.scale),
+            );
         }
     }
 }
@@ -94,6 +98,7 @@ fn sample(weights: &[f32]) -> Vec<f32> {
 }
 
 /// A group whose largest weight doesn't fit the matrix's scale has one of its own, as a small part's groups do.
+#[inline(always)]
 fn round_group(group: &mut [u8], master: &[f32], matrix_scale: f32) {
     let largest = max_abs(master);
     let new_scale = if largest < LARGEST_CODE_TARGET * matrix_scale {

@@ -144,12 +144,12 @@ impl SizeMark {
     pub fn of(part: &TrainablePart) -> Option<Self> {
         let floor =
             if part.is_expert() { 0.0 } else { part.is_head_bias().then_some(BIAS_GROWTH_FREE / 8.0)? };
-        Some(Self { size: root_mean_square(&part.weights()).max(floor), floor })
+        Some(Self { size: part.quantized().root_mean_square().max(floor), floor })
     }
 
     /// If so, it counts from here.
     pub fn has_doubled(&mut self, part: &TrainablePart) -> bool {
-        let size = root_mean_square(&part.weights()).max(self.floor);
+        let size = part.quantized().root_mean_square().max(self.floor);
         let has_doubled = size > 2.0 * self.size;
         self.size = if has_doubled { size } else { self.size.min(size) };
         has_doubled

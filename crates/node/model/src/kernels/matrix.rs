@@ -3,6 +3,8 @@
 use faer::linalg::matmul::matmul as gemm;
 use faer::{Accum, MatMut, MatRef, Par};
 
+use super::simd::{self, with_simd};
+
 pub(crate) fn view(values: &[f32], columns: usize) -> MatRef<'_, f32> {
     MatRef::from_row_major_slice(values, values.len() / columns, columns)
 }
@@ -31,7 +33,10 @@ pub(crate) fn scale(values: &mut [f32], by: f32) {
 
 /// `sum = kept · sum + scale · values`
 pub(crate) fn blend(sum: &mut [f32], kept: f32, scale: f32, values: &[f32]) {
-    sum.iter_mut().zip(values).for_each(|(sum, value)| *sum = kept * *sum + scale * value);
+    with_simd(
+        #[inline(always)]
+        || sum.iter_mut().zip(values).for_each(|(sum, value)| *sum = kept * *sum + scale * value),
+    );
 }
 
 /// Moves an exponential moving average toward `values`. The `rate` is `1 - β`.
@@ -57,6 +62,22 @@ pub(crate) fn dot(left: &[f32], right: &[f32]) -> f32 {
         sums = std::array::from_fn(|lane| sums[lane] + left[lane] * right[lane]);
     }
     sums.iter().sum::<f32>() + left_rest.iter().zip(right_rest).map(|(left, right)| left * right).sum::<f32>()
+}
+
+/// For a whole matrix, which it reads several times as fast as [`dot`] would.
+pub(crate) fn sum_of_squares(values: &[f32]) -> f32 {
+    const LANES: usize = 64;
+    let (runs, rest) = values.as_chunks::<LANES>();
+    with_simd(
+        #[inline(always)]
+        || {
+            let mut sums = [0.0; LANES];
+            for run in runs {
+                (0..LANES).for_each(|lane| sums[lane] += run[lane] * run[lane]);
+            }
+            simd::sum(&sums) + dot(rest, rest)
+        },
+    )
 }
 
 #[inline(always)]
