@@ -15,7 +15,7 @@ use crate::{Bits, Quantized};
 
 /// Rounding costs more than it saves in a product of floats with a side shorter than this.
 const ROUNDED_SIDE_MIN: usize = 64;
-/// Nor does it pay if the result, or a matrix of weights, has fewer numbers than this.
+/// Nor does it pay for a matrix of weights with fewer numbers than this, or with less work than one of those by 64 rows.
 pub(crate) const ROUNDED_LEN_MIN: usize = 1 << 15;
 /// The rows that a thread takes at once in a product of floats.
 const FLOAT_ROWS: usize = 256;
@@ -138,7 +138,7 @@ impl Precision {
     pub fn rounds(self, [rows, depth, columns]: [usize; 3]) -> bool {
         self != Self::Full
             && rows.min(columns).min(depth) >= ROUNDED_SIDE_MIN
-            && rows * columns >= ROUNDED_LEN_MIN
+            && (rows * columns).saturating_mul(depth) >= ROUNDED_LEN_MIN * ROUNDED_SIDE_MIN
     }
 
     /// `matrix · matrixᵀ`. In integers it is exactly symmetric, so only half is computed.

@@ -265,21 +265,16 @@ struct Product<'a> {
 }
 
 impl Product<'_> {
-    /// Packs each piece of either side once, for all threads.
+    /// Packs each piece of the right side once, for all threads. Each packs its own rows, which then never leave its cache.
     fn blocked(&self, result: &mut [&mut [f32]]) {
-        let [mut left, mut right] =
-            [Side::Left, Side::Right].map(|side| Packed::empty(self.set, side, self.precision));
+        let mut right = Packed::empty(self.set, Side::Right, self.precision);
         for depth in pieces(0..self.depth, DEPTH_AT_ONCE) {
-            left.fill(&self.left, 0..result.len(), depth.clone());
             for columns in pieces(0..self.columns, COLUMNS) {
                 right.fill(&self.right, columns.clone(), depth.clone());
-                threads::for_each(result.chunks_mut(ROWS).enumerate(), |(share, rows)| {
-                    left.multiply_rows(
-                        share * ROWS,
-                        self.target(rows, columns.clone(), &depth),
-                        &right,
-                        [0, 0],
-                    )
+                threads::for_each((0..).step_by(ROWS).zip(result.chunks_mut(ROWS)), |(first, rows)| {
+                    let mut left = Packed::empty(self.set, Side::Left, self.precision);
+                    left.fill(&self.left, first..first + rows.len(), depth.clone());
+                    left.multiply_rows(0, self.target(rows, columns.clone(), &depth), &right, [0, 0])
                 });
             }
         }
