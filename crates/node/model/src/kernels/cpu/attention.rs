@@ -5,16 +5,15 @@
 
 use std::ops::Range;
 
-use faer::{Accum, MatMut, MatRef};
+use faer::linalg::matmul::matmul;
+use faer::{Accum, MatMut, MatRef, Par};
 
 use crate::kernels::device::Attention;
-use crate::kernels::matrix::{add_scaled, dot, view};
-use crate::kernels::product::Precision;
+use crate::kernels::matrix::{add_matmul, add_scaled, dot, view};
 use crate::kernels::simd::{softmax, with_simd};
 use crate::kernels::threads;
 
-/// Keys and values are packed anew for each tile, which a smaller one would not repay.
-const TILE: usize = 128;
+const TILE: usize = 64;
 
 /// At this penalty a probability is already negligible.
 const ALIBI_PENALTY_MAX: f32 = 30.0;
@@ -22,7 +21,6 @@ const ALIBI_PENALTY_MAX: f32 = 30.0;
 /// One head of one sequence. Heads share nothing, so each is one thread's work.
 struct Head<'a> {
     shape: Attention,
-    precision: Precision,
     query: MatRef<'a, f32>,
     /// Every tile reads these two, so they are copied together. Among the other heads' they would evict each other.
     key: Vec<f32>,
@@ -32,19 +30,20 @@ struct Head<'a> {
 }
 
 impl Attention {
-    pub(super) fn forward(&self, precision: Precision, inputs: [&[f32]; 3]) -> Vec<f32> {
+    pub(super) fn forward(&self, inputs: [&[f32]; 3]) -> Vec<f32> {
         let mut output = vec![0.0; inputs[0].len()];
         threads::for_each(self.blocks_mut(&mut output).into_iter().enumerate(), |(index, mut output)| {
-            let (head, mut probs) = (self.head(precision, inputs, index), Vec::new());
+            let (head, mut probs) = (self.head(inputs, index), Vec::new());
             for (tile, keys) in self.tiles() {
                 head.probabilities(&tile, keys, &mut probs);
                 let values = self.first_rows(&head.value, keys);
-                precision.multiply(
+                matmul(
                     output.as_mut().get_mut(tile, ..),
                     Accum::Replace,
                     view(&probs, keys),
                     values,
                     1.0,
+                    Par::Seq,
                 );
             }
         });
@@ -52,28 +51,21 @@ impl Attention {
     }
 
     /// The gradients of the query, the key and the value.
-    pub(super) fn backward(
-        &self,
-        precision: Precision,
-        inputs: [&[f32]; 3],
-        output: &[f32],
-        d_output: &[f32],
-    ) -> [Vec<f32>; 3] {
+    pub(super) fn backward(&self, inputs: [&[f32]; 3], output: &[f32], d_output: &[f32]) -> [Vec<f32>; 3] {
         let (mut gradients, scale) = (inputs.map(|input| vec![0.0; input.len()]), self.scale());
         let [d_queries, d_keys, d_values] = gradients.each_mut().map(|gradient| self.blocks_mut(gradient));
         let places = d_queries.into_iter().zip(d_keys.into_iter().zip(d_values));
         threads::for_each(places.enumerate(), |(index, (mut d_query, (mut key_place, mut value_place)))| {
-            let (head, mut probs, mut d_scores) =
-                (self.head(precision, inputs, index), Vec::new(), Vec::new());
+            let (head, mut probs, mut d_scores) = (self.head(inputs, index), Vec::new(), Vec::new());
             let [output, d_output] = [output, d_output].map(|matrix| self.copied_block(matrix, index));
             let [mut d_key, mut d_value] = [(); 2].map(|()| vec![0.0; head.key.len()]);
             for (tile, keys) in self.tiles() {
                 let (d_out, seen) =
                     (view(&d_output, self.head_width).get(tile.clone(), ..), ..keys * self.head_width);
                 head.probabilities(&tile, keys, &mut probs);
-                precision.add_product(&mut d_value[seen], 1.0, view(&probs, keys).transpose(), d_out);
+                add_matmul(&mut d_value[seen], 1.0, view(&probs, keys).transpose(), d_out);
 
-                head.dot_products(&mut d_scores, d_out, self.first_rows(&head.value, keys), 1.0);
+                dot_products(&mut d_scores, d_out, self.first_rows(&head.value, keys), 1.0);
                 with_simd(
                     #[inline(always)]
                     || {
@@ -90,19 +82,15 @@ impl Attention {
                 );
 
                 let (d_scores, keys) = (view(&d_scores, keys), self.first_rows(&head.key, keys));
-                precision.multiply(
+                matmul(
                     d_query.as_mut().get_mut(tile.clone(), ..),
                     Accum::Replace,
                     d_scores,
                     keys,
                     scale,
+                    Par::Seq,
                 );
-                precision.add_product(
-                    &mut d_key[seen],
-                    scale,
-                    d_scores.transpose(),
-                    head.query.get(tile, ..),
-                );
+                add_matmul(&mut d_key[seen], scale, d_scores.transpose(), head.query.get(tile, ..));
             }
             key_place.copy_from(view(&d_key, self.head_width));
             value_place.copy_from(view(&d_value, self.head_width));
@@ -111,12 +99,11 @@ impl Attention {
     }
 
     /// `index` counts the heads of all sequences.
-    fn head<'a>(&self, precision: Precision, [query, key, value]: [&'a [f32]; 3], index: usize) -> Head<'a> {
+    fn head<'a>(&self, [query, key, value]: [&'a [f32]; 3], index: usize) -> Head<'a> {
         let (sequence, head, width) = (index / self.heads, index % self.heads, self.head_width);
         let slope = if self.has_alibi { (-6.0 * head as f32 / self.heads as f32).exp2() } else { 0.0 };
         Head {
             shape: *self,
-            precision,
             query: view(query, self.heads * width).submatrix(
                 sequence * self.queries,
                 head * width,
@@ -173,7 +160,7 @@ impl Head<'_> {
     /// Fills `probs`, `[tile, keys]`, with the causal softmax of the attention scores.
     fn probabilities(&self, tile: &Range<usize>, keys: usize, probs: &mut Vec<f32>) {
         let Self { shape, query, key, alibi, .. } = self;
-        self.dot_products(probs, query.get(tile.clone(), ..), shape.first_rows(key, keys), shape.scale());
+        dot_products(probs, query.get(tile.clone(), ..), shape.first_rows(key, keys), shape.scale());
         with_simd(
             #[inline(always)]
             || {
@@ -188,11 +175,11 @@ impl Head<'_> {
             },
         );
     }
+}
 
-    /// Of each row on the left with each on the right.
-    fn dot_products(&self, products: &mut Vec<f32>, left: MatRef<f32>, right: MatRef<f32>, scale: f32) {
-        products.resize(left.nrows() * right.nrows(), 0.0);
-        let place = MatMut::from_row_major_slice_mut(products, left.nrows(), right.nrows());
-        self.precision.multiply(place, Accum::Replace, left, right.transpose(), scale);
-    }
+/// Of each row on the left with each on the right.
+fn dot_products(products: &mut Vec<f32>, left: MatRef<f32>, right: MatRef<f32>, scale: f32) {
+    products.resize(left.nrows() * right.nrows(), 0.0);
+    let place = MatMut::from_row_major_slice_mut(products, left.nrows(), right.nrows());
+    matmul(place, Accum::Replace, left, right.transpose(), scale, Par::Seq);
 }

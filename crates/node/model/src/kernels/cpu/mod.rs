@@ -212,7 +212,7 @@ impl Device for Cpu {
     }
 
     fn attention(&self, shape: Attention, inputs: &[Rows; 3]) -> (Rows, ()) {
-        (Rows::new(shape.forward(self.precision, inputs.each_ref().map(Rows::values)), inputs[0].columns), ())
+        (Rows::new(shape.forward(inputs.each_ref().map(Rows::values)), inputs[0].columns), ())
     }
 
     fn attention_backward(
@@ -223,12 +223,7 @@ impl Device for Cpu {
         (): (),
         d_output: &Rows,
     ) -> [Rows; 3] {
-        let gradients = shape.backward(
-            self.precision,
-            inputs.each_ref().map(Rows::values),
-            &output.values,
-            &d_output.values,
-        );
+        let gradients = shape.backward(inputs.each_ref().map(Rows::values), &output.values, &d_output.values);
         gradients.map(|gradient| Rows::new(gradient, output.columns))
     }
 
