@@ -60,6 +60,26 @@ route was chosen. With 30 Mbps up and 12 down, the test's figure after fifteen m
 
 The cost is that, after all routes have grown longer, only new connections can prove a faster link. Backing off still uses the base delay, or it would never end then.
 
+## Peers first met under load
+
+Among [1,000 hollow members](thousands-at-work.md) the mean estimate rose to 54 Mbps in three minutes, for a true 30. Routers dropped 6% of the bytes, and a quarter of all bytes were headers, resends and repeated tails.
+Among 200, most connections are made before training begins. Among 1,000 they are made under load, so hundreds have never met empty queues, and a maximum needs only one.
+
+A test has one trainer meet 600 hosts, ten a second, whose links other traffic fills in bursts. It calls 128 of them every 1.5 s. Its uplink is 12, 25 or 45 Mbps.
+Each second's best bound by the least round trips was near the link at the median, and up to twice it at the most.
+
+| the ceiling | estimate over link | bytes dropped | the older tests |
+| --- | --- | --- | --- |
+| the best bound ever, as before | 1.5 to 1.9 | 6 to 18% | |
+| the median of nine seconds that queued, lifted by any that doesn't | 1.0 to 1.6, flapping | 0 to 3% | longer routes leave it at 10 Mbps |
+| lifted only by a probe that passes 1.3 times as fast | 0.74 to 1.4 | 0 to 4% | a link that gets faster is found late |
+| the upper third in place of the median | 0.9 to 1.8 | 0 to 5% | both fail on some seeds |
+| the median, only in seconds with 12 peers or more | 0.56 to 1.5 | 0 to 3% | sinks on a jittery link, since loose bounds shorten the next burst |
+| **the same, where a second without a queue counts for the estimate** | **means of 0.93 to 1.29** | **0 to 3%** | as before |
+
+The last three rows have six seeds, and the others one or two. The losers were a few lines apart, and were not committed. The test's limits were set after these runs.
+It replaces the rule that a proof lasts for ever, and adds two constants. An uplink of 12 Mbps is still overstated by a fifth.
+
 ## The downlink
 
 Its estimate is the highest rate at which packets were read. A node that has been kept from its socket reads a backlog, so the fullest 32 ms were discounted. But a busy node takes longer than that over its backlog.

@@ -10,7 +10,7 @@ use crate::handles::ConnectionNumber;
 /// A packet has overrun the link if it queued for this much longer than the estimate explains.
 pub const OVERRUN_QUEUE: Duration = Duration::from_millis(40);
 /// A second is evidence if this share of its bytes did.
-const OVERRUN_SHARE_MIN: f64 = 0.2;
+pub const OVERRUN_SHARE_MIN: f64 = 0.2;
 /// It takes this many such seconds. Any other busy second cancels one.
 const EVIDENCE_SECONDS: u32 = 6;
 /// A burst's rate is a lower bound, so one that is nearer to the estimate than this says nothing against it.

@@ -29,6 +29,10 @@ impl RateEstimate {
         self.rate = self.rate.max(rate);
     }
 
+    pub fn cap(&mut self, rate: f64) {
+        self.rate = self.rate.min(rate).max(self.floor);
+    }
+
     pub fn set_floor(&mut self, rate: f64) {
         self.floor = rate.max(scaled(RATE_MIN));
         self.sample(rate);

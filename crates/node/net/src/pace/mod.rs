@@ -3,6 +3,7 @@
 mod affected;
 mod back_off;
 mod burst_rate;
+mod ceiling;
 mod choke;
 mod downlink;
 mod estimate;

@@ -6,15 +6,16 @@
 //! through the best peer is exact.
 //!
 //! A connection's minimum round trip follows changes of route, and so it can mistake a queue for one. Bounds through
-//! it are then too high. So the estimate never passes what the least round trips ever seen prove
-//! (journal/estimates-past-the-link.md).
+//! it are then too high. So the estimate stays under a [`Ceiling`], which the least round trips ever seen give.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::stand_in::scaled;
 
 use super::affected::AffectedConnections;
-use super::burst_rate::{BurstRate, OVERRUN_QUEUE, own_overrun_bytes};
+use super::burst_rate::{BurstRate, OVERRUN_QUEUE, OVERRUN_SHARE_MIN, own_overrun_bytes};
+use super::ceiling::{Ceiling, FullSecond};
 use super::estimate::RateEstimate;
 use super::{LeakyBucket, Rtt, Witnesses, time_for};
 use crate::handles::ConnectionNumber;
@@ -42,8 +43,7 @@ const REVIEW_SLOTS: u64 = 4;
 
 pub struct Uplink {
     estimate: RateEstimate,
-    /// The best bound that the least round trips have given.
-    proven: f64,
+    ceiling: Ceiling,
     pub bursts: BurstRate,
     limit: Option<f64>,
     /// The share of the estimate that the node may use.
@@ -99,7 +99,7 @@ impl Uplink {
     pub fn new(now: Instant) -> Self {
         Self {
             estimate: RateEstimate::default(),
-            proven: scaled(INITIAL_RATE),
+            ceiling: Ceiling::default(),
             bursts: BurstRate::default(),
             limit: None,
             share: 1.0,
@@ -191,10 +191,10 @@ impl Uplink {
             self.reviewed = current;
             let first = current.saturating_sub(2 * SLOTS_A_SECOND);
             let bound = self.best_bound(first, current, |slot| slot.by_minimum);
-            if bound > self.proven {
-                self.proven = self.proven.max(self.best_bound(first, current, |slot| slot.by_least));
+            if bound > self.ceiling.rate() {
+                self.ceiling.prove(self.best_bound(first, current, |slot| slot.by_least));
             }
-            self.estimate.sample(bound.min(self.proven));
+            self.estimate.sample(bound.min(self.ceiling.rate()));
         }
     }
 
@@ -225,16 +225,27 @@ impl Uplink {
         if tracked < scaled(SAMPLE_BYTES_MIN) || acked * 30 < tracked && !has_collapsed {
             return false;
         }
-        let backlogged = second().filter(|slot| slot.backlogged).count() as u64 >= SLOTS_A_SECOND * 3 / 4;
+        let backlogged_slots = second().filter(|slot| slot.backlogged).count() as u64;
+        let backlogged = backlogged_slots >= SLOTS_A_SECOND * 3 / 4;
         let lossy = acked * 100 < tracked * 96 && self.losing.could_be_ours(&self.acknowledging, now);
         // Each sign has other causes: a busy processor, a dead peer. Two together seldom do.
         let saturated = [backlogged, standing, lossy].into_iter().filter(|sign| *sign).count() >= 2;
         let overrun = second().filter(|slot| slot.least_queued > Some(slot.queue + OVERRUN_QUEUE));
+        let peers: BTreeSet<_> = second().filter(|slot| slot.acked > 0).map(|slot| slot.connection).collect();
+        let has_queued = overrun.clone().map(|slot| slot.tracked).sum::<usize>() as f64
+            >= OVERRUN_SHARE_MIN * tracked as f64;
         let relayed_share = second().map(|slot| slot.relayed).sum::<usize>() as f64 / tracked as f64;
         let overrun = own_overrun_bytes(overrun.map(|slot| (slot.connection, slot.tracked)), relayed_share);
         let overrun_share = overrun as f64 / tracked as f64;
         let carried = self.best_bound(first, first + SLOTS_A_SECOND, |slot| slot.by_minimum);
         self.bursts.note(carried, if witnesses.is_one_caller { 0.0 } else { overrun_share }, self.rate());
+        if backlogged_slots > WINDOWS[0] {
+            let by_least = self.best_bound(first, first + SLOTS_A_SECOND, |slot| slot.by_least);
+            // Bounds are loose, so only a queue speaks against the estimate.
+            let by_least = if has_queued { by_least } else { by_least.max(self.estimate.rate()) };
+            self.ceiling.note(FullSecond { peers: peers.len(), by_least, by_minimum: carried });
+            self.estimate.cap(self.ceiling.rate());
+        }
         // Bursts overflow a slow link without keeping it full, and get its peers choked. But they spare no peer.
         let overflows = lossy
             && overrun_share >= OVERFLOW_SHARE_MIN

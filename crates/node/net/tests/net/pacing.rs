@@ -2,7 +2,9 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use hivemesh_net::{CallError, Class};
-use hivemesh_testbed::{Links, Testbed, run};
+use hivemesh_testbed::{Direction, Links, Testbed, run};
+use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use crate::support::*;
 
@@ -241,6 +243,55 @@ fn the_uplinks_estimate_stays_near_the_link_through_a_long_run_among_many_busy_p
             }
             let believed = mbps(trainer.net.uplink_bytes_per_s());
             assert!((0.85..1.2).contains(&(believed / up)), "believes {believed} of {up} Mbps");
+        });
+    }
+}
+
+/// Other trainers' rounds fill each host's queues now and then, so a young connection may never have met empty ones.
+async fn crowd_links(bed: &Testbed, hosts: &[Node]) {
+    let mut rng = bed.rng();
+    loop {
+        for host in hosts {
+            for direction in [Direction::Up, Direction::Down] {
+                if rng.random_bool(0.3) {
+                    (0..6).for_each(|_| _ = host.machine.cross_traffic(direction, 60_000));
+                }
+            }
+        }
+        bed.sleep(s(0.1)).await;
+    }
+}
+
+#[test]
+fn the_uplinks_estimate_stays_near_the_link_though_hundreds_of_peers_are_first_met_under_load() {
+    for (up, down) in [(12.0, 30.0), (25.0, 15.0), (45.0, 45.0)] {
+        run(8, |bed| async move {
+            let (trainer, hosts) = (Node::new(&bed), nodes(&bed, 600));
+            trainer.machine.set_mbps(up, down);
+            for host in &hosts {
+                host.machine.set_mbps(15.0, 15.0);
+                trainer.learn(host);
+            }
+            let mut believed = Vec::new();
+            let rounds = async {
+                let mut rng = bed.rng();
+                loop {
+                    let met = &hosts[..hosts.len().min(20 + 10 * bed.now().as_secs() as usize)];
+                    let called = met.choose_multiple(&mut rng, 128);
+                    let round =
+                        called.map(|host| trainer.echo::<CALL>(host, (up * 400.0) as usize, 2000, DEADLINE));
+                    join(join_all(round), bed.sleep(s(1.5))).await;
+                    if bed.now() > s(60.0) {
+                        believed.push(mbps(trainer.net.uplink_bytes_per_s()) / up);
+                    }
+                }
+            };
+            bed.within(s(180.0), join(rounds, crowd_links(&bed, &hosts))).await;
+            let mean = believed.iter().sum::<f64>() / believed.len() as f64;
+            let dropped =
+                trainer.machine.take_dropped_bytes()[0].1 as f64 / trainer.machine.sent_bytes() as f64;
+            assert!((0.85..1.35).contains(&mean), "believes {mean:.2} times its {up} Mbps");
+            assert!(dropped < 0.05, "its router dropped {dropped:.3} of the bytes");
         });
     }
 }
