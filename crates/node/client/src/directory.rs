@@ -64,6 +64,11 @@ impl PrefixTree {
         &self.keys
     }
 
+    /// The key of each listing on a part's path, with that of the path's first. Most pairs come many times.
+    pub fn keys_beneath_tops(&self) -> impl Iterator<Item = (Key, Key)> {
+        self.paths.iter().flat_map(|path| path.iter().map(|&(key, _)| (self.keys[key], self.keys[path[0].0])))
+    }
+
     /// Each part's claims, from the [`claims`] under each of [`Self::keys`]. A part counts only if every
     /// prefix above it is alive.
     pub fn walk(&self, mut listings: Vec<BTreeMap<u16, Vec<OwnershipClaim>>>) -> Vec<Vec<OwnershipClaim>> {

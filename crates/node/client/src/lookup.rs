@@ -118,12 +118,14 @@ impl Client {
     pub fn watch_all(&self) {
         self.shared.watching.get_or_init(|| {
             let tree = PrefixTree::new(self.spec());
-            tree.keys().iter().for_each(|&key| self.shared.dht.watch(key));
+            tree.keys_beneath_tops().for_each(|(key, top)| self.shared.dht.watch_beneath(key, top));
             let (shared, bits) = (Arc::downgrade(&self.shared), self.bits);
             let world = self.world().clone();
             let interval = REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_PART * self.spec().parts() * scale());
+            // Keepalives keep their own pace, or a large grid's many hosts would be met the most slowly.
+            let turns = interval.div_duration_f32(REFRESH_INTERVAL) as u32;
             self.world().spawn_owned(async move {
-                let mut last = None;
+                let (mut last, mut turn) = (None, 0);
                 while let Some(client) = shared.upgrade().map(|shared| Self {
                     shared,
                     bits,
@@ -139,14 +141,17 @@ impl Client {
                         let age = world.since(read);
                         age >= REFRESH_INTERVAL_MAX || (seen != revision && age >= affordable)
                     };
-                    if last.is_none_or(is_due) {
+                    if turn == 0 && last.is_none_or(is_due) {
                         last = Some((world.now(), revision));
                         client.refresh(&tree).await;
                     }
                     client.send_keepalives();
-                    client.shared.owners.lock().count_tokens(client.spec());
+                    if turn == 0 {
+                        client.shared.owners.lock().count_tokens(client.spec());
+                    }
                     drop(client);
-                    world.sleep(interval).await;
+                    turn = (turn + 1) % turns;
+                    world.sleep(interval / turns).await;
                 }
             })
         });
@@ -164,7 +169,7 @@ impl Client {
 
     fn send_keepalives(&self) {
         let (now, share) = (self.world().now(), (self.world().cpu_share() / UPKEEP_CORES).min(1.0));
-        let keepalives = self.shared.owners.lock().take_keepalives(now, share);
+        let keepalives = self.shared.owners.lock().take_keepalives(self.net().id(), now, share);
         for (host, certificates_wanted) in keepalives {
             let (client, fair_rows) = (self.clone(), self.take_fair_rows(host));
             let keepalive = Forward { certificates_wanted, fair_rows, ..self.keepalive() };

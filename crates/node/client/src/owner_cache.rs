@@ -20,7 +20,7 @@ use crate::token_count::{ExpertRows, RowCount, leave_out_unused};
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// Sooner for a host that didn't answer, since its experts are left out until it does.
 const KEEPALIVE_RETRY_INTERVAL: Duration = Duration::from_secs(3);
-/// The most keepalives in each refresh. Fewer go to hosts that we may have to connect to: when 1,000 trainers each
+/// The most keepalives in half a second. Fewer go to hosts that we may have to connect to: when 1,000 trainers each
 /// met 76 hosts a second, the handshakes took more processor than training does.
 const KEEPALIVES_MAX: usize = 96;
 const COLD_KEEPALIVES_MAX: usize = 32;
@@ -131,6 +131,8 @@ struct HostEntry {
     /// From its last notice.
     appetite: Option<f32>,
     allowance: Option<Allowance>,
+    /// From its last answer to a push.
+    push_rate: Option<f32>,
     rollback_of_all: Option<u64>,
     called_at: Option<Instant>,
     /// The parts that it claims and has not proven, and when we last asked it to.
@@ -445,6 +447,14 @@ impl OwnerCache {
         self.hosts.get(&host)?.allowance
     }
 
+    pub fn note_push_rate(&mut self, host: PeerId, trunk_bytes_per_s: f32) {
+        self.hosts.entry(host).and_modify(|entry| entry.push_rate = Some(trunk_bytes_per_s));
+    }
+
+    pub fn push_rate(&self, part: PartId) -> Option<f32> {
+        self.hosts.get(&self.proven_host(part)?)?.push_rate
+    }
+
     /// A host's notice counts only for the parts that it owns.
     pub fn note_notice(&mut self, host: PeerId, notice: &HostNotice) {
         if let Some(entry) = self.hosts.get_mut(&host) {
@@ -562,7 +572,7 @@ impl OwnerCache {
 
     /// The hosts that are due a keepalive, longest waiting first, with the parts whose ownership each must prove. A
     /// node that is short of processor takes only a `share` of the usual number.
-    pub fn take_keepalives(&mut self, now: Instant, share: f32) -> Vec<(PeerId, Vec<PartId>)> {
+    pub fn take_keepalives(&mut self, me: PeerId, now: Instant, share: f32) -> Vec<(PeerId, Vec<PartId>)> {
         let has_passed = |since: Option<Instant>, time| since.is_none_or(|since| since + time <= now);
         let is_due = |entry: &HostEntry| {
             has_passed(
@@ -571,7 +581,8 @@ impl OwnerCache {
             ) || (!entry.unproven.is_empty() && has_passed(entry.challenged_at, KEEPALIVE_RETRY_INTERVAL))
         };
         let mut due: Vec<_> = self.hosts.iter_mut().filter(|(_, entry)| is_due(entry)).collect();
-        due.sort_by_key(|(_, entry)| (entry.unproven.is_empty(), entry.called_at));
+        // Trainers begin together. If all met the hosts in one order, each host would get all their handshakes at once.
+        due.sort_by_key(|&(&host, ref entry)| (entry.unproven.is_empty(), entry.called_at, host < me));
         let [most, most_cold] =
             [KEEPALIVES_MAX, COLD_KEEPALIVES_MAX].map(|most| (most as f32 * share).ceil() as usize);
         let mut cold = 0;

@@ -185,6 +185,11 @@ impl Dht {
         self.inner.state().watchlist.watch(key);
     }
 
+    /// The same, for a key whose writers all write to `top` too. Only that is read, so far fewer servers are dialled.
+    pub fn watch_beneath(&self, key: Key, top: Key) {
+        self.inner.state().watchlist.watch_beneath(key, top);
+    }
+
     /// The same as [`Dht::listed`], without the writers that this node has found to be gone whatever others say.
     pub fn cached(&self, key: Key) -> Vec<DhtRecord> {
         let (mut records, state) = (self.listed(key), self.inner.state());

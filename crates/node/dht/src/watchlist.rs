@@ -27,6 +27,8 @@ pub(crate) type ReadLock = Arc<tokio::sync::Mutex<()>>;
 #[derive(Default)]
 pub(crate) struct Watchlist {
     keys: BTreeMap<Key, Interest>,
+    /// Keys that are never read in turn, each with the watched key that lists all its writers too.
+    beneath: BTreeMap<Key, Key>,
     watched: usize,
 }
 
@@ -53,6 +55,13 @@ impl Watchlist {
         if interest.rank.is_none() {
             interest.rank = Some(self.watched);
             self.watched += 1;
+        }
+    }
+
+    pub fn watch_beneath(&mut self, key: Key, top: Key) {
+        self.watch(top);
+        if key != top && self.beneath.len() < WATCHED_KEYS_MAX {
+            self.beneath.insert(key, top);
         }
     }
 
@@ -105,8 +114,9 @@ impl Watchlist {
 
     /// Whether the cache is as good as a read.
     pub fn is_fresh(&self, key: Key, now: Instant) -> bool {
-        let Some(interest) = self.keys.get(&key) else { return false };
-        interest.read.is_some_and(|read| interest.rank.is_some() || now < read + READ_EVERY)
+        let mut interests =
+            [key].into_iter().chain(self.beneath.get(&key).copied()).flat_map(|key| self.keys.get(&key));
+        interests.any(|one| one.read.is_some_and(|read| one.rank.is_some() || now < read + READ_EVERY))
     }
 
     pub fn forget_reads(&mut self) {

@@ -31,6 +31,10 @@ const LOAD_TOLERATED: f32 = 1.1;
 /// A group's rows and saves take about as much of a link as this many average shards.
 const SHARDS_PER_GROUP: u32 = 2;
 
+/// Every trainer keeps a flow to every host, and some homes' routers hold only 1,200. So beyond this many hosts, shards go
+/// to those that have experts (`journal/a-thousand-hosts.md`).
+const HOSTS_MAX: usize = 1024;
+
 /// Each shard's traffic, relative to the others'. Any other part weighs 1.
 pub type ShardWeights = Arc<BTreeMap<PartId, u32>>;
 
@@ -113,6 +117,16 @@ impl HostLoad {
         self.counts.iter().sum()
     }
 
+    fn has_experts(&self) -> bool {
+        self.counts[0] > 0 || self.elsewhere != [0; 2]
+    }
+
+    /// It is next to nothing if trainers would keep a flow too many, for this host's shards alone.
+    fn factor_for_flows(&self, is_shard: bool, places_left: impl Fn() -> isize) -> f32 {
+        let is_surplus = is_shard && !self.has_experts() && places_left() < isize::from(self.parts() == 0);
+        if is_surplus { SHARE_BEYOND_LIMIT } else { 1.0 }
+    }
+
     fn bytes(&self) -> u64 {
         self.counts.iter().zip(self.part_bytes).map(|(&count, bytes)| u64::from(count) * bytes).sum()
     }
@@ -145,6 +159,17 @@ impl HostTable {
 
     fn weight(&self, part: PartId) -> u32 {
         self.shard_weights.get(&part).map_or(1, |&weight| weight.max(1))
+    }
+
+    /// How many more hosts this council may have, by its share of [`HOSTS_MAX`]. Single experts may need any number.
+    fn places_left(&self) -> isize {
+        let places = HOSTS_MAX * self.councils_counted as usize / usize::from(self.layout.councils());
+        let hosts = self.all.iter().filter(|host| host.parts() > 0 || host.has_experts()).count();
+        if self.layout.has_groups() { places as isize - hosts as isize } else { isize::MAX }
+    }
+
+    fn share_to_keep(&self, host: &HostLoad, is_shard: bool) -> f32 {
+        host.share_to_keep(is_shard) * host.factor_for_flows(is_shard, || self.places_left())
     }
 
     /// The weight of the part with the rest of its group, which will follow it.
@@ -185,6 +210,7 @@ impl HostTable {
             Some(_) if self.relative_load(peer, is_shard).is_infinite() => "no_room",
             Some(host) if host.is_over_limit(is_shard) => "late",
             Some(host) if host.share_to_keep(is_shard) < SHARE_LEAST => host.unfit_for,
+            Some(host) if self.share_to_keep(host, is_shard) < SHARE_LEAST => "flows",
             Some(_) => "uneven",
         }
     }
@@ -233,7 +259,9 @@ impl HostTable {
 
     /// The load that the hosts which have room would all have, if their parts of this kind were spread evenly.
     fn fair_load(&self, is_shard: bool) -> f32 {
-        let able = || self.all.iter().filter(|host| host.has_room(is_shard, 1, 0));
+        let places_left = self.places_left();
+        let is_wanted = |host: &&HostLoad| host.factor_for_flows(is_shard, || places_left) == 1.0;
+        let able = || self.all.iter().filter(|host| host.has_room(is_shard, 1, 0)).filter(is_wanted);
         let reported: u32 = able().map(|host| self.weight_to_take(host, is_shard, false)).sum();
         // Other councils have about as many as this one, whatever a member says.
         let likely = able().map(|host| host.weights[0] * self.councils_counted).sum();
@@ -244,7 +272,8 @@ impl HostTable {
     /// Whether the host has room for the lot, and is not one that is to have it only if nobody else has.
     pub fn welcomes(&self, peer: PeerId, Lot { count, is_shard, .. }: &Lot) -> bool {
         self.get(peer).is_some_and(|host| {
-            host.has_room(*is_shard, *count, 0) && host.share(*is_shard, *count) >= SHARE_LEAST
+            let factor = host.factor_for_flows(*is_shard, || self.places_left());
+            host.has_room(*is_shard, *count, 0) && factor * host.share(*is_shard, *count) >= SHARE_LEAST
         })
     }
 
@@ -252,7 +281,7 @@ impl HostTable {
     pub fn is_overloaded(&self, peer: PeerId, lot: &Lot) -> bool {
         let load = self.relative_load(peer, lot.is_shard);
         let Some(host) = self.get(peer).filter(|_| load.is_finite()) else { return true };
-        let (share, fair) = (host.share_to_keep(lot.is_shard), self.fair_load(lot.is_shard));
+        let (share, fair) = (self.share_to_keep(host, lot.is_shard), self.fair_load(lot.is_shard));
         let rest = host.weight_to_keep(lot.is_shard).saturating_sub(self.weight_of_group(lot.first));
         // The last test is for hosts of only a part or two. A council has too few groups to know their fair load so well.
         share < SHARE_LEAST
@@ -301,11 +330,13 @@ impl HostTable {
     pub fn choose(&self, lot: &Lot, allowed: impl Fn(PeerId) -> bool) -> Option<PeerId> {
         let (is_shard, weight) = (lot.is_shard, self.weight_of_group(lot.first));
         let able = self.all.iter().filter(|host| host.has_room(is_shard, lot.count, 0) && allowed(host.peer));
+        let places_left = self.places_left();
         // Positive floats are in the same order as their bits.
         let best = able.min_by_key(|host| {
             let others = host.counts[usize::from(!is_shard)];
             (
-                self.load_with(host, lot, weight).to_bits(),
+                (self.load_with(host, lot, weight) / host.factor_for_flows(is_shard, || places_left))
+                    .to_bits(),
                 Reverse(host.ranks[usize::from(is_shard)]),
                 others,
                 !lot.holders.contains(&host.peer),
@@ -319,7 +350,9 @@ impl HostTable {
     pub fn relative_load(&self, peer: PeerId, is_shard: bool) -> f32 {
         self.get(peer)
             .filter(|host| host.parts() <= host.parts_max && !host.is_overfull(is_shard))
-            .map_or(f32::INFINITY, |host| host.weight_to_keep(is_shard) as f32 / host.share_to_keep(is_shard))
+            .map_or(f32::INFINITY, |host| {
+                host.weight_to_keep(is_shard) as f32 / self.share_to_keep(host, is_shard)
+            })
     }
 
     /// Whether a shard would move only because `to` has the faster link, while `from` could well keep it.

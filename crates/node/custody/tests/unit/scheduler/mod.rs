@@ -2,6 +2,7 @@ mod capacity;
 mod groups;
 mod heirs;
 mod roles;
+mod thousands;
 
 use hivemesh_net::Identity;
 use hivemesh_trust::FoundingKey;
