@@ -46,6 +46,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [The quick study](the-quick-study.md): what each of the swarm's taxes costs, and the designs that lost.
 - [Groups of experts](groups-of-experts.md): two groups of 16, their bits, score and balance.
 - [Sharing the bytes](sharing-the-bytes.md): rows, pushes and deltas, and relays that sum pushes.
+- [Pushes among thousands](pushes-among-thousands.md): owners say what they can take, and nobody sums them.
 - [The recipe at width](the-recipe-at-width.md): steadier steps, and what pushes, deltas and backward rounds are worth.
 - [Drawing sequences evenly](drawing-evenly.md): whole contexts or a ring, and what fixed cuts cost a small model.
 - [First weights that can copy](first-weights.md): a large gain that is off by default, because they aren't random.
@@ -158,6 +159,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [The network thread's time](the-network-threads-time.md): a third of what we had blamed on it.
 - [Lost packets](tail-loss.md): parity, at a round trip of one second.
 - [NAT](nat.md): hole punching and relays with no server.
+- [A thousand hosts](a-thousand-hosts.md): meeting them quickly, the flows that they take, and what binds at 20,000.
 - [Flows](flows.md): keeping within a small router's NAT table.
 - [Backing off](backing-off.md): the household's games, calls and downloads come first.
 - [Finding experts](finding-experts.md): keeping every trainer's view of the DHT fresh, cheaply.

@@ -2,7 +2,7 @@
 
 **Decision.** With four times the tokens in the same bytes of rows, **keep pushes and deltas at their present sizes** while links are the limit.
 If cores are, give the spare bytes to deltas and pushes about equally. Among thousands, **sum pushes at a few wide relays, which send
-the sum nearly exact.** None of this is built, and most of it was measured only in [the study](../docs/internals/study.md)'s `toy`.
+the sum nearly exact.** None of this is built, and most of it was measured only in [the study](../docs/internals/study.md)'s `toy`. [A simpler rule](pushes-among-thousands.md) later took the relays' place.
 
 All runs are `toy,kept,group=16`, on a shared machine, with one seed. A second seed of the baseline differed by 0.002, and seeds of other studies by about 0.01.
 

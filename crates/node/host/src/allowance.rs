@@ -1,5 +1,6 @@
 //! Measures how full this host is, for the rate that it allows trainers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hivemesh_ids::PeerId;
@@ -31,6 +32,10 @@ impl Host {
         // Among many small messages it is the network's thread that fills, which shows only as a wait.
         let waiting = self.net.read_backlog().div_duration_f64(WAIT_MAX_FORWARD).min(1.0);
         let [up, down] = self.net.link_loads().map(|load| load.others);
+        let members =
+            BTreeSet::from_iter(self.net.peers().into_iter().map(|peer| self.net.member_behind(peer)));
+        let downlink = self.net.downlink_bytes_per_s() as f64;
+        self.push_room.lock().review(downlink, down, members.len(), UPKEEP_INTERVAL);
         let used = HostUse {
             link: [up + sending.div_duration_f64(UPKEEP_INTERVAL), down],
             processor: computing.div_duration_f64(UPKEEP_INTERVAL).max(waiting),

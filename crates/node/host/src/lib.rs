@@ -44,7 +44,7 @@ use hivemesh_model::device::Accelerator;
 use hivemesh_model::{Footprint, ModelSpec};
 use hivemesh_net::Net;
 use hivemesh_protocol::listing;
-use hivemesh_rate::HostRate;
+use hivemesh_rate::{HostRate, PushRoom};
 use hivemesh_world::{Lane, Task, World};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -123,6 +123,7 @@ pub struct Host {
     rate: Mutex<HostRate>,
     /// Since the last review of that.
     asked: Mutex<WorkAsked>,
+    push_room: Mutex<PushRoom>,
     cpu: CpuScheduler,
     fault_hook: Box<dyn FaultHook>,
     accelerator: Mutex<Option<Arc<dyn Accelerator>>>,
@@ -171,6 +172,7 @@ impl Host {
             admission: Mutex::default(),
             rate: Mutex::default(),
             asked: Mutex::default(),
+            push_room: Mutex::default(),
             cpu: CpuScheduler::new(world.clone()),
             fault_hook: fault_hook::new(&world, &spec),
             accelerator: Mutex::default(),

@@ -26,11 +26,14 @@ pub struct ShardPush {
     pub gradient: ShardGradient,
 }
 
-/// For each push that was taken, how many versions its shard had moved on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PushesReply(
-    #[serde(deserialize_with = "at_most::<ITEMS_MAX, _, _>")] pub Vec<Result<u8, Refusal>>,
-);
+pub struct PushesReply {
+    /// For each push that was taken, how many versions its shard had moved on.
+    #[serde(deserialize_with = "at_most::<ITEMS_MAX, _, _>")]
+    pub results: Vec<Result<u8, Refusal>>,
+    /// What this owner can take from each trainer. It is for the whole trunk, so a shard has its share of it.
+    pub trunk_bytes_per_s: f32,
+}
 
 impl Rpc for Pushes {
     type Reply = PushesReply;
@@ -39,7 +42,7 @@ impl Rpc for Pushes {
     const PURPOSE: Purpose = Purpose::Trunk;
     const IS_TRAINING: bool = true;
     const BYTES_MAX: usize = MESSAGE_BYTES_MAX;
-    const REPLY_BYTES_MAX: usize = 4 * ITEMS_MAX;
+    const REPLY_BYTES_MAX: usize = 8 + 4 * ITEMS_MAX;
 }
 
 #[test]

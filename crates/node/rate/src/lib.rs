@@ -1,6 +1,7 @@
 //! How fast each trainer goes. No clock and no I/O. `docs/internals/rate.md` explains it.
 //!
 //! - `host.rs`: each host works out how many tokens a second any one trainer may make, and says so in its replies.
+//! - `push_room.rs`: how much of its downlink a shard's owner gives to pushes.
 //! - `trainer.rs`: a trainer goes at the least of that and of what its own node has spare.
 //! - `role.rs`: a member whose training isn't worth the trunk's cost only hosts.
 //! - `size.rs`: how many tokens a step has.
@@ -10,6 +11,7 @@
 
 mod cpu_budget;
 mod host;
+mod push_room;
 mod role;
 mod size;
 mod trainer;
@@ -18,6 +20,7 @@ use std::time::Duration;
 
 pub use cpu_budget::CpuBudget;
 pub use host::{HostRate, HostUse};
+pub use push_room::PushRoom;
 pub use role::{Role, Worth};
 pub use trainer::{Direction, Limit, Plan, Resources, StepCost, TrainerRate};
 

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use hivemesh_ids::PartId;
 use hivemesh_protocol::calls::Refusal;
 use hivemesh_protocol::push::{Pushes, ShardPush};
 use hivemesh_world::history::Op;
@@ -22,6 +23,11 @@ impl Client {
             (owner.map_or(Destination::Unknown(part), Destination::Shards), gradient.wire_bytes(), dated)
         };
         self.send_all(asked, count, self.messages(pushes.into_iter().map(address)), Self::ask_push)
+    }
+
+    /// The bytes a second that the shard's owner has said it can take, as a rate for the whole trunk.
+    pub fn push_rate(&self, part: PartId) -> Option<f32> {
+        self.shared.owners.lock().push_rate(part)
     }
 
     fn ask_push(self, message: Message<DatedPush>, timing: Timing) -> impl Future<Output = Arrival<u8>> {
@@ -46,7 +52,10 @@ impl Client {
         }
         let exchange = async {
             let host = to.host().filter(|_| !items.is_empty()).ok_or(CallError::Moved)?;
-            Ok(self.net().call(host, &Pushes { client: self.id(), items }, timing.deadline()).await?.0)
+            let reply =
+                self.net().call(host, &Pushes { client: self.id(), items }, timing.deadline()).await?;
+            self.shared.owners.lock().note_push_rate(host, reply.trunk_bytes_per_s);
+            Ok(reply.results)
         };
         let mut reply = self.in_time(timing, exchange).await.map(Vec::into_iter);
 

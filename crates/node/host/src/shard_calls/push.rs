@@ -46,6 +46,7 @@ impl Host {
         caller: PeerId,
         Pushes { client, items }: Pushes,
     ) -> PushesReply {
+        self.push_room.lock().note_pushed(items.iter().map(|item| item.gradient.wire_bytes()).sum());
         let costs = Vec::from_iter(items.iter().map(|item| self.push_cost(item.part)));
         let admitted = self.admit(caller, Op::Backward, items.iter().map(|item| item.part), &costs);
         let calls = items.into_iter().map(|ShardPush { part, number, version, age_ms, gradient }| {
@@ -59,7 +60,14 @@ impl Host {
         });
         let results = answer_all(admitted, calls).await;
         self.count_answers(&results, &costs);
-        PushesReply(results)
+        PushesReply { results, trunk_bytes_per_s: self.push_rate() as f32 }
+    }
+
+    /// Its shards share the room for pushes as they share the trunk's bytes.
+    fn push_rate(&self) -> f64 {
+        let share_of = |id: &PartId| self.shard_shares.get(id.0.checked_sub(self.spec.experts())? as usize);
+        let shares: f64 = self.parts.lock().keys().filter_map(share_of).sum();
+        self.push_room.lock().bytes_per_s_each() / shares
     }
 
     async fn take_programs_pushes(self: Arc<Self>, caller: PeerId, Push(message): Push) -> BackwardReply {

@@ -13,7 +13,7 @@ use super::TrunkExchange;
 const NUMBERS_PER_PUSHED_BYTE: usize = 4;
 /// Enough for all of `tiny`'s trunk at 4 bits.
 const PUSHED_BYTES_MIN: usize = 96_000;
-/// What one push from every member may bring a shard's owner. Where thousands add up, each need send little.
+/// What one push from every host may bring a shard's owner. A large shard's owner says what it can take, once it has had a push.
 const SWARMS_BYTES_MAX: usize = 4_000_000;
 /// Where the link binds, a byte of pushes teaches as much as a byte of rows at about this share of it
 /// (`journal/sharing-the-bytes.md`).
@@ -40,15 +40,19 @@ impl TrunkExchange {
         let interval_s = size.interval.unwrap_or(INTERVAL_GUESS).as_secs_f64();
         let affordable =
             if shard.is_low_rank { (UPLINK_SHARE_MAX * uplink * interval_s) as usize } else { usize::MAX };
-        Some((tokens, push_bytes(self.client.spec(), shard.share, tokens, self.client.hosts(), affordable)))
+        let welcome = match self.client.push_rate(part).filter(|_| shard.is_low_rank) {
+            Some(rate) => (f64::from(rate) * shard.share * interval_s) as usize,
+            None => scaled(SWARMS_BYTES_MAX) / self.client.hosts().max(1),
+        };
+        Some((tokens, push_bytes(self.client.spec(), shard.share, tokens, welcome, affordable)))
     }
 }
 
-/// `affordable` is for the whole trunk.
-fn push_bytes(spec: &ModelSpec, share: f64, tokens: usize, hosts: usize, affordable: usize) -> usize {
+/// `welcome` is what the owner can take of this shard, and `affordable` is for the whole trunk.
+fn push_bytes(spec: &ModelSpec, share: f64, tokens: usize, welcome: usize, affordable: usize) -> usize {
     let share_of = |bytes: usize| (bytes as f64 * share) as usize;
     share_of(affordable.min(tokens * spec.visits_per_token() * spec.width / NUMBERS_PER_PUSHED_BYTE))
-        .min(scaled(SWARMS_BYTES_MAX) / hosts.max(1))
+        .min(welcome)
         .max(share_of(scaled(PUSHED_BYTES_MIN)))
 }
 
@@ -59,8 +63,9 @@ fn frequent_tokens_get_the_largest_pushes_until_their_owner_would_drown() {
     assert!((shares.iter().sum::<f64>() - 1.0).abs() < 1e-9);
     // The head's first and last shards, which the bias's 16 follow, and the embedding's first.
     let head = shares.len() - 16 - 256;
-    let kilobytes = |hosts| {
-        [head, head + 255, 0].map(|shard| push_bytes(&spec, shares[shard], 512, hosts, usize::MAX) / 1000)
+    let kilobytes = |hosts: usize| {
+        let welcome = SWARMS_BYTES_MAX / hosts;
+        [head, head + 255, 0].map(|shard| push_bytes(&spec, shares[shard], 512, welcome, usize::MAX) / 1000)
     };
     assert_eq!([20, 200, 4000].map(kilobytes), [[31, 2, 10], [20, 2, 10], [1, 1, 1]]);
 }
@@ -68,7 +73,7 @@ fn frequent_tokens_get_the_largest_pushes_until_their_owner_would_drown() {
 #[test]
 fn a_sequence_of_loom_pushes_as_much_in_either_architecture() {
     let bytes = [ModelSpec::loom(), ModelSpec::loom_nemotron_h()]
-        .map(|spec| push_bytes(&spec, 0.25, 1024, 1, usize::MAX));
+        .map(|spec| push_bytes(&spec, 0.25, 1024, usize::MAX, usize::MAX));
     assert_eq!(bytes, [1 << 21; 2]);
-    assert_eq!(push_bytes(&ModelSpec::loom(), 0.5, 1024, 1, 1_000_000), 500_000, "on a narrow link");
+    assert_eq!(push_bytes(&ModelSpec::loom(), 0.5, 1024, usize::MAX, 1_000_000), 500_000, "on a narrow link");
 }

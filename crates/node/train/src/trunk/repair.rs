@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hivemesh_protocol::trunk::{delta_bytes_per_s, is_sent_whole};
 
-use super::{TrunkExchange, follow};
+use super::{TrunkExchange, VERSION_TIME_MAX, follow};
 
 const REPAIR_EVERY: Duration = Duration::from_secs(1);
 /// A multiple of the deltas' own rate. It must gain on them, and keep within half of the narrowest downlink.
@@ -41,8 +41,10 @@ impl TrunkExchange {
         for (&part, shard) in &self.shards {
             let mut copy = shard.copy.lock();
             copy.check_lateness(now);
+            // An owner that can't serve its relays is pulled by all their followers, so they back off.
+            let in_vain_for = copy.asked.saturating_duration_since(copy.heard);
             if !copy.is_current(now)
-                && now >= copy.asked + PULLED_AGAIN_AFTER
+                && now >= copy.asked + (in_vain_for / 2).clamp(PULLED_AGAIN_AFTER, VERSION_TIME_MAX)
                 && !copy.is_behind(self.client.epoch(part))
             {
                 due.extend(self.client.round_trip(part).map(|_| (copy.asked, part)));

@@ -139,6 +139,11 @@ impl Swarm {
     }
 
     pub async fn without_owners(bed: &Testbed, spec: ModelSpec, count: usize) -> Self {
+        Self::joining(bed, spec, count, count).await
+    }
+
+    /// Members join one after another, until there are `in_turn`. The rest come to those in a crowd.
+    pub async fn joining(bed: &Testbed, spec: ModelSpec, count: usize, in_turn: usize) -> Self {
         let (spec, applied) = (Arc::new(spec), Arc::<Applied>::default());
         let (asked, slowest) = Default::default();
         let stopwatch = Arc::new(Stopwatch { bed: bed.clone(), applied: applied.clone(), asked, slowest });
@@ -149,7 +154,12 @@ impl Swarm {
             let config = NetConfig::new(Identity::generate(&mut world.rng()), [7; 32]);
             let net = Net::start(world.clone(), socket, config).unwrap();
             let dht = Dht::start(net.clone(), DhtConfig { keeps_records: true });
-            if let Some(first) = members.first() {
+            if members.len() >= in_turn {
+                let (dht, address) = (dht.clone(), members[members.len() % in_turn].machine.address());
+                let deadline = world.now() + seconds(20);
+                world.spawn(async move { _ = dht.join(&[address], deadline).await.unwrap() });
+                bed.sleep(seconds(1) / 100).await;
+            } else if let Some(first) = members.first() {
                 let joined =
                     machine.run(dht.join(&[first.machine.address()], world.now() + seconds(10))).await;
                 joined.unwrap().unwrap();
