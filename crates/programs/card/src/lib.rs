@@ -26,4 +26,5 @@ pub use checked::{Checked, Comparison, ERROR_MAX};
 pub use driver::child::serve;
 pub use driver::process::{Failure, hide_window};
 pub use experts::Experts;
+pub use session::Traffic;
 pub use trial::Trial;

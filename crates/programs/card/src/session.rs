@@ -47,8 +47,18 @@ pub struct Session {
     resumed: Condvar,
 }
 
+/// What has been asked of the driver so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Traffic {
+    pub dispatches: usize,
+    pub round_trips: usize,
+    pub bytes_written: usize,
+    pub bytes_read: usize,
+}
+
 #[derive(Default)]
 struct State {
+    traffic: Traffic,
     /// They are sent when something is read, so no other call ever waits for the card.
     unsent: Vec<Message>,
     shaders: Vec<String>,
@@ -71,6 +81,7 @@ impl State {
             self.shaders.len() - 1
         });
         let (buffers, workgroups) = (buffers.concat(), workgroups.map(|count| count as u32));
+        self.traffic.dispatches += 1;
         self.unsent.push((Command::Run(Run { shader, buffers, arguments, workgroups }), Vec::new()));
     }
 
@@ -191,6 +202,9 @@ impl Session {
         state.audit(buffer);
         let read = Command::Read { buffer: buffer.id, offset: range.start, words: range.len() };
         state.unsent.push((read, Vec::new()));
+        state.traffic.round_trips += 1;
+        state.traffic.bytes_written += state.unsent.iter().map(|(_, words)| 4 * words.len()).sum::<usize>();
+        state.traffic.bytes_read += 4 * range.len();
         self.process.ask(std::mem::take(&mut state.unsent), range.len())
     }
 
@@ -206,6 +220,11 @@ impl Session {
     pub fn set_paused(&self, is_paused: bool) {
         self.state.lock().is_paused = is_paused;
         self.resumed.notify_all();
+    }
+
+    /// Since this was last called.
+    pub fn take_traffic(&self) -> Traffic {
+        std::mem::take(&mut self.state.lock().traffic)
     }
 
     pub fn allocated_bytes(&self) -> u64 {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::PartId;
 use hivemesh_model::device::Device;
-use hivemesh_model::{Batch, Bits, ExpertRows, LazyGradient, ModelSpec, Pass, Quantized, Routes, Trunk};
+use hivemesh_model::{Batch, Bits, Gathering, LazyGradient, ModelSpec, Pass, Quantized, Routes, Trunk};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -40,28 +40,45 @@ impl Trial {
         Pass::begin(&self.trunk, self.batch.clone())
     }
 
-    /// Takes a pass forward and back, gives each stage's gradients to `push`, and returns the loss. Experts only scale
-    /// what they are sent. They differ, so that the gates get a gradient.
-    pub fn step(&self, mut pass: Pass, mut push: impl FnMut(Vec<(PartId, LazyGradient)>)) -> f32 {
-        let scaled = |part: PartId, mut rows: Vec<f32>| {
+    /// Takes a pass forward and back, gives each stage's gradients to `push`, and returns the loss. Its rows are not
+    /// rounded, so two devices' results can be compared.
+    pub fn step(&self, pass: Pass, push: impl FnMut(Vec<(PartId, LazyGradient)>)) -> f32 {
+        self.step_with_rows_in([Bits::Full; 2], pass, push)
+    }
+
+    /// Experts only scale what they are sent. They differ, so that the gates get a gradient.
+    fn step_with_rows_in(
+        &self,
+        [forward, backward]: [Bits; 2],
+        mut pass: Pass,
+        mut push: impl FnMut(Vec<(PartId, LazyGradient)>),
+    ) -> f32 {
+        let width = self.spec.expert_width;
+        let answer = |part: PartId, rows: &[f32], bits| {
+            let mut rows = Quantized::new(rows, width, bits).dequantize(width).ok()?;
             rows.iter_mut().for_each(|value| *value *= 0.5 + 0.1 * (part.0 % 7) as f32);
-            rows
+            Some(rows)
         };
         let mut visited = Vec::new();
         for _ in 0..self.spec.rounds {
-            let answer = |ExpertRows { part, rows }| (part, Some(scaled(part, rows)));
-            let (parts, outputs): (Vec<_>, _) = pass.dispatch(&self.routes).into_iter().map(answer).unzip();
-            visited.push(parts);
-            pass.combine(outputs);
+            let visits = pass.dispatch_visits(&self.routes, Gathering { host_of: &|_| Some(0) });
+            pass.combine(visits.iter().map(|visit| answer(visit.part, &visit.rows, forward)).collect());
+            visited.push(Vec::from_iter(visits.into_iter().map(|visit| visit.part)));
         }
         let loss = pass.loss();
         for parts in visited.into_iter().rev() {
             push(pass.take_lazy_gradients().collect());
             let sent = parts.into_iter().zip(pass.output_gradients());
-            pass.backward(sent.map(|(part, rows)| Some(scaled(part, rows?))).collect());
+            pass.backward(sent.map(|(part, rows)| answer(part, &rows?, backward)).collect());
         }
         push(pass.take_lazy_gradients().collect());
         loss
+    }
+
+    /// With rows quantized as they are for the network.
+    pub fn step_as_a_node(&self, gpu: &Gpu) -> f32 {
+        let bits = self.spec.precision();
+        self.step_with_rows_in([bits.input, bits.output_gradient], self.begin().on(gpu.clone()), drop)
     }
 
     /// One step on the card and the processor.
@@ -71,11 +88,11 @@ impl Trial {
         gpu.failure().map_or(Ok(checked.comparison()), Err)
     }
 
-    /// With so many steps in flight, each on a thread, for about this long. It includes routing on the processor.
+    /// With so many steps in flight, each on a thread, for about this long. It includes routing, and quantizing the rows.
     pub fn tokens_per_s(&self, gpu: &Gpu, in_flight: usize, duration: Duration) -> Result<f64, Failure> {
         let began = Instant::now();
         let keep_stepping = || {
-            let steps = std::iter::repeat_with(|| self.step(self.begin().on(gpu.clone()), drop));
+            let steps = std::iter::repeat_with(|| self.step_as_a_node(gpu));
             1 + steps.take_while(|_| began.elapsed() < duration).count()
         };
         let steps: usize = std::thread::scope(|scope| {

@@ -17,7 +17,7 @@ pub use self::product::Tile;
 use self::pushes::Residuals;
 use self::weights::ResidentWeights;
 use crate::Failure;
-use crate::session::{Buffer, Session, Shader};
+use crate::session::{Buffer, Session, Shader, Traffic};
 
 /// A dispatch may have 65,535 workgroups along each axis.
 const ROWS_PER_AXIS: usize = 1 << 15;
@@ -72,6 +72,11 @@ impl Gpu {
 
     pub fn allocated_bytes(&self) -> u64 {
         self.session.allocated_bytes()
+    }
+
+    /// Since this was last called.
+    pub fn take_traffic(&self) -> Traffic {
+        self.session.take_traffic()
     }
 
     /// Its numbers are whatever the memory held.

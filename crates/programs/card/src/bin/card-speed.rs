@@ -12,11 +12,12 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use cpu_time::{ProcessTime, ThreadTime};
 use hivemesh_card::{CardConfig, Experts, Gpu, Tile, Trial};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::device::{Device, EqualShards};
 use hivemesh_model::offload::ExpertJob;
-use hivemesh_model::{Bits, ErrorFeedback, LazyGradient, ModelSpec, Quantized};
+use hivemesh_model::{Architecture, Bits, ErrorFeedback, LazyGradient, ModelSpec, Quantized};
 use rand::{Rng, SeedableRng};
 
 /// As in `hivemesh`.
@@ -46,6 +47,12 @@ struct Options {
     /// Also times products and steps with each size of tile
     #[arg(long)]
     tiles: bool,
+    /// Also times experts
+    #[arg(long)]
+    experts: bool,
+    /// Narrows the trunk, so that a software driver is quick. A step's rows, dispatches and round trips stay the same.
+    #[arg(long)]
+    thin: bool,
     /// Also compares a step with the processor's
     #[arg(long)]
     compare: bool,
@@ -54,6 +61,26 @@ struct Options {
     software: bool,
     #[arg(long, hide = true)]
     driver: bool,
+}
+
+fn thin(mut spec: ModelSpec) -> ModelSpec {
+    if let Architecture::NemotronH(description) = &mut spec.architecture {
+        description.mamba.heads = 1;
+    }
+    ModelSpec { vocab: 256, width: 64, heads: 1, head_width: 8, ..spec }
+}
+
+/// What a step costs beside the card's arithmetic, in the quickest of three.
+fn report_one_step(gpu: &Gpu, trial: &Trial, tokens: usize) {
+    let measure = |_| {
+        let (_, thread, process) = (gpu.take_traffic(), ThreadTime::now(), ProcessTime::now());
+        trial.step_as_a_node(gpu);
+        (thread.elapsed() / tokens as u32, process.elapsed() / tokens as u32, gpu.take_traffic())
+    };
+    if let Some((thread, process, traffic)) = (0..3).map(measure).min_by_key(|measured| measured.0) {
+        println!("  a token takes {thread:.1?} of the step's thread, and {process:.1?} with the pipes' threads");
+        println!("  a step has {traffic:?}");
+    }
 }
 
 /// Of a weight's gradient over so many tokens.
@@ -158,12 +185,20 @@ fn main() -> Result<(), Box<dyn Error>> {
         let rates = shapes.map(|shape| teraflops(&gpu.clone().with_tiles([tile; 2]), shape));
         println!("{tile:?}: {rates:.3?} TFLOP/s at {shapes:?}");
     }
-    for spec in ModelSpec::forms_of_preset(&options.preset).ok_or("give tiny or loom")? {
-        time_experts(&Experts::open(config.clone())?, &spec).ok_or("the card failed at an expert's job")?;
+    let [_, spec] = ModelSpec::forms_of_preset(&options.preset).ok_or("give tiny or loom")?;
+    let mut spec = spec.clone().with_groups(spec.groups_for(200));
+    if options.thin {
+        spec = thin(spec);
+    }
+    {
+        if options.experts {
+            time_experts(&Experts::open(config.clone())?, &spec).ok_or("the card failed at an expert's job")?;
+        }
         for &sequences in &options.sequences {
             println!("{}, {sequences} sequences a step", spec.architecture.kind());
             let (gpu, trial, second) = (open()?, Trial::new(&spec, sequences), Duration::from_secs(1));
             println!("  the first step: {:.0} tokens/s", trial.tokens_per_s(&gpu, 1, Duration::ZERO)?);
+            report_one_step(&gpu, &trial, sequences * spec.context);
             for &in_flight in &options.in_flight {
                 let _allocating = trial.tokens_per_s(&gpu, in_flight, Duration::ZERO)?;
                 let rate = trial.tokens_per_s(&gpu, in_flight, second)?;
@@ -177,12 +212,10 @@ fn main() -> Result<(), Box<dyn Error>> {
                 let _compiling = trial.tokens_per_s(&gpu, 1, Duration::ZERO)?;
                 println!("  {tile:?}: {:.0} tokens/s", trial.tokens_per_s(&gpu, in_flight, second)?);
             }
-            let [on_card, on_processor] =
-                [true, false].map(|is_on_card| time_pushes(&gpu, &spec, &trial, is_on_card));
-            let megabytes = gpu.allocated_bytes() / 1_000_000;
-            println!(
-                "  a step's pushes: {on_card:.2?} on the card, {on_processor:.2?} on the processor; {megabytes} MB"
-            );
+            gpu.take_traffic();
+            let on_card = time_pushes(&gpu, &spec, &trial, true);
+            let (megabytes, trips) = (gpu.allocated_bytes() / 1_000_000, gpu.take_traffic().round_trips / 2);
+            println!("  a step's pushes: {on_card:.2?}; with them it has {trips} round trips, and {megabytes} MB");
             if options.compare && sequences == options.sequences[0] {
                 println!("  {:?}", trial.compare(&gpu));
             }
