@@ -16,7 +16,6 @@ use hivemesh_model::offload::ExpertJob;
 use hivemesh_model::{Footprint, ModelSpec, Pass};
 use parking_lot::Mutex;
 
-use crate::checksum::SEAL_WORDS;
 use crate::experts::{EXPERTS_BYTES, Experts};
 use crate::{Checked, Comparison, Failure, Gpu, Trial};
 
@@ -371,14 +370,12 @@ impl Needs {
         let (footprint, bytes) = (Footprint::of(spec), |floats: usize| 4 * floats as u64);
         let (logits, probabilities) = (bytes(tokens * spec.vocab), bytes(tokens * spec.heads * spec.context));
         let head = bytes(spec.vocab * spec.width);
-        let largest_buffer = logits.max(probabilities).max(head) + bytes(SEAL_WORDS);
+        let largest_buffer = logits.max(probabilities).max(head);
         Self {
             // Error feedback as floats, the latest weights at 8 bits, the head as floats, and two such gradients.
             shared: 5 * spec.trunk_params() as u64 + 3 * head + SLACK_BYTES,
-            // A kernel has a second copy of its output while it runs.
             step: tokens.div_ceil(spec.context) as u64 * footprint.sequence
-                + logits.max(2 * probabilities)
-                + largest_buffer,
+                + logits.max(2 * probabilities),
             largest_buffer,
         }
     }

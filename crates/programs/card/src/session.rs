@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::checksum::{SEAL_WORDS, Tally, sealed};
-use crate::driver::commands::{Adapter, Command, LEDGER, Run};
+use crate::checksum::{BUFFERS_MAX, Tally, checksum, sealing, with_seals};
+use crate::driver::commands::{Adapter, Command, Run, SEALS};
 use crate::driver::process::{DriverProcess, Failure, Message};
 
 /// Buffers that nothing uses, by their size in words. Commands take effect in order, so one can be used again at once.
@@ -20,8 +19,6 @@ type Spares = Arc<Mutex<BTreeMap<usize, Vec<u32>>>>;
 pub struct Buffer {
     id: u32,
     words: usize,
-    /// From when it is first written.
-    is_sealed: AtomicBool,
     spares: Spares,
 }
 
@@ -63,6 +60,10 @@ struct State {
     unsent: Vec<Message>,
     shaders: Vec<String>,
     last_buffer: u32,
+    /// Numbers up to that which no buffer has.
+    freed: Vec<u32>,
+    /// The buffers that have been used since their last audit, with their words.
+    unaudited: BTreeMap<u32, usize>,
     allocated_bytes: u64,
     /// The card counts as busy while anyone waits to read from it.
     readers: usize,
@@ -75,7 +76,7 @@ impl State {
         let shader = self.shaders.iter().position(|name| name == shader.name).unwrap_or_else(|| {
             let [inputs, outputs] = buffers.map(|buffers| buffers.len() as u32);
             let compile =
-                Command::Compile { source: (shader.source)(), entry: shader.entry.into(), inputs, outputs };
+                Command::Compile { source: with_seals(&(shader.source)()), entry: shader.entry.into(), inputs, outputs };
             self.unsent.push((compile, Vec::new()));
             self.shaders.push(shader.name.into());
             self.shaders.len() - 1
@@ -85,12 +86,29 @@ impl State {
         self.unsent.push((Command::Run(Run { shader, buffers, arguments, workgroups }), Vec::new()));
     }
 
-    fn tally(&mut self, tally: Tally, buffers: [&[u32]; 2], words: Range<usize>) {
-        tally.over(words, |shader, arguments, workgroups| self.run(shader, buffers, arguments, workgroups));
+    fn tally(&mut self, tally: Tally, buffer: u32, words: Range<usize>) {
+        tally.over(words, |shader, arguments, workgroups| {
+            self.run(shader, [&[buffer], &[]], arguments, workgroups)
+        });
     }
 
-    fn audit(&mut self, buffer: &Buffer) {
-        self.tally(Tally::Audit, [&[buffer.id], &[LEDGER]], 0..buffer.words);
+    /// Call it before a buffer or its seal is replaced, which would hide a slip.
+    fn audit(&mut self, buffer: u32) {
+        if let Some(words) = self.unaudited.remove(&buffer) {
+            self.tally(Tally::Audit(buffer), buffer, 0..words);
+        }
+    }
+
+    fn write(&mut self, buffer: u32, offset: usize, words: Vec<u32>) {
+        self.traffic.bytes_written += 4 * words.len();
+        self.unsent.push((Command::Write { buffer, offset, words: words.len() }, words));
+    }
+
+    fn free(&mut self, buffer: u32) {
+        self.audit(buffer);
+        self.write(SEALS, buffer as usize, vec![0]);
+        self.unsent.push((Command::Free { buffer }, Vec::new()));
+        self.freed.push(buffer);
     }
 }
 
@@ -101,7 +119,7 @@ impl Session {
         memory_limit_bytes: u64,
     ) -> Result<Self, Failure> {
         let (process, adapter) = DriverProcess::start(command, timeout)?;
-        let unsent = vec![(Command::Allocate { buffer: LEDGER, words: 1 }, Vec::new())];
+        let unsent = vec![(Command::Allocate { buffer: SEALS, words: BUFFERS_MAX as usize }, Vec::new())];
         Ok(Self {
             process,
             adapter,
@@ -115,12 +133,11 @@ impl Session {
     /// Ends the session rather than pass its limit.
     pub fn allocate(&self, words: usize) -> Buffer {
         // Sizes are rounded up by at most an eighth, so that there are few of them.
-        let words = words.next_multiple_of((words.next_power_of_two() / 16).max(64)) + SEAL_WORDS;
+        let words = words.next_multiple_of((words.next_power_of_two() / 16).max(64));
         let spare = self.spares.lock().get_mut(&words).and_then(Vec::pop);
         Buffer {
             id: spare.unwrap_or_else(|| self.allocate_anew(words)),
             words,
-            is_sealed: false.into(),
             spares: self.spares.clone(),
         }
     }
@@ -131,48 +148,41 @@ impl Session {
         if state.allocated_bytes > self.memory_limit_bytes {
             for (words, buffers) in std::mem::take(&mut *self.spares.lock()) {
                 state.allocated_bytes -= (4 * words * buffers.len()) as u64;
-                state.unsent.extend(buffers.into_iter().map(|buffer| (Command::Free { buffer }, Vec::new())));
+                buffers.into_iter().for_each(|buffer| state.free(buffer));
             }
         }
-        if state.allocated_bytes > self.memory_limit_bytes || bytes > self.adapter.buffer_bytes_max {
+        let buffer = state.freed.pop().unwrap_or(state.last_buffer + 1);
+        if state.allocated_bytes > self.memory_limit_bytes
+            || bytes > self.adapter.buffer_bytes_max
+            || buffer >= BUFFERS_MAX
+        {
             self.process.end(Failure::OverLimit);
         }
-        state.last_buffer += 1;
-        state.unsent.push((Command::Allocate { buffer: state.last_buffer, words }, Vec::new()));
-        state.last_buffer
-    }
-
-    pub fn upload(&self, words: Vec<u32>) -> Buffer {
-        let buffer = self.allocate(words.len());
-        let words = sealed(words, buffer.words);
-        buffer.is_sealed.store(true, Ordering::Relaxed);
-        self.state.lock().unsent.push((Command::Write { buffer: buffer.id, words: words.len() }, words));
+        state.last_buffer = state.last_buffer.max(buffer);
+        state.unsent.push((Command::Allocate { buffer, words }, Vec::new()));
         buffer
     }
 
-    /// It runs twice, and so must give the same bits each time.
-    pub fn run(
-        &self,
-        shader: Shader,
-        [inputs, outputs]: [&[&Buffer]; 2],
-        arguments: Vec<u32>,
-        workgroups: [usize; 3],
-    ) {
-        let twins = Vec::from_iter(outputs.iter().map(|output| self.allocate(output.words - SEAL_WORDS)));
+    pub fn upload(&self, mut words: Vec<u32>) -> Buffer {
+        let (buffer, seal) = (self.allocate(words.len()), checksum(&words));
+        words.reserve_exact(buffer.words - words.len());
+        words.resize(buffer.words, 0);
         let state = &mut *self.state.lock();
-        for (output, twin) in outputs.iter().zip(&twins) {
-            let was_sealed = output.is_sealed.swap(true, Ordering::Relaxed);
-            let copy = if was_sealed { Tally::AuditAndCopy } else { Tally::CopyUnsealed };
-            state.tally(copy, [&[], &[LEDGER, output.id, twin.id]], 0..output.words);
+        state.audit(buffer.id);
+        state.write(buffer.id, 0, words);
+        state.write(SEALS, buffer.id as usize, vec![seal]);
+        buffer
+    }
+
+    /// It runs twice, and so must give the same bits each time. Its `arguments` are followed by a `Sealing`.
+    pub fn run(&self, shader: Shader, buffers: [&[&Buffer]; 2], arguments: Vec<u32>, workgroups: [usize; 3]) {
+        let [inputs, outputs] = buffers.map(|buffers| Vec::from_iter(buffers.iter().map(|buffer| buffer.id)));
+        let state = &mut *self.state.lock();
+        for is_dry in [true, false] {
+            let arguments = [&arguments[..], &sealing(is_dry, &outputs)].concat();
+            state.run(&shader, [&inputs, &outputs], arguments, workgroups);
         }
-        let ids = |buffers: &[&Buffer]| Vec::from_iter(buffers.iter().map(|buffer| buffer.id));
-        for outputs in [outputs, &Vec::from_iter(&twins)] {
-            state.run(&shader, [&ids(inputs), &ids(outputs)], arguments.clone(), workgroups);
-        }
-        for (output, twin) in outputs.iter().zip(&twins) {
-            state.tally(Tally::Seal, [&[twin.id], &[output.id]], 0..output.words);
-        }
-        inputs.iter().for_each(|input| state.audit(input));
+        state.unaudited.extend(buffers.into_iter().flatten().map(|buffer| (buffer.id, buffer.words)));
     }
 
     /// Waits for all the commands so far. Gives NaN if the session has ended.
@@ -198,12 +208,14 @@ impl Session {
     }
 
     fn send_read(&self, state: &mut State, buffer: &Buffer, range: Range<usize>) -> Receiver<Vec<f32>> {
-        state.tally(Tally::Enter, [&[buffer.id], &[LEDGER]], range.clone());
-        state.audit(buffer);
+        state.tally(Tally::Enter, buffer.id, range.clone());
+        state.unaudited.insert(buffer.id, buffer.words);
+        while let Some((&used, _)) = state.unaudited.first_key_value() {
+            state.audit(used);
+        }
         let read = Command::Read { buffer: buffer.id, offset: range.start, words: range.len() };
         state.unsent.push((read, Vec::new()));
         state.traffic.round_trips += 1;
-        state.traffic.bytes_written += state.unsent.iter().map(|(_, words)| 4 * words.len()).sum::<usize>();
         state.traffic.bytes_read += 4 * range.len();
         self.process.ask(std::mem::take(&mut state.unsent), range.len())
     }

@@ -74,13 +74,13 @@ impl Device for Gpu {
     }
 
     fn embed_backward(&self, vocab: usize, lookups: &[Lookup], d_h: &Tensor) -> Gradient {
-        let (d_table, shares) =
-            (self.zeros(vocab, d_h.columns), [SUMMING_WORKGROUPS.min(vocab), d_h.columns]);
+        let (d_table, shape) = (self.zeros(vocab, d_h.columns), [d_h.rows, d_h.columns]);
         for Lookup { channels, tokens } in lookups {
-            let tokens =
-                self.upload_words([tokens.len() as u32].into_iter().chain(as_words(tokens)).collect(), 1);
+            let mut places = Vec::from_iter(as_words(tokens).zip(0..).map(<[u32; 2]>::from));
+            places.sort_unstable();
+            let places = self.upload_words(places.into_flattened(), 2);
             let arguments = [channels.start, channels.end, vocab];
-            self.for_each_row_of(shares, "embed_backward", &[&tokens, d_h], &[&d_table], &arguments);
+            self.for_each_row_of(shape, "embed_backward", &[&places, d_h], &[&d_table], &arguments);
         }
         self.gradient(d_table)
     }

@@ -24,6 +24,7 @@ struct Arguments {
     triangle: u32,
     adds: u32,
     factor: f32,
+    sealing: Sealing,
 }
 
 // See `Triangle`.
@@ -33,10 +34,10 @@ const UPPER_LEFT = 3u;
 
 var<immediate> args: Arguments;
 
-// An `Element` is a vec4 where all rows are aligned to that, and otherwise one number.
+// An `Element` is a vec4 where all rows are aligned to that, and otherwise one number. `Bits` is its bits.
 @group(0) @binding(0) var<storage, read> left: array<Element>;
 @group(0) @binding(1) var<storage, read> right: array<Element>;
-@group(0) @binding(3) var<storage, read_write> out: array<Element>;
+@group(0) @binding(3) var<storage, read_write> out: array<Bits>;
 
 // Each row is padded, so that threads that write to different rows use different banks.
 var<workgroup> left_slab: array<array<vec4f, TILE_M / 4 + 1>, DEPTH>;
@@ -125,4 +126,5 @@ fn product(@builtin(workgroup_id) group: vec3u, @builtin(local_invocation_index)
         workgroupBarrier();
     }
     FINISH_SUMS
+    move_seals(args.sealing, thread);
 }

@@ -1,6 +1,7 @@
 // How product.wgsl reaches memory where rows have any length. Only the first `count` of four numbers exist.
 
 alias Element = f32;
+alias Bits = u32;
 
 fn load(is_left: bool, at: u32, count: i32) -> vec4f {
     if count <= 0 {
@@ -16,6 +17,12 @@ fn load(is_left: bool, at: u32, count: i32) -> vec4f {
 
 fn store(at: u32, count: u32, values: vec4f) {
     for (var i = 0u; i < min(count, 4); i++) {
-        out[at + i] = values[i] + select(0.0, out[at + i], args.adds == 1);
+        let old = out[at + i];
+        let bits = bitcast<u32>(values[i] + select(0.0, bitcast<f32>(old), args.adds == 1));
+        if args.sealing.is_dry == 1 {
+            change.x += mixed(bits, at + i) - mixed(old, at + i);
+        } else {
+            out[at + i] = bits;
+        }
     }
 }

@@ -8,6 +8,7 @@ struct Arguments {
     x: u32,
     y: u32,
     z: u32,
+    sealing: Sealing,
 }
 
 var<immediate> args: Arguments;
@@ -17,14 +18,34 @@ var<immediate> args: Arguments;
 @group(0) @binding(0) var<storage, read> words: array<u32>;
 @group(0) @binding(1) var<storage, read> b: array<f32>;
 @group(0) @binding(2) var<storage, read> c: array<f32>;
-@group(0) @binding(3) var<storage, read_write> out: array<f32>;
-@group(0) @binding(4) var<storage, read_write> second_out: array<f32>;
+@group(0) @binding(3) var<storage, read_write> out: array<u32>;
+@group(0) @binding(4) var<storage, read_write> second_out: array<u32>;
 
 const LANES = 128u;
 const LOWEST = -3e38;
 
 var<workgroup> of_lanes: array<f32, LANES>;
 var<workgroup> of_eighths: array<f32, 8>;
+
+fn held(at: u32) -> f32 {
+    return bitcast<f32>(out[at]);
+}
+
+fn put(at: u32, value: f32) {
+    if args.sealing.is_dry == 1 {
+        change.x += mixed(bitcast<u32>(value), at) - mixed(out[at], at);
+    } else {
+        out[at] = bitcast<u32>(value);
+    }
+}
+
+fn put_second(at: u32, value: f32) {
+    if args.sealing.is_dry == 1 {
+        change.y += mixed(bitcast<u32>(value), at) - mixed(second_out[at], at);
+    } else {
+        second_out[at] = bitcast<u32>(value);
+    }
+}
 
 fn combine(x: f32, y: f32, takes_max: bool) -> f32 {
     return select(x + y, max(x, y), takes_max);
@@ -55,29 +76,30 @@ fn for_each_row(@builtin(workgroup_id) group: vec3u, @builtin(local_invocation_i
     if row < args.rows {
         KERNEL(row, lane, row * args.columns, (row + 1) * args.columns);
     }
+    move_seals(args.sealing, lane);
 }
 
 fn clear(row: u32, lane: u32, start: u32, end: u32) {
     for (var i = start + lane; i < end; i += LANES) {
-        out[i] = 0;
+        put(i, 0);
     }
 }
 
 fn copy(row: u32, lane: u32, start: u32, end: u32) {
     for (var i = start + lane; i < end; i += LANES) {
-        out[i] = a[i];
+        put(i, a[i]);
     }
 }
 
 fn add(row: u32, lane: u32, start: u32, end: u32) {
     for (var i = start + lane; i < end; i += LANES) {
-        out[i] += a[i];
+        put(i, held(i) + a[i]);
     }
 }
 
 fn add_bias(row: u32, lane: u32, start: u32, end: u32) {
     for (var i = start + lane; i < end; i += LANES) {
-        out[i] += a[i - start];
+        put(i, held(i) + a[i - start]);
     }
 }
 
@@ -89,21 +111,21 @@ fn dequantize(row: u32, lane: u32, start: u32, end: u32) {
         let group = shard + (before + column) / 64 * 66;
         let code = group + 2 + (before + column) % 64;
         let scale = bitcast<f32>((words[group / 4] >> (group % 4 * 8)) << 16);
-        out[start + column] = scale * f32(bitcast<i32>(words[code / 4] << (24 - code % 4 * 8)) >> 24);
+        put(start + column, scale * f32(bitcast<i32>(words[code / 4] << (24 - code % 4 * 8)) >> 24));
     }
 }
 
 // An expert's activation, in place.
 fn squared_relu(row: u32, lane: u32, start: u32, end: u32) {
     for (var i = start + lane; i < end; i += LANES) {
-        out[i] = max(out[i], 0) * max(out[i], 0);
+        put(i, max(held(i), 0) * max(held(i), 0));
     }
 }
 
 // Takes a gradient back through it, in place. `a` is its input.
 fn squared_relu_backward(row: u32, lane: u32, start: u32, end: u32) {
     for (var i = start + lane; i < end; i += LANES) {
-        out[i] *= 2 * max(a[i], 0);
+        put(i, held(i) * 2 * max(a[i], 0));
     }
 }
 
@@ -111,20 +133,22 @@ fn squared_relu_backward(row: u32, lane: u32, start: u32, end: u32) {
 fn embed(row: u32, lane: u32, start: u32, end: u32) {
     let token = words[row];
     for (var channel = args.x + lane; channel < args.y; channel += LANES) {
-        out[start + channel] = select(0.0, b[token % args.z * args.columns + channel], token < args.z);
+        put(start + channel, select(0.0, b[token % args.z * args.columns + channel], token < args.z));
     }
 }
 
-// `words` is the count of positions and then their tokens. Each token belongs to one workgroup, so no two add to the
-// same place.
+// `words` is a token and a position for each row, in order. The row that a token first has sums all of its positions.
 fn embed_backward(row: u32, lane: u32, start: u32, end: u32) {
-    for (var position = 0u; position < words[0]; position++) {
-        let token = words[1 + position];
-        if token % args.rows == row && token < args.z {
-            for (var channel = args.x + lane; channel < args.y; channel += LANES) {
-                out[token * args.columns + channel] += b[position * args.columns + channel];
-            }
+    let token = words[2 * row];
+    if token >= args.z || (row > 0 && words[2 * row - 2] == token) {
+        return;
+    }
+    for (var channel = args.x + lane; channel < args.y; channel += LANES) {
+        var sum = 0.0;
+        for (var same = row; same < args.rows && words[2 * same] == token; same++) {
+            sum += b[words[2 * same + 1] * args.columns + channel];
         }
+        put(token * args.columns + channel, sum);
     }
 }
 
@@ -134,13 +158,13 @@ fn add_to_residual(row: u32, lane: u32, start: u32, end: u32) {
     let factors = vec2f(b[row / args.x * 2], b[row / args.x * 2 + 1]);
     var largest = 0u;
     for (var i = start + lane; i < end; i += LANES) {
-        let sum = dot(factors, select(vec2f(), vec2f(out[i], a[args.y * args.columns + i]), factors > vec2f()));
-        out[i] = sum;
+        let sum = dot(factors, select(vec2f(), vec2f(held(i), a[args.y * args.columns + i]), factors > vec2f()));
+        put(i, sum);
         largest = max(largest, bitcast<u32>(sum) & 0x7fffffff);
     }
     let of_row = reduce(lane, bitcast<f32>(min(largest, 0x7f000000)), true);
     if lane == 0 {
-        second_out[row] = of_row;
+        put_second(row, of_row);
     }
 }
 
@@ -152,17 +176,17 @@ fn norm(row: u32, lane: u32, start: u32, end: u32) {
     }
     let factor = inverseSqrt(reduce(lane, squares, false) / f32(args.columns) + bitcast<f32>(args.x));
     for (var i = start + lane; i < end; i += LANES) {
-        out[i] = factor * a[i];
+        put(i, factor * a[i]);
     }
     if lane == 0 {
-        second_out[row] = factor;
+        put_second(row, factor);
     }
 }
 
 fn dot_with_a(lane: u32, start: u32, end: u32) -> f32 {
     var sum = 0.0;
     for (var i = start + lane; i < end; i += LANES) {
-        sum += a[i] * out[i];
+        sum += a[i] * held(i);
     }
     return reduce(lane, sum, false);
 }
@@ -171,63 +195,58 @@ fn dot_with_a(lane: u32, start: u32, end: u32) -> f32 {
 fn norm_backward(row: u32, lane: u32, start: u32, end: u32) {
     let along = dot_with_a(lane, start, end) / f32(args.columns);
     for (var i = start + lane; i < end; i += LANES) {
-        out[i] = b[row] * (out[i] - along * a[i]);
+        put(i, b[row] * (held(i) - along * a[i]));
     }
 }
 
-// In place. Returns the logarithm of the sum of the exponentials.
-fn softmax(lane: u32, start: u32, end: u32) -> f32 {
+// The output's number at `i`, less `slope` for each place that it lies before the range's last, up to ALiBi's bound.
+fn score(i: u32, end: u32, slope: f32) -> f32 {
+    return held(i) - min(30, slope * f32(end - 1 - i));
+}
+
+// The largest of a range's scores, and the sum of the exponentials of their differences from it.
+fn softmax_terms(lane: u32, start: u32, end: u32, slope: f32) -> vec2f {
     var largest = LOWEST;
     for (var i = start + lane; i < end; i += LANES) {
-        largest = max(largest, out[i]);
+        largest = max(largest, score(i, end, slope));
     }
     largest = reduce(lane, largest, true);
     var sum = 0.0;
     for (var i = start + lane; i < end; i += LANES) {
-        sum += exp(out[i] - largest);
+        sum += exp(score(i, end, slope) - largest);
     }
-    sum = reduce(lane, sum, false);
-    for (var i = start + lane; i < end; i += LANES) {
-        out[i] = exp(out[i] - largest) / sum;
-    }
-    return largest + log(sum);
+    return vec2f(largest, reduce(lane, sum, false));
 }
 
 // `words` is the targets. Only the lane that has the target's column touches it. A row with no target becomes zeros.
 fn cross_entropy(row: u32, lane: u32, start: u32, end: u32) {
-    let has_target = lane == words[row] % LANES;
-    let logit = out[start + min(words[row], args.columns - 1)];
-    let log_sum = softmax(lane, start, end);
-    if words[row] >= args.columns {
-        for (var i = start + lane; i < end; i += LANES) {
-            out[i] = 0;
-        }
-        if has_target {
-            second_out[row] = 0;
-        }
-    } else if has_target {
-        out[start + words[row]] -= 1;
-        second_out[row] = log_sum - logit;
+    let terms = softmax_terms(lane, start, end, 0);
+    let is_learned = words[row] < args.columns;
+    if lane == words[row] % LANES {
+        let logit = held(start + min(words[row], args.columns - 1));
+        put_second(row, select(0.0, terms.x + log(terms.y) - logit, is_learned));
+    }
+    for (var i = start + lane; i < end; i += LANES) {
+        put(i, select(0.0, exp(held(i) - terms.x) / terms.y - f32(i - start == words[row]), is_learned));
     }
 }
 
 // Writes the causal mask's zeros, as far as a product with tiles of `x` reads them.
 fn mask(lane: u32, start: u32, position: u32) {
     for (var key = position + 1 + lane; key < min(args.columns, (position / args.x + 1) * args.x); key += LANES) {
-        out[start + key] = 0;
+        put(start + key, 0);
     }
 }
 
 // There are `y` heads, and ALiBi if `z` is 1.
 fn attention_probabilities(row: u32, lane: u32, start: u32, end: u32) {
     let position = row % args.columns;
-    if args.z == 1 {
-        let slope = exp2(-6 * f32(row / args.columns % args.y) / f32(args.y));
-        for (var key = lane; key <= position; key += LANES) {
-            out[start + key] -= min(30, slope * f32(position - key));
-        }
+    let slope = f32(args.z) * exp2(-6 * f32(row / args.columns % args.y) / f32(args.y));
+    let visible = start + position + 1;
+    let terms = softmax_terms(lane, start, visible, slope);
+    for (var i = start + lane; i < visible; i += LANES) {
+        put(i, exp(score(i, visible, slope) - terms.x) / terms.y);
     }
-    softmax(lane, start, start + position + 1);
     mask(lane, start, position);
 }
 
@@ -236,7 +255,7 @@ fn attention_probabilities_backward(row: u32, lane: u32, start: u32, end: u32) {
     let position = row % args.columns;
     let mean = dot_with_a(lane, start, start + position + 1);
     for (var i = start + lane; i <= start + position; i += LANES) {
-        out[i] = a[i] * (out[i] - mean);
+        put(i, a[i] * (held(i) - mean));
     }
     mask(lane, start, position);
 }
@@ -277,7 +296,7 @@ fn convolve(row: u32, channel: u32) -> f32 {
 
 fn gated_convolution(row: u32, lane: u32, start: u32, end: u32) {
     for (var channel = lane; channel < args.columns; channel += LANES) {
-        out[start + channel] = silu(a[2 * start + channel]) * silu(convolve(row, channel));
+        put(start + channel, silu(a[2 * start + channel]) * silu(convolve(row, channel)));
     }
 }
 
@@ -286,8 +305,8 @@ fn gate_backward(row: u32, lane: u32, start: u32, end: u32) {
     for (var channel = lane; channel < args.columns; channel += LANES) {
         let gate = a[2 * start + channel];
         let convolved = convolve(row, channel);
-        out[2 * start + channel] = c[start + channel] * silu(convolved) * silu_slope(gate);
-        second_out[start + channel] = c[start + channel] * silu(gate) * silu_slope(convolved);
+        put(2 * start + channel, c[start + channel] * silu(convolved) * silu_slope(gate));
+        put_second(start + channel, c[start + channel] * silu(gate) * silu_slope(convolved));
     }
 }
 
@@ -298,7 +317,7 @@ fn convolution_backward(row: u32, lane: u32, start: u32, end: u32) {
         for (var ahead = 0u; ahead < min(4, args.x - row % args.x); ahead++) {
             sum += b[4 * channel + 3 - ahead] * a[start + ahead * args.columns + channel];
         }
-        out[2 * start + args.columns + channel] = sum;
+        put(2 * start + args.columns + channel, sum);
     }
 }
 
@@ -310,7 +329,7 @@ fn taps_backward(row: u32, lane: u32, start: u32, end: u32) {
             sums += b[position * args.columns + channel] * window(position, channel);
         }
         for (var tap = 0u; tap < 4; tap++) {
-            out[4 * (start + channel) + tap] = sums[tap];
+            put(4 * (start + channel) + tap, sums[tap]);
         }
     }
 }

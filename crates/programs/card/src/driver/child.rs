@@ -6,14 +6,18 @@ use std::io::{self, BufReader, Read, Write};
 use std::sync::{Arc, mpsc};
 
 use pollster::block_on;
+use wgpu::util::{BufferInitDescriptor, DeviceExt};
 use wgpu::{BufferUsages, DeviceType};
 
-use super::commands::{Adapter, Command, LEDGER, Run, read_message, write_message, write_reply};
+use super::commands::{Adapter, Command, Run, SEALS, read_message, write_message, write_reply};
 
 /// A shader's inputs are bound from 0 on, and its outputs from here on.
 const FIRST_OUTPUT: u32 = 3;
+const SEALS_BINDING: u32 = 5;
 /// The card starts on these while the next are recorded. Short submissions also let other programs draw in between.
-const RUNS_PER_SUBMISSION: usize = 32;
+const RUNS_PER_SUBMISSION: usize = 64;
+/// Several times as many as a step of `loom` uses.
+const BIND_GROUPS_MAX: usize = 4096;
 /// Past this share of what the system says that we may have, allocating fails rather than push other programs out.
 const MEMORY_BUDGET_PERCENT: u8 = 90;
 
@@ -90,7 +94,12 @@ struct Executor {
     queue: wgpu::Queue,
     shaders: Vec<Shader>,
     buffers: BTreeMap<u32, wgpu::Buffer>,
-    unsubmitted: Vec<Run>,
+    /// By the shader and its buffers. Steps use the same again and again.
+    bind_groups: BTreeMap<(usize, Vec<u32>), wgpu::BindGroup>,
+    /// What has yet to be submitted is in the encoder, and after that in the runs that have yet to be recorded.
+    encoder: wgpu::CommandEncoder,
+    unrecorded: Vec<Run>,
+    unsubmitted_runs: usize,
     downloads: mpsc::Sender<Download>,
     spare_staging: mpsc::Receiver<wgpu::Buffer>,
 }
@@ -110,16 +119,23 @@ impl Executor {
         std::thread::spawn(move || {
             end(to_answer.into_iter().try_for_each(|download| Ok(spares.send(answer(&polled, download)?)?)))
         });
-        let (shaders, buffers, unsubmitted) = Default::default();
-        Ok(Self { device, queue, shaders, buffers, unsubmitted, downloads, spare_staging })
+        Ok(Self {
+            encoder: device.create_command_encoder(&Default::default()),
+            device,
+            queue,
+            shaders: Vec::new(),
+            buffers: BTreeMap::new(),
+            bind_groups: BTreeMap::new(),
+            unrecorded: Vec::new(),
+            unsubmitted_runs: 0,
+            downloads,
+            spare_staging,
+        })
     }
 
     fn carry_out(&mut self, command: Command, bytes: &[u8]) -> Outcome {
-        // A write goes ahead of whatever hasn't been submitted, which may still use what the buffer held.
-        let must_follow = matches!(command, Command::Write { .. } | Command::Free { .. });
-        if self.unsubmitted.len() >= if must_follow { 1 } else { RUNS_PER_SUBMISSION } {
-            let recorded = self.record();
-            self.queue.submit([recorded.finish()]);
+        if self.unsubmitted_runs >= RUNS_PER_SUBMISSION {
+            self.submit()?;
         }
         match command {
             Command::Compile { source, entry, inputs, outputs } => {
@@ -130,11 +146,16 @@ impl Executor {
                 self.buffers.insert(buffer, self.allocate(4 * words as u64, usage));
             }
             Command::Free { buffer } => {
+                self.submit()?;
+                self.bind_groups.clear();
                 self.buffers.remove(&buffer);
                 self.device.poll(wgpu::PollType::wait_indefinitely())?;
             }
-            Command::Write { buffer, .. } => self.queue.write_buffer(&self.buffers[&buffer], 0, bytes),
-            Command::Run(run) => self.unsubmitted.push(run),
+            Command::Write { buffer, offset, .. } => self.write(buffer, 4 * offset as u64, bytes),
+            Command::Run(run) => {
+                self.unrecorded.push(run);
+                self.unsubmitted_runs += 1;
+            }
             Command::Read { buffer, offset, words } => {
                 self.download(buffer, 4 * offset as u64, 4 * words as u64)?
             }
@@ -152,7 +173,8 @@ impl Executor {
     }
 
     fn compile(&mut self, source: String, entry: &str, inputs: u32, outputs: u32) {
-        let bindings = Vec::from_iter((0..inputs).chain(FIRST_OUTPUT..FIRST_OUTPUT + outputs));
+        let bindings =
+            Vec::from_iter((0..inputs).chain(FIRST_OUTPUT..FIRST_OUTPUT + outputs).chain([SEALS_BINDING]));
         let entries = Vec::from_iter(bindings.iter().map(|&binding| wgpu::BindGroupLayoutEntry {
             binding,
             visibility: wgpu::ShaderStages::COMPUTE,
@@ -185,25 +207,45 @@ impl Executor {
         self.shaders.push(Shader { pipeline, layout, bindings });
     }
 
-    fn record(&mut self) -> wgpu::CommandEncoder {
-        let mut encoder = self.device.create_command_encoder(&Default::default());
-        let mut pass = encoder.begin_compute_pass(&Default::default());
-        for Run { shader, buffers, arguments, workgroups: [x, y, z] } in self.unsubmitted.drain(..) {
+    /// The queue's own writes would go ahead of whatever hasn't been submitted, which may still use what the buffer held.
+    fn write(&mut self, buffer: u32, offset: u64, contents: &[u8]) {
+        let usage = BufferUsages::MAP_WRITE | BufferUsages::COPY_SRC;
+        let staging = self.device.create_buffer_init(&BufferInitDescriptor { label: None, contents, usage });
+        self.record();
+        self.encoder.copy_buffer_to_buffer(&staging, 0, &self.buffers[&buffer], offset, contents.len() as u64);
+    }
+
+    fn record(&mut self) {
+        if self.unrecorded.is_empty() {
+            return;
+        }
+        if self.bind_groups.len() > BIND_GROUPS_MAX {
+            self.bind_groups.clear();
+        }
+        let mut pass = self.encoder.begin_compute_pass(&Default::default());
+        for Run { shader, buffers, arguments, workgroups: [x, y, z] } in self.unrecorded.drain(..) {
             let Shader { pipeline, layout, bindings } = &self.shaders[shader];
-            let bind = |(&binding, buffer)| wgpu::BindGroupEntry {
-                binding,
-                resource: self.buffers[&buffer].as_entire_binding(),
-            };
-            let entries = &Vec::from_iter(bindings.iter().zip(buffers).map(bind));
-            let group =
-                self.device.create_bind_group(&wgpu::BindGroupDescriptor { label: None, layout, entries });
+            let group = self.bind_groups.entry((shader, buffers)).or_insert_with_key(|(_, buffers)| {
+                let bind = |(&binding, buffer)| wgpu::BindGroupEntry {
+                    binding,
+                    resource: self.buffers[buffer].as_entire_binding(),
+                };
+                let entries = &Vec::from_iter(bindings.iter().zip(buffers.iter().chain([&SEALS])).map(bind));
+                self.device.create_bind_group(&wgpu::BindGroupDescriptor { label: None, layout, entries })
+            });
             pass.set_pipeline(pipeline);
-            pass.set_bind_group(0, &group, &[]);
+            pass.set_bind_group(0, &*group, &[]);
             pass.set_immediates(0, bytemuck::cast_slice(&arguments));
             pass.dispatch_workgroups(x, y, z);
         }
-        drop(pass);
-        encoder
+    }
+
+    fn submit(&mut self) -> Outcome<wgpu::SubmissionIndex> {
+        self.record();
+        self.unsubmitted_runs = 0;
+        let next = self.device.create_command_encoder(&Default::default());
+        let recorded = std::mem::replace(&mut self.encoder, next).finish();
+        Ok(self.queue.submit([recorded]).ok_or("the card refused its work")?)
     }
 
     fn download(&mut self, buffer: u32, offset: u64, wanted_bytes: u64) -> Outcome {
@@ -211,13 +253,14 @@ impl Executor {
         let spare = self.spare_staging.try_iter().find(|spare| spare.size() >= bytes);
         let staging =
             spare.unwrap_or_else(|| self.allocate(bytes, BufferUsages::MAP_READ | BufferUsages::COPY_DST));
-        let (mut encoder, (sender, mapped)) = (self.record(), mpsc::channel());
+        self.record();
+        let (encoder, (sender, mapped)) = (&mut self.encoder, mpsc::channel());
         encoder.copy_buffer_to_buffer(&self.buffers[&buffer], offset, &staging, 0, wanted_bytes);
-        encoder.copy_buffer_to_buffer(&self.buffers[&LEDGER], 0, &staging, wanted_bytes, 4);
+        encoder.copy_buffer_to_buffer(&self.buffers[&SEALS], 0, &staging, wanted_bytes, 4);
         encoder.map_buffer_on_submit(&staging, wgpu::MapMode::Read, ..bytes, move |result| {
             _ = sender.send(result)
         });
-        let submission = self.queue.submit([encoder.finish()]).ok_or("the card refused its work")?;
+        let submission = self.submit()?;
         self.downloads.send(Download { staging, bytes, submission, mapped }).or(Err("nothing answers".into()))
     }
 }

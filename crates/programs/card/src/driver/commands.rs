@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 /// first byte.
 const MARK: [u8; 8] = *b"\xffcard\0\x01\x02";
 
-/// A buffer of one word, which the first command allocates (`checksum.rs`).
-pub const LEDGER: u32 = 0;
+/// The buffer that the first command allocates, and every shader is given. Its first word is the ledger (`checksum.rs`).
+pub const SEALS: u32 = 0;
 
 /// Commands take effect in order. Sizes and offsets are in words of 32 bits.
 #[derive(Serialize, Deserialize)]
@@ -33,10 +33,11 @@ pub enum Command {
     /// The words follow.
     Write {
         buffer: u32,
+        offset: usize,
         words: usize,
     },
     Run(Run),
-    /// The only command that has a reply, which is those words and then the [`LEDGER`].
+    /// The only command that has a reply, which is those words and then the first of [`SEALS`].
     Read {
         buffer: u32,
         offset: usize,
