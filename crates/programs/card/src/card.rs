@@ -13,10 +13,11 @@ use std::time::{Duration, Instant};
 
 use hivemesh_model::device::{Accelerator, Lease};
 use hivemesh_model::offload::ExpertJob;
-use hivemesh_model::{Footprint, ModelSpec, Pass};
+use hivemesh_model::{ModelSpec, Pass};
 use parking_lot::Mutex;
 
 use crate::experts::{EXPERTS_BYTES, Experts};
+use crate::room::{Needs, Room};
 use crate::{Checked, Comparison, Failure, Gpu, Trial};
 
 /// A guess at the width under which starting the card's kernels takes longer than the processor's whole step.
@@ -29,8 +30,6 @@ const SLOW_STEPS_MAX: u32 = 2;
 const DOUBLINGS_MAX: u32 = 5;
 /// A card that has had no step for this long is closed, which frees its memory.
 const UNUSED_MAX: Duration = Duration::from_secs(300);
-/// For what [`Footprint`] leaves out, such as buffers' rounding.
-const SLACK_BYTES: u64 = 64 << 20;
 
 #[derive(Clone)]
 pub struct CardConfig {
@@ -98,6 +97,7 @@ struct State {
 
 struct Open {
     gpu: Gpu,
+    room: Arc<Room>,
     leases: Vec<Weak<StepLease>>,
     last_used: Instant,
     /// The step that is being checked.
@@ -114,7 +114,6 @@ struct Open {
 struct StepLease {
     gpu: Gpu,
     is_checked: bool,
-    bytes: u64,
     on_thread_start: Arc<dyn Fn() + Send + Sync>,
 }
 
@@ -224,8 +223,8 @@ impl Accelerator for Card {
             Some("this model is too small for a graphics card to help".into())
         } else if spec.mamba().state > 0 {
             Some("a graphics card can't run Mamba blocks that have a state".into())
-        } else if needs.shared + needs.step > limit {
-            let megabytes = (needs.shared + needs.step).div_ceil(1_000_000);
+        } else if needs.of_one_step() > limit {
+            let megabytes = needs.of_one_step().div_ceil(1_000_000);
             Some(format!(
                 "a step needs {megabytes} MB of the graphics card's memory, which is over its limit"
             ))
@@ -246,17 +245,13 @@ impl Accelerator for Card {
         };
 
         let is_checked = open.check.is_none() && now >= open.next_check;
-        let leased: u64 = open.leases.iter().filter_map(Weak::upgrade).map(|lease| lease.bytes).sum();
-        open.has_room_for_experts =
-            open.experts.is_some() || needs.shared + needs.step + EXPERTS_BYTES <= limit;
+        open.has_room_for_experts = open.experts.is_some() || needs.of_one_step() + EXPERTS_BYTES <= limit;
         let for_experts = if open.has_room_for_experts { EXPERTS_BYTES } else { 0 };
-        if needs.shared + for_experts + leased + needs.step > limit
-            || (open.checks_passed == 0 && !is_checked)
-        {
-            return (pass, None);
-        }
-        let (gpu, on_thread_start) = (open.gpu.clone(), self.config.on_thread_start.clone());
-        let lease = Arc::new(StepLease { gpu: gpu.clone(), is_checked, bytes: needs.step, on_thread_start });
+        let seat = open.room.seat(limit.saturating_sub(needs.shared + for_experts), needs);
+        let Some(seat) = seat.filter(|_| open.checks_passed > 0 || is_checked) else { return (pass, None) };
+        open.gpu.weights.lock().bytes_max = needs.weights as usize;
+        let (gpu, on_thread_start) = (open.gpu.in_seat(seat), self.config.on_thread_start.clone());
+        let lease = Arc::new(StepLease { gpu: open.gpu.clone(), is_checked, on_thread_start });
         open.leases.push(Arc::downgrade(&lease));
         let pass = if is_checked {
             pass.on(open.check.insert((Checked::new(gpu), Arc::downgrade(&lease))).0.clone())
@@ -321,6 +316,7 @@ impl Open {
         let now = Instant::now();
         Self {
             gpu,
+            room: Arc::default(),
             leases: Vec::new(),
             last_used: now,
             check: None,
@@ -357,26 +353,3 @@ impl Open {
     }
 }
 
-/// Of the card's memory, in bytes.
-struct Needs {
-    /// However many steps are in flight.
-    shared: u64,
-    step: u64,
-    largest_buffer: u64,
-}
-
-impl Needs {
-    fn of(spec: &ModelSpec, tokens: usize) -> Self {
-        let (footprint, bytes) = (Footprint::of(spec), |floats: usize| 4 * floats as u64);
-        let (logits, probabilities) = (bytes(tokens * spec.vocab), bytes(tokens * spec.heads * spec.context));
-        let head = bytes(spec.vocab * spec.width);
-        let largest_buffer = logits.max(probabilities).max(head);
-        Self {
-            // Error feedback as floats, the latest weights at 8 bits, the head as floats, and two such gradients.
-            shared: 5 * spec.trunk_params() as u64 + 3 * head + SLACK_BYTES,
-            step: tokens.div_ceil(spec.context) as u64 * footprint.sequence
-                + logits.max(2 * probabilities),
-            largest_buffer,
-        }
-    }
-}

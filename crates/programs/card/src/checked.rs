@@ -1,6 +1,7 @@
 //! A step on the processor and the card at once, to compare them. All that it gives is the processor's, so it is a
 //! useful step whatever the card does.
 
+use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -117,6 +118,11 @@ impl Device for Checked {
     type Kept = Kept;
     type MambaState = ();
     type Gradient = Gradient;
+    const KEEPS_ACTIVATIONS: bool = Gpu::KEEPS_ACTIVATIONS;
+
+    fn wait_for_room(&self) -> Option<Arc<dyn Any>> {
+        self.gpu.wait_for_room()
+    }
 
     fn upload(&self, values: &[f32], columns: usize) -> Pair {
         self.both(|cpu| cpu.upload(values, columns), |gpu| gpu.upload(values, columns))

@@ -3,6 +3,7 @@
 //! | for | read |
 //! | --- | --- |
 //! | when a node uses its card, and when it stops | `card.rs` |
+//! | how steps share its memory | `room.rs` |
 //! | the comparison with the processor | `checked.rs` |
 //! | the check of every result | `checksum.rs` |
 //! | which of the experts' jobs it takes | `experts.rs` |
@@ -17,6 +18,7 @@ mod checked;
 mod checksum;
 mod driver;
 mod experts;
+mod room;
 mod session;
 mod trial;
 

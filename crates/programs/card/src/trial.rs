@@ -1,5 +1,6 @@
 //! Steps without a swarm, on made-up weights and text, to test and to time a card.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::PartId;
@@ -8,6 +9,7 @@ use hivemesh_model::{Batch, Bits, Gathering, LazyGradient, ModelSpec, Pass, Quan
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::room::{Needs, Room};
 use crate::{Checked, Comparison, Failure, Gpu};
 
 pub struct Trial {
@@ -21,12 +23,7 @@ impl Trial {
     /// Every weight is noise. Some of a new run's are zero, which hides errors in whatever leads to them.
     pub fn new(spec: &ModelSpec, sequences: usize) -> Self {
         let (mut trunk, mut rng) = (Trunk::initial(spec), ChaCha8Rng::seed_from_u64(0));
-        for (part, columns) in spec.shard_parts().zip(spec.shard_columns()) {
-            let size = (columns as f32).sqrt().recip();
-            let noise = Vec::from_iter((0..trunk.shard(part).width()).map(|_| rng.random_range(-size..size)));
-            let weights = Quantized::new(&noise, noise.len(), Bits::Eight);
-            trunk.load_shard(part, weights.into()).expect("it has the shard's size");
-        }
+        load_noise(spec, &mut trunk, &mut rng, |_| true);
         let text = (0..sequences * (spec.context + 1)).map(|_| rng.random_range(0..spec.vocab as u32));
         Self {
             spec: spec.clone(),
@@ -34,6 +31,12 @@ impl Trial {
             routes: Routes::full(spec),
             batch: Batch::new(text.collect(), spec.context),
         }
+    }
+
+    /// Gives one shard in so many new weights, as their owners' deltas would.
+    pub fn change_shards(&mut self, one_in: u32, seed: u32) {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed.into());
+        load_noise(&self.spec, &mut self.trunk, rng, |part| (part.0 + seed).is_multiple_of(one_in));
     }
 
     pub fn begin(&self) -> Pass {
@@ -90,17 +93,31 @@ impl Trial {
 
     /// With so many steps in flight, each on a thread, for about this long. It includes routing, and quantizing the rows.
     pub fn tokens_per_s(&self, gpu: &Gpu, in_flight: usize, duration: Duration) -> Result<f64, Failure> {
+        let (room, needs) = (Arc::<Room>::default(), Needs::of(&self.spec, self.batch.tokens()));
+        let seat = |_| room.seat(gpu.session.memory_limit_bytes.saturating_sub(needs.shared), needs);
+        let seats: Vec<_> = (0..in_flight).map(seat).collect::<Option<_>>().ok_or(Failure::OverLimit)?;
         let began = Instant::now();
-        let keep_stepping = || {
-            let steps = std::iter::repeat_with(|| self.step_as_a_node(gpu));
+        let keep_stepping = |gpu: Gpu| {
+            let steps = std::iter::repeat_with(|| self.step_as_a_node(&gpu));
             1 + steps.take_while(|_| began.elapsed() < duration).count()
         };
         let steps: usize = std::thread::scope(|scope| {
-            let threads = Vec::from_iter((0..in_flight).map(|_| scope.spawn(keep_stepping)));
+            let threads = Vec::from_iter(
+                seats.into_iter().map(|seat| scope.spawn(|| keep_stepping(gpu.in_seat(seat)))),
+            );
             threads.into_iter().flat_map(|thread| thread.join()).sum()
         });
         // The last stage has only been queued.
         gpu.download(gpu.upload(&[0.0], 1));
         gpu.failure().map_or(Ok((steps * self.batch.tokens()) as f64 / began.elapsed().as_secs_f64()), Err)
+    }
+}
+
+fn load_noise(spec: &ModelSpec, trunk: &mut Trunk, rng: &mut ChaCha8Rng, is_chosen: impl Fn(PartId) -> bool) {
+    for (part, columns) in spec.shard_parts().zip(spec.shard_columns()).filter(|(part, _)| is_chosen(*part)) {
+        let size = (columns as f32).sqrt().recip();
+        let noise = Vec::from_iter((0..trunk.shard(part).width()).map(|_| rng.random_range(-size..size)));
+        let weights = Quantized::new(&noise, noise.len(), Bits::Eight);
+        trunk.load_shard(part, weights.into()).expect("it has the shard's size");
     }
 }

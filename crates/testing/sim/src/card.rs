@@ -15,11 +15,14 @@ pub struct SimCard {
     /// As a share of the speed that was measured.
     speed: f64,
     busy_until: Arc<Mutex<Instant>>,
+    /// When the last job ends.
+    job_ends: Arc<Mutex<Instant>>,
 }
 
 impl SimCard {
     pub fn new(world: &World, speed: f64) -> Self {
-        Self { world: world.clone(), speed, busy_until: Arc::new(world.now().into()) }
+        let [busy_until, job_ends] = [(); 2].map(|()| Arc::new(world.now().into()));
+        Self { world: world.clone(), speed, busy_until, job_ends }
     }
 }
 
@@ -39,10 +42,12 @@ impl Lease for SimCard {
     fn run(&self, job: Box<dyn FnOnce() + Send>) {
         let (takes, mut busy_until) = (stand_in::on_card(job).div_f64(self.speed), self.busy_until.lock());
         *busy_until = self.world.now().max(*busy_until) + takes;
+        // One that asks nothing of the card, such as reading a round's answers, doesn't wait for it.
+        *self.job_ends.lock() = if takes.is_zero() { self.world.now() } else { *busy_until };
     }
 
     fn time_left(&self) -> Duration {
-        self.busy_until.lock().saturating_duration_since(self.world.now())
+        self.job_ends.lock().saturating_duration_since(self.world.now())
     }
 
     fn has_failed(&self) -> bool {

@@ -39,9 +39,19 @@ pub(crate) struct OnDevice<D: Device> {
 
 struct Stage<D: Device> {
     replies: Vec<(usize, D::Tensor)>,
-    /// Each with its input.
-    sublayers: Vec<(Normed<D::Tensor>, Activations<D>)>,
+    kept: Kept<D>,
 }
+
+enum Kept<D: Device> {
+    Activations(Sublayers<D>),
+    /// The residual stream before the sublayers.
+    Input(D::Tensor),
+}
+
+/// Each with its input.
+type Sublayers<D> = Vec<(Normed<<D as Device>::Tensor>, Activations<D>)>;
+/// For each layer of experts, its number, their input and the gate's scores.
+type Asked<D> = Vec<(usize, [<D as Device>::Tensor; 2])>;
 
 enum Activations<D: Device> {
     Attention(usize, AttentionActivations<D>),
@@ -59,14 +69,32 @@ impl<D: Device> OnDevice<D> {
         Self { cache: Some(Cache::default()), ..Self::new(device, false) }
     }
 
-    /// A stage begins with the replies of the round before it, or with the embedding. Also returns the residual stream.
-    fn begin_stage(&mut self, work: &mut Work, replies: Replies) -> (Stage<D>, D::Tensor) {
+    /// A stage begins with the replies of the round before it, or with the embedding. Returns those replies, and the residual stream.
+    fn begin_stage(&mut self, work: &mut Work, replies: Replies) -> (Vec<(usize, D::Tensor)>, D::Tensor) {
         let upload = |&(layer, mixed)| (layer, self.device.upload(mixed, work.trunk.spec.expert_width));
         let replies = Vec::from_iter(replies.iter().map(upload));
         let mut model = Transformer { device: &self.device, work, cache: self.cache.as_mut() };
         let mut h = self.residual.take().unwrap_or_else(|| model.embed());
         replies.iter().for_each(|(layer, mixed)| model.add_experts(*layer, mixed, &mut h));
-        (Stage { replies, sublayers: Vec::new() }, h)
+        (replies, h)
+    }
+
+    fn run_sublayers(&mut self, work: &mut Work, round: usize, h: &mut D::Tensor, keeps: bool) -> (Sublayers<D>, Asked<D>) {
+        let (sublayers, mut kept, mut asked) = (work.trunk.spec.sublayers_by_round().swap_remove(round), Vec::new(), Vec::new());
+        let mut model = Transformer { device: &self.device, work, cache: self.cache.as_mut() };
+        for sublayer in sublayers {
+            let x = self.device.norm(h);
+            let activations = match sublayer {
+                Sublayer::Attention(layer) => Activations::Attention(layer, model.attend(layer, &x.rows, h)),
+                Sublayer::Mamba(layer) => Activations::Mamba(layer, model.mamba(layer, &x.rows, h)),
+                Sublayer::Experts(layer) => {
+                    asked.push((layer, model.ask_experts(layer, &x.rows)));
+                    Activations::Experts
+                }
+            };
+            kept.extend(keeps.then_some((x, activations)));
+        }
+        (kept, asked)
     }
 
     /// Goes back through what `begin_stage` did.
@@ -90,25 +118,13 @@ impl<D: Device> OnDevice<D> {
 
 impl<D: Device> Stages for OnDevice<D> {
     fn forward(&mut self, work: &mut Work, replies: Replies, round: usize) -> Vec<Question> {
-        let sublayers = work.trunk.spec.sublayers_by_round().swap_remove(round);
-        let ((mut stage, mut h), mut asked) = (self.begin_stage(work, replies), Vec::new());
-        let mut model = Transformer { device: &self.device, work, cache: self.cache.as_mut() };
-        for sublayer in sublayers {
-            let x = self.device.norm(&h);
-            let activations = match sublayer {
-                Sublayer::Attention(layer) => {
-                    Activations::Attention(layer, model.attend(layer, &x.rows, &mut h))
-                }
-                Sublayer::Mamba(layer) => Activations::Mamba(layer, model.mamba(layer, &x.rows, &mut h)),
-                Sublayer::Experts(layer) => {
-                    asked.push((layer, model.ask_experts(layer, &x.rows)));
-                    Activations::Experts
-                }
-            };
-            stage.sublayers.extend(self.requires_grad.then_some((x, activations)));
-        }
+        let _room = self.device.wait_for_room();
+        let (replies, mut h) = self.begin_stage(work, replies);
+        let input = (self.requires_grad && !D::KEEPS_ACTIVATIONS).then(|| Kept::Input(h.clone()));
+        let (sublayers, asked) = self.run_sublayers(work, round, &mut h, self.requires_grad && input.is_none());
         self.residual = Some(h);
-        self.stages.extend(self.requires_grad.then_some(stage));
+        let kept = input.unwrap_or(Kept::Activations(sublayers));
+        self.stages.extend(self.requires_grad.then_some(Stage { replies, kept }));
         // A download waits for the device, so all of the round's work is queued first.
         let download = |(layer, tensors): (usize, [D::Tensor; 2])| {
             let [input, scores] = tensors.map(|tensor| self.device.download(tensor));
@@ -118,21 +134,27 @@ impl<D: Device> Stages for OnDevice<D> {
     }
 
     fn loss(&mut self, work: &mut Work, replies: Replies) -> (f32, Vec<Vec<f32>>) {
-        let (stage, h) = self.begin_stage(work, replies);
+        let _room = self.device.wait_for_room();
+        let (replies, h) = self.begin_stage(work, replies);
         let (mut model, x) = (Transformer { device: &self.device, work, cache: None }, self.device.norm(&h));
         if !self.requires_grad {
             return (model.cross_entropy(model.head(&x.rows)).0, Vec::new());
         }
         let (nats, d_x) = model.learn_head(&x.rows);
         let d_h = self.device.norm_backward(&x, d_x);
-        (nats, self.end_stage(work, &stage.replies, d_h))
+        (nats, self.end_stage(work, &replies, d_h))
     }
 
     fn backward(&mut self, work: &mut Work, mut d_questions: Vec<Question>) -> Vec<Vec<f32>> {
         let (stage, mut d_h) = self.stages.pop().zip(self.residual.take()).expect("the pass is for learning");
+        let _room = self.device.wait_for_room();
+        let sublayers = match stage.kept {
+            Kept::Activations(sublayers) => sublayers,
+            Kept::Input(mut h) => self.run_sublayers(work, self.stages.len(), &mut h, true).0,
+        };
         let (device, spec) = (&self.device, work.trunk.spec.clone());
         let mut model = Transformer { device, work, cache: None };
-        for (x, activations) in stage.sublayers.into_iter().rev() {
+        for (x, activations) in sublayers.into_iter().rev() {
             let d_x = match activations {
                 Activations::Attention(layer, kept) => model.attend_backward(layer, &x.rows, kept, &d_h),
                 Activations::Mamba(layer, kept) => model.mamba_backward(layer, &x.rows, kept, &d_h),

@@ -22,6 +22,10 @@ pub struct Footprint {
     pub trainer: u64,
     /// What a step of one sequence keeps while it waits for experts.
     pub sequence: u64,
+    /// Of that, the rows of its calls. They are all that a step on a graphics card keeps in the computer's memory.
+    pub rows: u64,
+    /// The activations and gradients of its largest stage before the loss.
+    pub stage: u64,
 }
 
 impl Footprint {
@@ -49,15 +53,19 @@ impl Footprint {
             Sublayer::Attention(_) => 4 * spec.heads * spec.head_width,
             Sublayer::Experts(_) => (spec.top_k + 2) * spec.expert_width,
         };
-        let token =
-            spec.sublayers().into_iter().map(|sublayer| spec.width + kept(sublayer)).sum::<usize>() * FLOAT;
+        let of_sublayers = |sublayers: Vec<Sublayer>| {
+            sublayers.into_iter().map(|sublayer| spec.width + kept(sublayer)).sum::<usize>() * spec.context * FLOAT
+        };
         // A pass also keeps the weights that it used, and has one round's gradients at a time.
         let gradients = trunk.saturating_sub(2 * spec.vocab * spec.width) / spec.rounds * FLOAT;
-        let sequence = spec.context * token + trunk + gradients;
+        let sequence = of_sublayers(spec.sublayers()) + trunk + gradients;
+        let rows = spec.expert_layers() * kept(Sublayer::Experts(0)) * spec.context * FLOAT;
+        let stage = spec.sublayers_by_round().into_iter().map(of_sublayers).max().unwrap_or(0) + gradients;
 
-        let [expert, shard, trainer, sequence] = [expert, shard, trainer, sequence].map(|bytes| bytes as u64);
+        let [expert, shard, trainer, sequence, rows, stage] =
+            [expert, shard, trainer, sequence, rows, stage].map(|bytes| bytes as u64);
         let model = u64::from(spec.experts()) * expert + u64::from(spec.shards()) * shard;
-        Self { expert, shard, model, trainer, sequence }
+        Self { expert, shard, model, trainer, sequence, rows, stage }
     }
 
     pub fn part(&self, spec: &ModelSpec, part: PartId) -> u64 {

@@ -32,6 +32,13 @@ pub trait Device: Send + 'static {
     /// What a Mamba block remembers of a sequence so far.
     type MambaState: Default + Send;
     type Gradient: WeightGradient;
+    /// Without them, a pass keeps only each stage's input while it waits, and computes the stage again on its way back.
+    const KEEPS_ACTIVATIONS: bool = true;
+
+    /// A pass calls it before each stage, and keeps the result until that ends.
+    fn wait_for_room(&self) -> Option<Arc<dyn Any>> {
+        None
+    }
 
     fn upload(&self, values: &[f32], columns: usize) -> Self::Tensor;
     fn download(&self, tensor: Self::Tensor) -> Vec<f32>;
@@ -121,19 +128,21 @@ pub trait WeightGradient: Any + Send + Sync {
 
     /// A device that keeps error feedback of its own gives what [`crate::ErrorFeedback::compress`] would for each shard.
     /// `None` leaves them all to that.
-    fn compress(&self, _shards: &EqualShards) -> Option<Vec<Option<ShardGradient>>> {
+    fn compress(&self, _shards: &EqualShards, _tokens: u32, _bytes: usize) -> Option<Vec<Option<ShardGradient>>> {
         None
+    }
+
+    /// The same for [`crate::ErrorFeedback::hold`]. Returns whether the device has taken them.
+    fn hold(&self, _shards: &EqualShards) -> bool {
+        false
     }
 }
 
-/// Consecutive shards of one matrix that have the same size, and how their gradients are to be compressed.
+/// Consecutive shards of one matrix that have the same size.
 pub struct EqualShards {
     pub first: PartId,
     /// The first one's.
     pub rows: Range<usize>,
-    pub tokens: u32,
-    /// Of each push.
-    pub bytes: usize,
     /// For each shard that is to be pushed, the version of its weights and the most that its residual's age may be.
     pub wanted: Vec<Option<(Version, u8)>>,
 }

@@ -107,16 +107,21 @@ impl WeightGradient for HollowGradient {
     }
 
     /// As a graphics card does, so that no residual need be kept. Shards that are pushed whole are small.
-    fn compress(&self, shards: &EqualShards) -> Option<Vec<Option<ShardGradient>>> {
+    fn compress(
+        &self,
+        shards: &EqualShards,
+        tokens: u32,
+        bytes: usize,
+    ) -> Option<Vec<Option<ShardGradient>>> {
         let (rows, PartId(first)) = (shards.rows.len(), shards.first);
-        let rank = ShardGradient::rank_for(shards.bytes, rows, self.columns)?;
+        let rank = ShardGradient::rank_for(bytes, rows, self.columns)?;
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed ^ u64::from(first));
         let push = |(part, wanted): (u32, &Option<(Version, u8)>)| {
             let (version, age_max) = (*wanted)?;
             let (_, age) = RESIDUAL_AGES.lock().ok()?.entry(part).or_default().admit(version, age_max);
             charge_shard(Kernel::ShardCompress, 1.0, rows * self.columns);
             let [left, right] = [rows, self.columns].map(|width| noise(&mut rng, rank, width));
-            Some(ShardGradient::low_rank([&left, &right], rank, shards.tokens).with_residual_age(age))
+            Some(ShardGradient::low_rank([&left, &right], rank, tokens).with_residual_age(age))
         };
         Some((first..).zip(&shards.wanted).map(push).collect())
     }

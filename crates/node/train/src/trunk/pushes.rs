@@ -87,8 +87,7 @@ impl TrunkExchange {
         if stage == 0 {
             *self.step_time.lock() = Some(averaged(self.step_time(), world.since(loaded)));
         }
-        // A card compresses at little cost, and keeps its residuals to itself.
-        let gap = self.step_time().filter(|_| hardware.is_processor()).unwrap_or_default() / 2;
+        let gap = self.step_time().unwrap_or_default() / 2;
         let times = &mut *self.push_times[stage].lock();
         let size =
             PushSize { tokens, summed: times.take(tokens, gap, world.now()), interval: times.interval };

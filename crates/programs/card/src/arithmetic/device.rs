@@ -1,6 +1,8 @@
 //! The transformer's operations, as products and kernels of `rows.wgsl`.
 
+use std::any::Any;
 use std::ops::Range;
+use std::sync::Arc;
 
 use hivemesh_model::device::{
     Attention, Device, EqualShards, Lookup, Mixer, NORM_EPSILON, Normed, StoredMatrix, WeightGradient,
@@ -10,6 +12,7 @@ use hivemesh_model::{CONVOLUTION_TAPS, ShardGradient};
 use super::attention::Heads;
 use super::product::Product;
 use super::{Gpu, Tensor};
+use crate::room::Turn;
 
 /// A sum over all positions is divided among this many workgroups.
 const SUMMING_WORKGROUPS: usize = 256;
@@ -18,6 +21,7 @@ const _: () = assert!(CONVOLUTION_TAPS == 4, "the shaders keep the taps in a vec
 pub struct Gradient {
     gpu: Gpu,
     pub(crate) matrix: Tensor,
+    _turn: Option<Arc<Turn>>,
 }
 
 impl WeightGradient for Gradient {
@@ -25,14 +29,19 @@ impl WeightGradient for Gradient {
         self.gpu.read_rows(&self.matrix, rows)
     }
 
-    fn compress(&self, shards: &EqualShards) -> Option<Vec<Option<ShardGradient>>> {
-        self.gpu.compress(&self.matrix, shards)
+    fn compress(&self, shards: &EqualShards, tokens: u32, bytes: usize) -> Option<Vec<Option<ShardGradient>>> {
+        self.gpu.compress(&self.matrix, shards, tokens, bytes)
+    }
+
+    fn hold(&self, shards: &EqualShards) -> bool {
+        self.gpu.hold(&self.matrix, shards)
     }
 }
 
 impl Gpu {
     fn gradient(&self, matrix: Tensor) -> Gradient {
-        Gradient { gpu: self.clone(), matrix }
+        let _turn = self.seat.as_ref().and_then(|(_, turn)| turn.lock().upgrade());
+        Gradient { gpu: self.clone(), matrix, _turn }
     }
 }
 
@@ -42,6 +51,14 @@ impl Device for Gpu {
     type Kept = ();
     type MambaState = ();
     type Gradient = Gradient;
+    const KEEPS_ACTIVATIONS: bool = false;
+
+    fn wait_for_room(&self) -> Option<Arc<dyn Any>> {
+        let (seat, latest) = self.seat.as_ref()?;
+        let turn = Arc::new(seat.wait_for_turn());
+        *latest.lock() = Arc::downgrade(&turn);
+        Some(turn)
+    }
 
     fn upload(&self, values: &[f32], columns: usize) -> Tensor {
         self.upload_words(bytemuck::cast_slice(values).to_vec(), columns)

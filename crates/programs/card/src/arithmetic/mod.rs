@@ -9,14 +9,17 @@ mod pushes;
 mod weights;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 pub use self::product::Tile;
 use self::pushes::Residuals;
 use self::weights::ResidentWeights;
 use crate::Failure;
+use crate::room::{Seat, Turn};
 use crate::session::{Buffer, Session, Shader, Traffic};
 
 /// A dispatch may have 65,535 workgroups along each axis.
@@ -26,10 +29,12 @@ const ROWS_PER_AXIS: usize = 1 << 15;
 #[derive(Clone)]
 pub struct Gpu {
     pub(crate) session: Arc<Session>,
-    weights: Arc<ResidentWeights>,
+    pub(crate) weights: Arc<Mutex<ResidentWeights>>,
     residuals: Arc<Residuals>,
     /// For small products, and for large ones.
     tiles: [Tile; 2],
+    /// That of the step which this clone is for, with its latest turn. Without one, a stage waits for nothing.
+    seat: Option<(Arc<Seat>, Arc<Mutex<Weak<Turn>>>)>,
 }
 
 /// A matrix on the card, in row order. Clones share the numbers until one of them changes.
@@ -53,12 +58,17 @@ impl Gpu {
             weights: Arc::default(),
             residuals: Arc::default(),
             tiles: [Tile::SMALL, Tile::LARGE],
+            seat: None,
         })
     }
 
     /// For timing other tiles than the usual small and large one.
     pub fn with_tiles(self, tiles: [Tile; 2]) -> Self {
         Self { tiles, ..self }
+    }
+
+    pub(crate) fn in_seat(&self, seat: Arc<Seat>) -> Self {
+        Self { seat: Some((seat, Arc::default())), ..self.clone() }
     }
 
     pub fn name(&self) -> &str {

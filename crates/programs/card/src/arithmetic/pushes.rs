@@ -25,17 +25,23 @@ impl Gpu {
         &self,
         gradient: &Tensor,
         shards: &EqualShards,
+        tokens: u32,
+        bytes: usize,
     ) -> Option<Vec<Option<ShardGradient>>> {
         let (count, rows, columns) = (shards.wanted.len(), shards.rows.len(), gradient.columns);
-        let rank = ShardGradient::rank_for(shards.bytes, rows, columns)?;
-        let new = || Residual {
-            sums: self.zeros(count * rows, columns),
-            ages: vec![ResidualAge::default(); count],
-        };
-        let residual =
-            self.residuals.lock().entry(shards.first).or_insert_with(|| Arc::new(new().into())).clone();
+        // The processor would send these shards whole if the bytes allowed, and leave behind what the card holds of them.
+        let halvings = if self.residuals.lock().contains_key(&shards.first) { usize::BITS } else { 1 };
+        let rank = (0..halvings).find_map(|halved| ShardGradient::rank_for(bytes >> halved, rows, columns))?;
+        let residual = self.residual(shards, columns);
         let residual = &mut *residual.lock();
-        let (ages, seed) = self.add_gradient(residual, gradient, shards);
+        let (mut ages, largest) = self.add_gradient(residual, gradient, shards);
+        let largest = self.download(largest);
+        for ((kept, age), largest) in residual.ages.iter_mut().zip(&mut ages).zip(largest.chunks(rows)) {
+            if !largest.iter().all(|&magnitude| magnitude <= MAGNITUDE_MAX) {
+                (*kept, *age) = (ResidualAge::default(), None);
+            }
+        }
+        let seed = largest.iter().fold(0, |seed, magnitude| seed ^ magnitude.to_bits());
 
         let sums = residual.sums.stack(0, count, rows);
         let start = self.upload(&ShardGradient::random_start(seed, rank * columns), columns);
@@ -51,7 +57,7 @@ impl Gpu {
         let right = self.download(self.product(self.upload(&left, rows).stack(0, count, rank), sums));
 
         let push = |((left, right), age): ((&[f32], &[f32]), Option<u8>)| {
-            age.map(|age| ShardGradient::low_rank([left, right], rank, shards.tokens).with_residual_age(age))
+            age.map(|age| ShardGradient::low_rank([left, right], rank, tokens).with_residual_age(age))
         };
         let pushes =
             Vec::from_iter(left.chunks(rank * rows).zip(right.chunks(rank * columns)).zip(ages).map(push));
@@ -59,13 +65,32 @@ impl Gpu {
         Some(pushes)
     }
 
-    /// Returns each push's `residual_age`, for the shards that will have one, and a seed from the sums' bits.
+    /// It doesn't wait for the card. A sum that is spoilt is found when it is to be pushed.
+    pub(super) fn hold(&self, gradient: &Tensor, shards: &EqualShards) -> bool {
+        let columns = gradient.columns;
+        let is_low_rank = ShardGradient::rank_for(0, shards.rows.len(), columns).is_some();
+        if is_low_rank {
+            self.add_gradient(&mut self.residual(shards, columns).lock(), gradient, shards);
+        }
+        is_low_rank
+    }
+
+    fn residual(&self, shards: &EqualShards, columns: usize) -> Arc<Mutex<Residual>> {
+        let count = shards.wanted.len();
+        let new = || Residual {
+            sums: self.zeros(count * shards.rows.len(), columns),
+            ages: vec![ResidualAge::default(); count],
+        };
+        self.residuals.lock().entry(shards.first).or_insert_with(|| Arc::new(new().into())).clone()
+    }
+
+    /// Returns each push's `residual_age`, for the shards that will have one, and each row's largest magnitude.
     fn add_gradient(
         &self,
         residual: &mut Residual,
         gradient: &Tensor,
         shards: &EqualShards,
-    ) -> (Vec<Option<u8>>, u32) {
+    ) -> (Vec<Option<u8>>, Tensor) {
         let (Residual { sums, ages }, mut factors, mut push_ages) = (residual, Vec::new(), Vec::new());
         for (age, wanted) in ages.iter_mut().zip(&shards.wanted) {
             let admitted = wanted.map(|(version, age_max)| age.admit(version, age_max));
@@ -79,14 +104,7 @@ impl Gpu {
             &[sums, &largest],
             &place,
         );
-
-        let largest = self.download(largest);
-        for ((age, push_age), largest) in ages.iter_mut().zip(&mut push_ages).zip(largest.chunks(place[0])) {
-            if !largest.iter().all(|&magnitude| magnitude <= MAGNITUDE_MAX) {
-                (*age, *push_age) = (ResidualAge::default(), None);
-            }
-        }
-        (push_ages, largest.iter().fold(0, |seed, magnitude| seed ^ magnitude.to_bits()))
+        (push_ages, largest)
     }
 
     /// Leaves in `sums` what the pushes don't carry.

@@ -13,10 +13,11 @@ struct Arguments {
 
 var<immediate> args: Arguments;
 
-// The first input is either numbers or integers.
+// The first two inputs are either numbers or integers.
 @group(0) @binding(0) var<storage, read> a: array<f32>;
 @group(0) @binding(0) var<storage, read> words: array<u32>;
 @group(0) @binding(1) var<storage, read> b: array<f32>;
+@group(0) @binding(1) var<storage, read> second_words: array<u32>;
 @group(0) @binding(2) var<storage, read> c: array<f32>;
 @group(0) @binding(3) var<storage, read_write> out: array<u32>;
 @group(0) @binding(4) var<storage, read_write> second_out: array<u32>;
@@ -31,12 +32,16 @@ fn held(at: u32) -> f32 {
     return bitcast<f32>(out[at]);
 }
 
-fn put(at: u32, value: f32) {
+fn put_word(at: u32, word: u32) {
     if args.sealing.is_dry == 1 {
-        change.x += mixed(bitcast<u32>(value), at) - mixed(out[at], at);
+        change.x += mixed(word, at) - mixed(out[at], at);
     } else {
-        out[at] = bitcast<u32>(value);
+        out[at] = word;
     }
+}
+
+fn put(at: u32, value: f32) {
+    put_word(at, bitcast<u32>(value));
 }
 
 fn put_second(at: u32, value: f32) {
@@ -100,6 +105,13 @@ fn add(row: u32, lane: u32, start: u32, end: u32) {
 fn add_bias(row: u32, lane: u32, start: u32, end: u32) {
     for (var i = start + lane; i < end; i += LANES) {
         put(i, held(i) + a[i - start]);
+    }
+}
+
+// `words` says which of the output's rows each of these replaces.
+fn replace_rows(row: u32, lane: u32, start: u32, end: u32) {
+    for (var column = lane; column < args.columns; column += LANES) {
+        put_word(words[row] * args.columns + column, second_words[start + column]);
     }
 }
 

@@ -111,8 +111,8 @@ fn time_pushes(gpu: &Gpu, spec: &ModelSpec, trial: &Trial, is_on_card: bool) -> 
                 let (first, LazyGradient { of_matrix, rows }) = &equal[0];
                 let wanted = vec![Some((Version::default(), 16)); equal.len()];
                 let shards =
-                    EqualShards { first: *first, rows: rows.clone(), tokens: 1, bytes: BYTES, wanted };
-                if !is_on_card || of_matrix.compress(&shards).is_none() {
+                    EqualShards { first: *first, rows: rows.clone(), wanted };
+                if !is_on_card || of_matrix.compress(&shards, 1, BYTES).is_none() {
                     for (part, gradient) in equal {
                         let feedback = &mut feedback[(part.0 - spec.experts()) as usize];
                         feedback.compress(gradient.values(), Version::default(), 1, BYTES);

@@ -1,6 +1,6 @@
 //! Every gradient of a step, against the processor's.
 
-use hivemesh_card::{Failure, Gpu, Tile, Trial};
+use hivemesh_card::{Checked, Failure, Gpu, Tile, Trial};
 use hivemesh_model::ModelSpec;
 
 use crate::open;
@@ -56,6 +56,30 @@ fn weights_that_nobody_has_any_more_give_up_their_memory() {
         gpu.allocated_bytes()
     };
     assert_eq!([after_new_weights(); 2], [after_new_weights(), after_new_weights()]);
+}
+
+#[test]
+fn only_changed_shards_are_sent_and_an_older_step_still_gets_its_own_weights() {
+    let spec = ModelSpec {
+        shard_params: Some(512),
+        vocabulary_shard_params: Some(512),
+        context: 4,
+        ..ModelSpec::tiny()
+    };
+    let (gpu, mut trial) = (open(u64::MAX), Trial::new(&spec, 1));
+    let bytes_sent_for = |trial: &Trial| {
+        assert!(trial.compare(&gpu).unwrap().error < 1e-4);
+        gpu.take_traffic().bytes_written
+    };
+    let (all, rows_alone, older) = (bytes_sent_for(&trial), bytes_sent_for(&trial), trial.begin());
+    for seed in 1..4 {
+        trial.change_shards(8, seed);
+        let weights = bytes_sent_for(&trial) - rows_alone;
+        assert!(weights > 0 && weights < (all - rows_alone) / 3, "{weights} of {all} - {rows_alone}");
+    }
+    let checked = Checked::new(gpu.clone());
+    trial.step(older.on(checked.clone()), drop);
+    assert!(checked.comparison().error < 1e-4 && gpu.failure().is_none());
 }
 
 #[test]

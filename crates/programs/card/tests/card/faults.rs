@@ -193,5 +193,5 @@ fn steps_that_the_memory_limit_has_no_room_for_run_on_the_processor() {
 
     node.card.allow(Some(1_000_000));
     assert!(node.offer().1.is_none());
-    assert!(matches!(node.card.status(), CardStatus::Unsuited(why) if why.contains("needs 69 MB")));
+    assert!(matches!(node.card.status(), CardStatus::Unsuited(why) if why.contains("needs 70 MB")));
 }

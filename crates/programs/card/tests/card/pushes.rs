@@ -26,11 +26,13 @@ fn version(step: u64) -> Version {
     Version { step, ..Version::default() }
 }
 
-fn push(gradient: &impl WeightGradient, steps: [Option<u64>; 2]) -> Vec<Option<ShardGradient>> {
+fn shards(steps: [Option<u64>; 2]) -> EqualShards {
     let wanted = steps.map(|step| Some((version(step?), 16))).to_vec();
-    gradient
-        .compress(&EqualShards { first: PartId(1), rows: ROWS..2 * ROWS, tokens: 6, bytes: BYTES, wanted })
-        .unwrap()
+    EqualShards { first: PartId(1), rows: ROWS..2 * ROWS, wanted }
+}
+
+fn push(gradient: &impl WeightGradient, steps: [Option<u64>; 2]) -> Vec<Option<ShardGradient>> {
+    gradient.compress(&shards(steps), 6, BYTES).unwrap()
 }
 
 /// How far the pushes' mean is from the gradient, as a share of its size.
@@ -80,4 +82,17 @@ fn a_shard_without_a_ticket_keeps_its_residual_and_an_old_or_spoilt_one_is_clear
         assert_eq!(residuals(step + 2), [(false, 0), (true, 2)]);
         assert_eq!(residuals(step + 17), [(false, 15), (false, 0)]);
     }
+}
+
+#[test]
+fn a_held_gradient_waits_for_nothing_and_goes_with_the_next_push_however_large_that_may_be() {
+    let gpu = open(u64::MAX);
+    let (held, nothing) = (gradient(&gpu, 1.0), gradient(&gpu, 0.0));
+    assert_eq!(nothing.compress(&shards([Some(0); 2]), 6, usize::MAX), None, "the processor sends it whole");
+    assert!(held.hold(&shards([Some(0); 2])));
+    assert_eq!(gpu.take_traffic().round_trips, 0);
+    let pushes = nothing.compress(&shards([Some(3); 2]), 12, usize::MAX).unwrap();
+    let push = pushes[0].clone().unwrap();
+    assert_eq!(push.residual_age, 3);
+    assert!(error(&[push], &held.rows(ROWS..2 * ROWS)) < 0.25);
 }

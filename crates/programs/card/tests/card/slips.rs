@@ -6,14 +6,19 @@ use std::time::Duration;
 use hivemesh_card::{Failure, Gpu};
 use hivemesh_model::device::{Device, WeightGradient};
 
-/// Has the card multiply 1.5 by 3. In the script, `$SLIP` makes this substitution once.
-fn product_with(script: &str, substitution: &str) -> Result<Vec<f32>, Failure> {
+/// In the script, `$SLIP` makes this substitution once.
+fn open_with(script: &str, substitution: &str) -> Gpu {
     let slip =
         format!("perl -e '$| = 1; while (sysread STDIN, $_, 1 << 20) {{ $done ||= {substitution}; print }}'");
     let script = script.replace("$SLIP", &slip).replace("$DRIVER", r#""$0" --driver --software"#);
     let mut command = Command::new("sh");
     command.args(["-c", &script, crate::DRIVER]);
-    let gpu = Gpu::open(command, Duration::from_secs(300), 1 << 30).unwrap();
+    Gpu::open(command, Duration::from_secs(300), 1 << 30).unwrap()
+}
+
+/// Has the card multiply 1.5 by 3.
+fn product_with(script: &str, substitution: &str) -> Result<Vec<f32>, Failure> {
+    let gpu = open_with(script, substitution);
     let product = gpu.weight_gradient(&gpu.upload(&[1.5], 1), &gpu.upload(&[3.0], 1)).rows(0..1);
     gpu.failure().map_or(Ok(product), Err)
 }
@@ -28,6 +33,19 @@ fn one_wrong_bit_in_memory_in_a_kernel_or_in_a_reply_is_caught_before_the_result
     ] {
         let product = product_with(script, substitution);
         assert!(matches!(product, Err(Failure::Disagreed(_))), "a slip in {place} gives {product:?}");
+    }
+}
+
+#[test]
+fn a_wrong_bit_is_caught_though_its_buffer_is_used_for_something_else_before_anything_is_read() {
+    let reuses: [fn(&Gpu); 2] =
+        [|gpu| drop(gpu.upload(&[7.0], 1)), |gpu| drop(gpu.norm(&gpu.upload(&[7.0; 999], 999)))];
+    for reuse in reuses {
+        let gpu = open_with("$SLIP | $DRIVER", r"s/\x00\x00\xc0\x3f/\x04\x00\xc0\x3f/");
+        let factor = gpu.upload(&[3.0], 1);
+        let product = gpu.weight_gradient(&gpu.upload(&[1.5], 1), &factor);
+        reuse(&gpu);
+        assert!(product.rows(0..1)[0].is_nan() && matches!(gpu.failure(), Some(Failure::Disagreed(_))));
     }
 }
 
