@@ -270,12 +270,12 @@ impl Host {
 
     /// A batch needs most of a group's experts, which step one after another. So these go on answering while they step.
     async fn step_apart(&self, part: &Arc<Part>, mut state: OwnedMutexGuard<TrainingState>) -> Duration {
-        let (rates, id) = (*self.rates.lock(), (part.id, state.weights));
+        let rates = *self.rates.lock();
         let (mut step, accelerator) =
             (part.split_off_step(&mut state, &self.world, rates), self.accelerator.lock().clone());
         drop(state);
         let job = move || {
-            offering(accelerator.filter(|_| CpuScheduler::may_wait()), id, || step.run());
+            offering(accelerator.filter(|_| CpuScheduler::may_wait()), || step.run());
             step
         };
         let (step, spent) = self.cpu.run_timed(Lane::Optimizer, step_flops(part), job).await;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::future::join_all;
 use hivemesh_ids::PartId;
-use hivemesh_model::offload::offering;
+use hivemesh_model::device::Accelerator;
 use hivemesh_protocol::calls::Refusal;
 use hivemesh_world::Lane;
 use hivemesh_world::history::Op;
@@ -35,6 +35,11 @@ pub(crate) trait BatchedVisit: Sized + Send + Sync + 'static {
 
     /// One pass over an expert's weights, for all of the visits that have rows for it.
     fn run(visits: &[Self], expert: PartId, state: &mut TrainingState);
+
+    /// The same for all of these experts at once. Returns whether the accelerator took them.
+    fn run_on(_: &dyn Accelerator, _visits: &[Self], _experts: &[LockedExpert]) -> bool {
+        false
+    }
 
     fn finish(self) -> Result<Self::Answer, Refusal>;
 }
@@ -85,7 +90,8 @@ impl Host {
         locked
     }
 
-    /// Gives each checked visit its answer. The experts are divided among the lane's cores, and each is unlocked as it ends.
+    /// Gives each checked visit its answer. Unless a card takes them all, the experts are divided among the lane's cores,
+    /// and each is unlocked as it ends.
     pub(crate) async fn run_batch<Visit: BatchedVisit>(
         &self,
         experts: LockedExperts,
@@ -97,18 +103,22 @@ impl Host {
         let refusals = Vec::from_iter(visits.iter().map(|visit| visit.as_ref().err().copied()));
         let visits = Arc::new(Vec::from_iter(visits.into_iter().flatten()));
         let mut experts = Vec::from_iter(experts.into_values().filter(|expert| expert.rows > 0));
-        let count = Lane::Calls.width(self.world.cores()).min(experts.len()).max(1);
+        let (accelerator, rows) =
+            (self.accelerator.lock().clone(), experts.iter().map(|expert| expert.rows).sum());
+        let is_whole = Visit::OP == Op::Forward && accelerator.as_ref().is_some_and(|it| it.takes_rows(rows));
+        let count =
+            if is_whole { 1 } else { Lane::Calls.width(self.world.cores()).min(experts.len()).max(1) };
         let job = |(left, visits): (usize, Arc<Vec<Visit>>)| {
             let own = experts.split_off(experts.len() - experts.len() / left);
             let flops = own.iter().map(|expert| self.flops(&expert.part, Visit::OP, expert.rows)).sum();
-            let accelerator = self.accelerator.lock().clone();
+            let accelerator = accelerator.clone();
             self.cpu.run(Lane::Calls, flops, move || {
                 // A short job runs on the thread that answers the network, which must not wait for a card.
                 let accelerator = accelerator.filter(|_| CpuScheduler::may_wait());
-                for LockedExpert { part, mut state, .. } in own {
-                    offering(accelerator.clone(), (part.id, state.weights), || {
-                        Visit::run(&visits, part.id, &mut state)
-                    });
+                if !accelerator.is_some_and(|accelerator| Visit::run_on(&*accelerator, &visits, &own)) {
+                    for LockedExpert { part, mut state, .. } in own {
+                        Visit::run(&visits, part.id, &mut state);
+                    }
                 }
                 // Only the job that ends last gets them.
                 Arc::into_inner(visits).map(|visits| Vec::from_iter(visits.into_iter().map(Visit::finish)))

@@ -156,9 +156,7 @@ impl Host {
         work: Work,
     ) -> impl FnOnce() -> T + use<T, Work> {
         let accelerator = self.accelerator.lock().clone().filter(|_| self.spec.is_expert(id));
-        move || {
-            offering(accelerator.filter(|_| CpuScheduler::may_wait()), (id, state.weights), || work(state))
-        }
+        move || offering(accelerator.filter(|_| CpuScheduler::may_wait()), || work(state))
     }
 
     pub(crate) fn tickets_for(&self, part: PartId) -> &Mutex<TicketTable> {

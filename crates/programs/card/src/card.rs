@@ -264,6 +264,10 @@ impl Accelerator for Card {
     fn run(&self, job: ExpertJob) -> Option<Vec<Vec<f32>>> {
         self.experts()?.run(job)
     }
+
+    fn takes_rows(&self, rows: usize) -> bool {
+        self.experts().is_some_and(|experts| experts.takes_rows(rows))
+    }
 }
 
 impl State {
@@ -352,4 +356,3 @@ impl Open {
         }
     }
 }
-

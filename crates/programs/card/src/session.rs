@@ -75,8 +75,12 @@ impl State {
     fn run(&mut self, shader: &Shader, buffers: [&[u32]; 2], arguments: Vec<u32>, workgroups: [usize; 3]) {
         let shader = self.shaders.iter().position(|name| name == shader.name).unwrap_or_else(|| {
             let [inputs, outputs] = buffers.map(|buffers| buffers.len() as u32);
-            let compile =
-                Command::Compile { source: with_seals(&(shader.source)()), entry: shader.entry.into(), inputs, outputs };
+            let compile = Command::Compile {
+                source: with_seals(&(shader.source)()),
+                entry: shader.entry.into(),
+                inputs,
+                outputs,
+            };
             self.unsent.push((compile, Vec::new()));
             self.shaders.push(shader.name.into());
             self.shaders.len() - 1
@@ -135,11 +139,7 @@ impl Session {
         // Sizes are rounded up by at most an eighth, so that there are few of them.
         let words = words.next_multiple_of((words.next_power_of_two() / 16).max(64));
         let spare = self.spares.lock().get_mut(&words).and_then(Vec::pop);
-        Buffer {
-            id: spare.unwrap_or_else(|| self.allocate_anew(words)),
-            words,
-            spares: self.spares.clone(),
-        }
+        Buffer { id: spare.unwrap_or_else(|| self.allocate_anew(words)), words, spares: self.spares.clone() }
     }
 
     fn allocate_anew(&self, words: usize) -> u32 {

@@ -4,6 +4,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
+use hivemesh_model::device::Accelerator;
+use hivemesh_model::offload::{ExpertCalls, ExpertJob};
 use hivemesh_model::{Bits, Choice, ChosenRows, ModelSpec, OutputDots, Quantized, RowGradients};
 use hivemesh_protocol::calls::{
     BackwardItem, ForwardInput, ForwardItem, InputGradient, Payload, Refusal, Skipped,
@@ -13,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::TrainingState;
 use crate::earlier_weights::ProgramsHold;
-use crate::group::BatchedVisit;
+use crate::group::{BatchedVisit, LockedExpert};
 use crate::tickets::{TicketCall, TicketRecord};
 
 pub struct QueuedForward {
@@ -141,6 +143,24 @@ impl ForwardVisit {
             .get_or_init(|| self.item.input.rows()?.dequantize(self.layout.spec.expert_width).ok())
             .as_deref()
     }
+
+    /// The sound visits that have rows for the expert.
+    fn those_for(visits: &[Self], expert: PartId) -> impl Iterator<Item = (&Self, ChosenRows<'_>, &[f32])> {
+        visits.iter().filter_map(move |visit| Some((visit, visit.layout.of(expert)?, visit.x()?)))
+    }
+
+    fn calls<'a>(visits: &[Self], part: PartId, state: &'a TrainingState) -> ExpertCalls<'a> {
+        let inputs =
+            Self::those_for(visits, part).map(|(visit, own, x)| (visit.layout.answer_bits, own.inputs(x)));
+        ExpertCalls { part, expert: &state.trainable, inputs: inputs.collect() }
+    }
+
+    /// Takes one output for each of the expert's [`Self::calls`].
+    fn add_outputs(visits: &[Self], expert: PartId, outputs: impl Iterator<Item = Vec<f32>>) {
+        for ((visit, own, _), outputs) in Self::those_for(visits, expert).zip(outputs) {
+            own.add_outputs(&outputs, &mut visit.sums.lock());
+        }
+    }
 }
 
 impl BatchedVisit for ForwardVisit {
@@ -148,16 +168,20 @@ impl BatchedVisit for ForwardVisit {
     type Answer = ForwardResult;
 
     fn run(visits: &[Self], expert: PartId, state: &mut TrainingState) {
-        let calls = Vec::from_iter(visits.iter().filter_map(|visit| {
-            let own = visit.layout.of(expert)?;
-            Some((visit, own.inputs(visit.x()?), own))
-        }));
-        let outputs = state
-            .trainable
-            .forward_batch(calls.iter().map(|(visit, x, _)| (visit.layout.answer_bits, &x[..])));
-        for ((visit, _, own), outputs) in calls.iter().zip(outputs) {
-            own.add_outputs(&outputs, &mut visit.sums.lock());
-        }
+        Self::add_outputs(visits, expert, Self::calls(visits, expert, state).on_processor().into_iter());
+    }
+
+    fn run_on(accelerator: &dyn Accelerator, visits: &[Self], experts: &[LockedExpert]) -> bool {
+        let calls =
+            Vec::from_iter(experts.iter().map(|expert| Self::calls(visits, expert.part.id, &expert.state)));
+        let job =
+            visits.first().map(|visit| ExpertJob::Forward { spec: &visit.layout.spec, experts: &calls });
+        let job = job.filter(|_| !calls.iter().any(ExpertCalls::is_exact));
+        let Some(mut outputs) = job.and_then(|job| accelerator.run(job)).map(Vec::into_iter) else {
+            return false;
+        };
+        calls.iter().for_each(|calls| Self::add_outputs(visits, calls.part, &mut outputs));
+        true
     }
 
     fn finish(self) -> Result<ForwardResult, Refusal> {

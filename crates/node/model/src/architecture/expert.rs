@@ -6,7 +6,6 @@ use std::sync::OnceLock;
 
 use self::packed::{PackedExpert, PackedFactors};
 use crate::kernels::matrix::{dot, root_mean_square, view};
-use crate::kernels::offload::{self, ExpertJob};
 use crate::kernels::product::{Group, Operand, Precision};
 use crate::kernels::simd::with_simd;
 use crate::{Bits, ModelSpec, Quantized};
@@ -17,7 +16,7 @@ pub(crate) struct Expert<'a> {
     width: usize,
     hidden: usize,
     precision: Precision,
-    /// What an accelerator would compute from.
+    /// What `packed` is made from.
     stored: Option<(&'a ModelSpec, &'a Quantized)>,
     /// What the processor computes from instead, at a quarter of the precision.
     packed: Option<&'a PackedWeights>,
@@ -94,7 +93,7 @@ impl<'a> Expert<'a> {
         Self { stored: Some((spec, weights)), ..Self::of(spec, Weights::Stored(weights), Precision::Half) }
     }
 
-    /// For an answer that travels in `bits`. An exact one is computed in floats, and never by an accelerator, which may round.
+    /// For an answer that travels in `bits`. An exact one is computed in floats.
     pub fn answering_in(self, bits: Bits) -> Self {
         if bits == Bits::Full { Self { precision: Precision::Full, stored: None, ..self } } else { self }
     }
@@ -135,14 +134,15 @@ impl<'a> Expert<'a> {
     }
 
     pub fn forward(&self, x: &[f32]) -> Vec<f32> {
-        let offloaded = self.offload(x, None);
-        if offloaded.is_none()
-            && let Some(packed) = self.packed()
-        {
+        if let Some(packed) = self.packed() {
             return packed.forward(x);
         }
-        let [y] = self.results(offloaded, x, None);
-        y
+        let (width, hidden, precision) = (self.width, self.hidden, self.precision);
+        self.with_matrices(|[input, output]| {
+            let mut active = precision.product(view(x, width), input.transpose());
+            activate(&mut active);
+            precision.product(view(&active, hidden), output.transpose())
+        })
     }
 
     /// Returns the gradient of `x`, and buffers each row in `factors`, scaled by its entry in `row_weights`.
@@ -153,13 +153,16 @@ impl<'a> Expert<'a> {
         row_weights: &[f32],
         factors: &mut GradientFactors,
     ) -> Vec<f32> {
-        let offloaded = self.offload(x, Some(dy));
-        if offloaded.is_none()
-            && let Some(packed) = self.packed()
-        {
+        if let Some(packed) = self.packed() {
             return packed.backward(x, dy, row_weights, &mut factors.packed);
         }
-        let (hidden, [dx, active, d_hidden]) = (self.hidden, self.results(offloaded, x, Some(dy)));
+        let (width, hidden, precision) = (self.width, self.hidden, self.precision);
+        let (dx, active, d_hidden) = self.with_matrices(|[input, output]| {
+            let mut active = precision.product(view(x, width), input.transpose());
+            let mut d_hidden = precision.product(view(dy, width), output);
+            activate_backward(&mut active, &mut d_hidden);
+            (precision.product(view(&d_hidden, hidden), input), active, d_hidden)
+        });
         let scales = row_scales([x, dy], self.width, row_weights, [&mut factors.x, &mut factors.dy]);
         with_simd(
             #[inline(always)]
@@ -171,36 +174,6 @@ impl<'a> Expert<'a> {
             },
         );
         dx
-    }
-
-    /// The results of an [`ExpertJob::Call`], if an accelerator takes it.
-    fn offload(&self, x: &[f32], dy: Option<&[f32]>) -> Option<Vec<Vec<f32>>> {
-        let (spec, weights) = self.stored?;
-        offload::offer(|id| ExpertJob::Call { spec, id, weights, x, dy })
-    }
-
-    fn results<const N: usize>(
-        &self,
-        offloaded: Option<Vec<Vec<f32>>>,
-        x: &[f32],
-        dy: Option<&[f32]>,
-    ) -> [Vec<f32>; N] {
-        let results = offloaded.unwrap_or_else(|| self.on_processor(x, dy));
-        results.try_into().expect("a call has one result forward, and three backward")
-    }
-
-    pub fn on_processor(&self, x: &[f32], dy: Option<&[f32]>) -> Vec<Vec<f32>> {
-        let &Self { width, hidden, precision, .. } = self;
-        self.with_matrices(|[input, output]| {
-            let mut active = precision.product(view(x, width), input.transpose());
-            let Some(dy) = dy else {
-                activate(&mut active);
-                return vec![precision.product(view(&active, hidden), output.transpose())];
-            };
-            let mut d_hidden = precision.product(view(dy, width), output);
-            activate_backward(&mut active, &mut d_hidden);
-            vec![precision.product(view(&d_hidden, hidden), input), active, d_hidden]
-        })
     }
 }
 

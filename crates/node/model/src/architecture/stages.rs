@@ -79,8 +79,15 @@ impl<D: Device> OnDevice<D> {
         (replies, h)
     }
 
-    fn run_sublayers(&mut self, work: &mut Work, round: usize, h: &mut D::Tensor, keeps: bool) -> (Sublayers<D>, Asked<D>) {
-        let (sublayers, mut kept, mut asked) = (work.trunk.spec.sublayers_by_round().swap_remove(round), Vec::new(), Vec::new());
+    fn run_sublayers(
+        &mut self,
+        work: &mut Work,
+        round: usize,
+        h: &mut D::Tensor,
+        keeps: bool,
+    ) -> (Sublayers<D>, Asked<D>) {
+        let (sublayers, mut kept, mut asked) =
+            (work.trunk.spec.sublayers_by_round().swap_remove(round), Vec::new(), Vec::new());
         let mut model = Transformer { device: &self.device, work, cache: self.cache.as_mut() };
         for sublayer in sublayers {
             let x = self.device.norm(h);
@@ -121,7 +128,8 @@ impl<D: Device> Stages for OnDevice<D> {
         let _room = self.device.wait_for_room();
         let (replies, mut h) = self.begin_stage(work, replies);
         let input = (self.requires_grad && !D::KEEPS_ACTIVATIONS).then(|| Kept::Input(h.clone()));
-        let (sublayers, asked) = self.run_sublayers(work, round, &mut h, self.requires_grad && input.is_none());
+        let (sublayers, asked) =
+            self.run_sublayers(work, round, &mut h, self.requires_grad && input.is_none());
         self.residual = Some(h);
         let kept = input.unwrap_or(Kept::Activations(sublayers));
         self.stages.extend(self.requires_grad.then_some(Stage { replies, kept }));

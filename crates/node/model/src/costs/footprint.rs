@@ -54,7 +54,9 @@ impl Footprint {
             Sublayer::Experts(_) => (spec.top_k + 2) * spec.expert_width,
         };
         let of_sublayers = |sublayers: Vec<Sublayer>| {
-            sublayers.into_iter().map(|sublayer| spec.width + kept(sublayer)).sum::<usize>() * spec.context * FLOAT
+            sublayers.into_iter().map(|sublayer| spec.width + kept(sublayer)).sum::<usize>()
+                * spec.context
+                * FLOAT
         };
         // A pass also keeps the weights that it used, and has one round's gradients at a time.
         let gradients = trunk.saturating_sub(2 * spec.vocab * spec.width) / spec.rounds * FLOAT;

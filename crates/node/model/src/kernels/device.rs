@@ -128,7 +128,12 @@ pub trait WeightGradient: Any + Send + Sync {
 
     /// A device that keeps error feedback of its own gives what [`crate::ErrorFeedback::compress`] would for each shard.
     /// `None` leaves them all to that.
-    fn compress(&self, _shards: &EqualShards, _tokens: u32, _bytes: usize) -> Option<Vec<Option<ShardGradient>>> {
+    fn compress(
+        &self,
+        _shards: &EqualShards,
+        _tokens: u32,
+        _bytes: usize,
+    ) -> Option<Vec<Option<ShardGradient>>> {
         None
     }
 
@@ -220,6 +225,11 @@ pub trait Accelerator: std::fmt::Debug + Send + Sync {
     /// Does a hosted expert's job, or leaves it to the processor. It returns within a moment, whatever the hardware does.
     fn run(&self, _job: ExpertJob) -> Option<Vec<Vec<f32>>> {
         None
+    }
+
+    /// Whether it is likely to take forward calls of so many rows, which are then not divided among the cores.
+    fn takes_rows(&self, _rows: usize) -> bool {
+        false
     }
 }
 

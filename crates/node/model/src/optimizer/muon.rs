@@ -19,8 +19,7 @@ pub(crate) fn orthogonalize(matrix: &mut Vec<f32>, columns: usize) -> f32 {
         return 1.0;
     }
     scale(matrix, squares.sqrt().recip());
-    let offloaded =
-        offload::offer(|_| ExpertJob::NewtonSchulz { matrix, columns }).and_then(|mut one| one.pop());
+    let offloaded = offload::offer(ExpertJob::NewtonSchulz { matrix, columns }).and_then(|mut one| one.pop());
     *matrix = offloaded.unwrap_or_else(|| iterate(matrix, columns, Precision::Half));
     root_mean_square(matrix).recip()
 }

@@ -26,7 +26,8 @@ impl TrunkExchange {
                 let version = bases.get(part)?.version;
                 Some((version, self.shards[part].residual_life.lock().age_max(version)))
             };
-            let shards = EqualShards { first: *first, rows: rows.clone(), wanted: equal.iter().map(wanted).collect() };
+            let shards =
+                EqualShards { first: *first, rows: rows.clone(), wanted: equal.iter().map(wanted).collect() };
             let compressed = match self.push_size(*first, size) {
                 Some((tokens, bytes)) => of_matrix.compress(&shards, tokens as u32, bytes),
                 None => of_matrix.hold(&shards).then(|| vec![None; equal.len()]),

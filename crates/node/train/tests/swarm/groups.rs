@@ -5,6 +5,8 @@ use std::sync::Arc;
 use hivemesh_client::{Answer, CallError, InputGradient, Ticket};
 use hivemesh_custody::PartHost;
 use hivemesh_ids::PartId;
+use hivemesh_model::device::{Accelerator, Lease};
+use hivemesh_model::offload::ExpertJob;
 use hivemesh_model::{
     Batch, Bits, Gathering, Groups, Mix, ModelSpec, Pass, Quantized, Routes, Served, StepTiming,
     TrainablePart, Trunk, Visit,
@@ -12,6 +14,7 @@ use hivemesh_model::{
 use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::calls::{Refusal, Skipped, WereTaken};
 use hivemesh_testbed::{Links, Testbed};
+use parking_lot::Mutex;
 
 use crate::harness::*;
 
@@ -226,4 +229,46 @@ fn an_expert_that_steps_apart_answers_as_before_and_loses_no_gradient() {
 
     apart.step(timing);
     assert_eq!(apart.rows_learned(), 5.0);
+}
+
+/// It doubles every output, and notes how many experts each job had.
+#[derive(Debug, Default)]
+struct DoublingCard(Mutex<Vec<usize>>);
+
+impl Accelerator for DoublingCard {
+    fn offer(&self, pass: Pass, _: &ModelSpec, _: usize) -> (Pass, Option<Arc<dyn Lease>>) {
+        (pass, None)
+    }
+
+    fn run(&self, job: ExpertJob) -> Option<Vec<Vec<f32>>> {
+        let ExpertJob::Forward { experts, .. } = job else { return None };
+        self.0.lock().push(experts.len());
+        Some(job.as_usual().iter().map(|y| y.iter().map(|value| 2.0 * value).collect()).collect())
+    }
+
+    fn takes_rows(&self, _: usize) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_card_gets_a_whole_visit_as_one_job_unless_the_answer_is_to_be_exact() {
+    hivemesh_testbed::run(1, |bed| async move {
+        // A short job runs on the network's thread, which offers nothing.
+        const ROWS: usize = 600;
+        let (swarm, card) = (swarm(&bed).await, Arc::new(DoublingCard::default()));
+        let shares = (0..ROWS as u32).map(|row| [(row % 2, 0.6), (2, 0.8)].into_iter());
+        let visit = Visit { part: PartId(4), mix: Mix::new(shares), rows: rows(ROWS) };
+        let sums = async |bits| {
+            let answer = call(&swarm.members[2], visit.clone().quantize(32, bits)).await.unwrap();
+            answer.output.dequantize(32).unwrap()
+        };
+        let usual = sums(Bits::Full).await;
+        assert!(usual.iter().any(|&value| value != 0.0));
+        swarm.members[1].host.set_accelerator(Some(card.clone()));
+        assert!(distance(&sums(Bits::Full).await, &usual) < 1e-5);
+        let doubled = Vec::from_iter(usual.iter().map(|value| 2.0 * value));
+        assert!(distance(&sums(Bits::Eight).await, &doubled) < 0.05);
+        assert_eq!(*card.0.lock(), [3]);
+    });
 }

@@ -29,7 +29,12 @@ impl WeightGradient for Gradient {
         self.gpu.read_rows(&self.matrix, rows)
     }
 
-    fn compress(&self, shards: &EqualShards, tokens: u32, bytes: usize) -> Option<Vec<Option<ShardGradient>>> {
+    fn compress(
+        &self,
+        shards: &EqualShards,
+        tokens: u32,
+        bytes: usize,
+    ) -> Option<Vec<Option<ShardGradient>>> {
         self.gpu.compress(&self.matrix, shards, tokens, bytes)
     }
 

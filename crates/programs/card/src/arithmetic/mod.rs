@@ -3,14 +3,14 @@
 
 mod attention;
 mod device;
-mod expert;
+pub(crate) mod expert;
 mod product;
 mod pushes;
 mod weights;
 
 use std::ops::Range;
-use std::sync::{Arc, Weak};
 use std::sync::mpsc::Receiver;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -90,7 +90,7 @@ impl Gpu {
     }
 
     /// Its numbers are whatever the memory held.
-    fn tensor(&self, rows: usize, columns: usize) -> Tensor {
+    pub(crate) fn tensor(&self, rows: usize, columns: usize) -> Tensor {
         Tensor { buffer: Arc::new(self.session.allocate(rows * columns)), rows, columns }
     }
 

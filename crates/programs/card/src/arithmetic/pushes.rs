@@ -31,7 +31,8 @@ impl Gpu {
         let (count, rows, columns) = (shards.wanted.len(), shards.rows.len(), gradient.columns);
         // The processor would send these shards whole if the bytes allowed, and leave behind what the card holds of them.
         let halvings = if self.residuals.lock().contains_key(&shards.first) { usize::BITS } else { 1 };
-        let rank = (0..halvings).find_map(|halved| ShardGradient::rank_for(bytes >> halved, rows, columns))?;
+        let rank =
+            (0..halvings).find_map(|halved| ShardGradient::rank_for(bytes >> halved, rows, columns))?;
         let residual = self.residual(shards, columns);
         let residual = &mut *residual.lock();
         let (mut ages, largest) = self.add_gradient(residual, gradient, shards);

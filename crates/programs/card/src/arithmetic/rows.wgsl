@@ -127,17 +127,31 @@ fn dequantize(row: u32, lane: u32, start: u32, end: u32) {
     }
 }
 
-// An expert's activation, in place.
-fn squared_relu(row: u32, lane: u32, start: u32, end: u32) {
-    for (var i = start + lane; i < end; i += LANES) {
-        put(i, max(held(i), 0) * max(held(i), 0));
+// Copies one of an expert's matrices, whose rows these are, from group `x` of `words` to word `y` of the output. There it
+// is four codes to a word, and then the scales as floats, both with the rows side by side.
+fn pack_expert(row: u32, lane: u32, start: u32, end: u32) {
+    for (var quad = lane; quad < args.columns / 4; quad += LANES) {
+        let group = (args.x + start / 64 + quad / 16) * 33;
+        let pair = group + 1 + quad % 16 * 2;
+        put_word(args.y + quad * args.rows + row, two_bytes(pair) | (two_bytes(pair + 1) << 16));
+        if quad % 16 == 0 {
+            put_word(args.y + (args.columns / 4 + quad / 16) * args.rows + row, two_bytes(group) << 16);
+        }
     }
 }
 
-// Takes a gradient back through it, in place. `a` is its input.
-fn squared_relu_backward(row: u32, lane: u32, start: u32, end: u32) {
+fn two_bytes(pair: u32) -> u32 {
+    return (words[pair / 2] >> (pair % 2 * 16)) & 0xffff;
+}
+
+// `a` has `x` matrices of the output's shape.
+fn sum_matrices(row: u32, lane: u32, start: u32, end: u32) {
     for (var i = start + lane; i < end; i += LANES) {
-        put(i, held(i) * 2 * max(a[i], 0));
+        var sum = 0.0;
+        for (var matrix = 0u; matrix < args.x; matrix++) {
+            sum += a[matrix * args.rows * args.columns + i];
+        }
+        put(i, sum);
     }
 }
 

@@ -37,19 +37,22 @@ impl Resident {
     /// The places at which it has other shards than these, if those are few.
     fn changes_for(&self, shards: &[Arc<Quantized>]) -> Option<Vec<usize>> {
         let differs = |&place: &usize| self.shards[place].as_ptr() != Arc::as_ptr(&shards[place]);
-        let changes = (self.shards.len() == shards.len()).then(|| Vec::from_iter((0..shards.len()).filter(differs)));
+        let changes =
+            (self.shards.len() == shards.len()).then(|| Vec::from_iter((0..shards.len()).filter(differs)));
         changes.filter(|changes| PATCHED_ONE_IN * changes.len() <= shards.len())
     }
 
     fn is_outdated(&self) -> bool {
-        PATCHED_ONE_IN * self.shards.iter().filter(|shard| shard.strong_count() == 0).count() > self.shards.len()
+        PATCHED_ONE_IN * self.shards.iter().filter(|shard| shard.strong_count() == 0).count()
+            > self.shards.len()
     }
 }
 
 impl ResidentWeights {
     /// Takes out the copy that is most like these shards, with its changes.
     fn take_nearest(&mut self, shards: &[Arc<Quantized>]) -> Option<(Tensor, Vec<usize>)> {
-        let near = self.copies.iter().enumerate().filter_map(|(at, copy)| Some((at, copy.changes_for(shards)?)));
+        let near =
+            self.copies.iter().enumerate().filter_map(|(at, copy)| Some((at, copy.changes_for(shards)?)));
         let (at, changes) = near.min_by_key(|(_, changes)| changes.len())?;
         Some((self.copies.remove(at).words, changes))
     }
@@ -57,7 +60,8 @@ impl ResidentWeights {
     fn make_room_for(&mut self, words: usize) {
         self.copies.retain(|copy| !copy.is_outdated());
         let words_of = |copy: &Resident| copy.words.rows * copy.words.columns;
-        let mut excess = (words + self.copies.iter().map(words_of).sum::<usize>()).saturating_sub(self.bytes_max / 4);
+        let mut excess =
+            (words + self.copies.iter().map(words_of).sum::<usize>()).saturating_sub(self.bytes_max / 4);
         self.copies.retain(|copy| {
             let stays = excess == 0;
             excess = excess.saturating_sub(words_of(copy));
@@ -82,7 +86,7 @@ impl Gpu {
             Some((words, changes)) => self.patch(words, shards, &changes),
             None => {
                 weights.make_room_for(shards.len() * shard_words);
-                self.upload_shards(shards.iter(), shard_words)
+                self.upload_bytes(shards.iter().map(|shard| shard.bytes()), shard_words)
             }
         };
         let values = self.tensor(rows, columns);
@@ -93,17 +97,22 @@ impl Gpu {
 
     fn patch(&self, words: Tensor, shards: &[Arc<Quantized>], changes: &[usize]) -> Tensor {
         if !changes.is_empty() {
-            let new = self.upload_shards(changes.iter().map(|&place| &shards[place]), words.columns);
+            let new = self.upload_bytes(changes.iter().map(|&place| shards[place].bytes()), words.columns);
             let places = self.upload_words(changes.iter().map(|&place| place as u32).collect(), 1);
             self.for_each_row_of([new.rows, new.columns], "replace_rows", &[&places, &new], &[&words], &[]);
         }
         words
     }
 
-    fn upload_shards<'a>(&self, shards: impl ExactSizeIterator<Item = &'a Arc<Quantized>>, words_each: usize) -> Tensor {
-        let mut words = vec![0; shards.len() * words_each];
-        for (place, shard) in bytemuck::cast_slice_mut(&mut words).chunks_mut(4 * words_each).zip(shards) {
-            place[..shard.bytes().len()].copy_from_slice(shard.bytes());
+    /// A row for each piece.
+    pub(super) fn upload_bytes<'a>(
+        &self,
+        pieces: impl ExactSizeIterator<Item = &'a [u8]>,
+        words_each: usize,
+    ) -> Tensor {
+        let mut words = vec![0; pieces.len() * words_each];
+        for (place, piece) in bytemuck::cast_slice_mut(&mut words).chunks_mut(4 * words_each).zip(pieces) {
+            place[..piece.len()].copy_from_slice(piece);
         }
         self.upload_words(words, words_each)
     }

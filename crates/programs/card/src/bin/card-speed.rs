@@ -9,6 +9,7 @@
 
 use std::error::Error;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
@@ -16,8 +17,8 @@ use cpu_time::{ProcessTime, ThreadTime};
 use hivemesh_card::{CardConfig, Experts, Gpu, Tile, Trial};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::device::{Device, EqualShards};
-use hivemesh_model::offload::ExpertJob;
-use hivemesh_model::{Architecture, Bits, ErrorFeedback, LazyGradient, ModelSpec, Quantized};
+use hivemesh_model::offload::{ExpertCalls, ExpertJob};
+use hivemesh_model::{Architecture, ErrorFeedback, LazyGradient, ModelSpec, StepTiming, TrainablePart};
 use rand::{Rng, SeedableRng};
 
 /// As in `hivemesh`.
@@ -47,6 +48,9 @@ struct Options {
     /// Also times products and steps with each size of tile
     #[arg(long)]
     tiles: bool,
+    /// Of the card's memory
+    #[arg(long, default_value = "4000")]
+    memory_mb: u64,
     /// Also times experts
     #[arg(long)]
     experts: bool,
@@ -78,7 +82,9 @@ fn report_one_step(gpu: &Gpu, trial: &Trial, tokens: usize) {
         (thread.elapsed() / tokens as u32, process.elapsed() / tokens as u32, gpu.take_traffic())
     };
     if let Some((thread, process, traffic)) = (0..3).map(measure).min_by_key(|measured| measured.0) {
-        println!("  a token takes {thread:.1?} of the step's thread, and {process:.1?} with the pipes' threads");
+        println!(
+            "  a token takes {thread:.1?} of the step's thread, and {process:.1?} with the pipes' threads"
+        );
         println!("  a step has {traffic:?}");
     }
 }
@@ -100,7 +106,7 @@ fn teraflops(gpu: &Gpu, [tokens, inputs, outputs]: [usize; 3]) -> f64 {
 }
 
 /// The time that a step's pushes take, at the rank of 2 that a node on a home link has.
-fn time_pushes(gpu: &Gpu, spec: &ModelSpec, trial: &Trial, is_on_card: bool) -> Duration {
+fn time_pushes(gpu: &Gpu, spec: &ModelSpec, trial: &Trial) -> Duration {
     const BYTES: usize = 1400;
     let mut feedback = Vec::from_iter(spec.shard_columns().into_iter().map(ErrorFeedback::new));
     let [_warming, spent] = [(); 2].map(|()| {
@@ -110,9 +116,8 @@ fn time_pushes(gpu: &Gpu, spec: &ModelSpec, trial: &Trial, is_on_card: bool) -> 
             for equal in EqualShards::runs(&gradients) {
                 let (first, LazyGradient { of_matrix, rows }) = &equal[0];
                 let wanted = vec![Some((Version::default(), 16)); equal.len()];
-                let shards =
-                    EqualShards { first: *first, rows: rows.clone(), wanted };
-                if !is_on_card || of_matrix.compress(&shards, 1, BYTES).is_none() {
+                let shards = EqualShards { first: *first, rows: rows.clone(), wanted };
+                if of_matrix.compress(&shards, 1, BYTES).is_none() {
                     for (part, gradient) in equal {
                         let feedback = &mut feedback[(part.0 - spec.experts()) as usize];
                         feedback.compress(gradient.values(), Version::default(), 1, BYTES);
@@ -126,42 +131,47 @@ fn time_pushes(gpu: &Gpu, spec: &ModelSpec, trial: &Trial, is_on_card: bool) -> 
     spent
 }
 
-/// Calls go round a host's twenty experts, so that their weights come from memory and not from a cache.
-fn time_experts(experts: &Experts, spec: &ModelSpec) -> Option<()> {
+/// Each job has a whole group, whose weights are too many for a cache.
+fn time_experts(card: &Experts, spec: &ModelSpec) -> Option<()> {
     let (mut rng, width) = (rand_chacha::ChaCha8Rng::seed_from_u64(0), spec.expert_width);
     // Its norm is about 1.
     let mut noise =
         |len: usize| Vec::from_iter((0..len).map(|_| rng.random_range(-1.7..1.7) / (len as f32).sqrt()));
-    let weights =
-        [(); 20].map(|()| Quantized::new(&noise(spec.expert_params()), spec.expert_params(), Bits::Eight));
-    let report = |name: String, jobs: Vec<ExpertJob>| {
-        let (began, count) = (Instant::now(), jobs.len() as u32);
-        jobs.iter().for_each(|job| drop(std::hint::black_box(job.as_usual())));
-        let (on_core, mut on_card, mut worst) = (began.elapsed() / count, Duration::ZERO, 0f64);
-        for job in jobs {
-            let (time, error) = experts.measure(job)?;
-            (on_card, worst) = (on_card + time / count, worst.max(error));
-        }
-        println!("{name}: {on_card:.2?} on the card, {on_core:.2?} on one core; they differ by {worst:.0e}");
+    let report = |name: String, job: ExpertJob| {
+        let on_core = |_| {
+            let began = Instant::now();
+            std::hint::black_box(job.as_usual());
+            began.elapsed()
+        };
+        let on_core = (0..3).map(on_core).min()?;
+        let (on_card, error) = [card.measure(job)?, card.measure(job)?].into_iter().min_by_key(|it| it.0)?;
+        println!("{name}: {on_card:.2?} on the card, {on_core:.2?} on one core; they differ by {error:.0e}");
         Some(())
     };
-    for rows in [8, 16, 64, 256] {
-        let (x, dy) = (noise(rows * width), noise(rows * width));
-        for (name, dy) in [("forward", None), ("backward", Some(&dy[..]))] {
-            let calls = (0..).map(PartId).zip(&weights);
-            let calls = calls.map(|(part, weights)| ExpertJob::Call {
-                spec,
-                id: (part, weights.fingerprint()),
-                weights,
-                x: &x,
-                dy,
-            });
-            report(format!("an expert, {rows} rows {name}"), calls.collect())?;
-        }
+    let group = Vec::from_iter(spec.neighbours(PartId(0)).map(|part| {
+        let mut expert = TrainablePart::initial(&Arc::new(spec.clone()), PartId(part));
+        expert.backward(&noise(64 * width), &noise(64 * width));
+        expert.step(StepTiming {
+            elapsed: Duration::from_secs(5),
+            planned: None,
+            rate_scale: 1.0,
+            staleness: 0.0,
+        });
+        expert
+    }));
+    for rows in [2, 8, 24, 64] {
+        let experts = &Vec::from_iter((0..).map(PartId).zip(&group).map(|(part, expert)| ExpertCalls {
+            part,
+            expert,
+            inputs: vec![(spec.precision().output, noise(rows * width))],
+        }));
+        report(format!("{} experts, {rows} rows each", group.len()), ExpertJob::Forward { spec, experts })?;
     }
     let matrix = &noise(spec.expert_params() / 2);
-    let steps = [width, spec.expert_hidden].map(|columns| ExpertJob::NewtonSchulz { matrix, columns });
-    report("Muon's iterations, for one of its two matrices".into(), steps.into())
+    report(
+        "Muon's iterations, for one of an expert's matrices".into(),
+        ExpertJob::NewtonSchulz { matrix, columns: width },
+    )
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -177,7 +187,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         command
     });
     [config.timeout, config.job_wait_max] = [Duration::from_secs(600); 2];
-    let open = || Gpu::open((config.command)(), config.timeout, u64::MAX);
+    let open = || Gpu::open((config.command)(), config.timeout, options.memory_mb * 1_000_000);
     let (tiles, began, gpu) = (if options.tiles { &TILES[..] } else { &[] }, Instant::now(), open()?);
     println!("{}, opened in {:.2?}", gpu.name(), began.elapsed());
     for &tile in tiles {
@@ -190,35 +200,32 @@ fn main() -> Result<(), Box<dyn Error>> {
     if options.thin {
         spec = thin(spec);
     }
-    {
-        if options.experts {
-            time_experts(&Experts::open(config.clone())?, &spec).ok_or("the card failed at an expert's job")?;
+    if options.experts {
+        time_experts(&Experts::open(config.clone())?, &spec).ok_or("the card failed at an expert's job")?;
+    }
+    for &sequences in &options.sequences {
+        println!("{}, {sequences} sequences a step", spec.architecture.kind());
+        let (gpu, trial, second) = (open()?, Trial::new(&spec, sequences), Duration::from_secs(1));
+        println!("  the first step: {:.0} tokens/s", trial.tokens_per_s(&gpu, 1, Duration::ZERO)?);
+        report_one_step(&gpu, &trial, sequences * spec.context);
+        for &in_flight in &options.in_flight {
+            let _allocating = trial.tokens_per_s(&gpu, in_flight, Duration::ZERO)?;
+            let rate = trial.tokens_per_s(&gpu, in_flight, second)?;
+            println!("  {in_flight} in flight: {rate:.0} tokens/s, {} MB", gpu.allocated_bytes() / 1_000_000);
         }
-        for &sequences in &options.sequences {
-            println!("{}, {sequences} sequences a step", spec.architecture.kind());
-            let (gpu, trial, second) = (open()?, Trial::new(&spec, sequences), Duration::from_secs(1));
-            println!("  the first step: {:.0} tokens/s", trial.tokens_per_s(&gpu, 1, Duration::ZERO)?);
-            report_one_step(&gpu, &trial, sequences * spec.context);
-            for &in_flight in &options.in_flight {
-                let _allocating = trial.tokens_per_s(&gpu, in_flight, Duration::ZERO)?;
-                let rate = trial.tokens_per_s(&gpu, in_flight, second)?;
-                println!(
-                    "  {in_flight} in flight: {rate:.0} tokens/s, {} MB",
-                    gpu.allocated_bytes() / 1_000_000
-                );
-            }
-            for (&tile, &in_flight) in tiles.iter().zip(options.in_flight.last().into_iter().cycle()) {
-                let gpu = gpu.clone().with_tiles([tile; 2]);
-                let _compiling = trial.tokens_per_s(&gpu, 1, Duration::ZERO)?;
-                println!("  {tile:?}: {:.0} tokens/s", trial.tokens_per_s(&gpu, in_flight, second)?);
-            }
-            gpu.take_traffic();
-            let on_card = time_pushes(&gpu, &spec, &trial, true);
-            let (megabytes, trips) = (gpu.allocated_bytes() / 1_000_000, gpu.take_traffic().round_trips / 2);
-            println!("  a step's pushes: {on_card:.2?}; with them it has {trips} round trips, and {megabytes} MB");
-            if options.compare && sequences == options.sequences[0] {
-                println!("  {:?}", trial.compare(&gpu));
-            }
+        for (&tile, &in_flight) in tiles.iter().zip(options.in_flight.last().into_iter().cycle()) {
+            let gpu = gpu.clone().with_tiles([tile; 2]);
+            let _compiling = trial.tokens_per_s(&gpu, 1, Duration::ZERO)?;
+            println!("  {tile:?}: {:.0} tokens/s", trial.tokens_per_s(&gpu, in_flight, second)?);
+        }
+        gpu.take_traffic();
+        let on_card = time_pushes(&gpu, &spec, &trial);
+        let (megabytes, trips) = (gpu.allocated_bytes() / 1_000_000, gpu.take_traffic().round_trips / 2);
+        println!(
+            "  a step's pushes: {on_card:.2?}; with them it has {trips} round trips, and {megabytes} MB"
+        );
+        if options.compare && sequences == options.sequences[0] {
+            println!("  {:?}", trial.compare(&gpu));
         }
     }
     Ok(())

@@ -212,7 +212,13 @@ impl Executor {
         let usage = BufferUsages::MAP_WRITE | BufferUsages::COPY_SRC;
         let staging = self.device.create_buffer_init(&BufferInitDescriptor { label: None, contents, usage });
         self.record();
-        self.encoder.copy_buffer_to_buffer(&staging, 0, &self.buffers[&buffer], offset, contents.len() as u64);
+        self.encoder.copy_buffer_to_buffer(
+            &staging,
+            0,
+            &self.buffers[&buffer],
+            offset,
+            contents.len() as u64,
+        );
     }
 
     fn record(&mut self) {

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use hivemesh_card::{Card, CardConfig, CardStatus, Experts, Failure};
 use hivemesh_ids::PartId;
 use hivemesh_model::device::{Accelerator, Lease};
-use hivemesh_model::offload::{ExpertJob, offering};
-use hivemesh_model::{ModelSpec, Pass, StepTiming, TrainablePart};
+use hivemesh_model::offload::{ExpertCalls, ExpertJob, offering};
+use hivemesh_model::{Bits, ModelSpec, Pass, StepTiming, TrainablePart};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -57,24 +57,25 @@ impl Host {
 
     fn come_to_use_the_card(&mut self) {
         self.node.train_until(in_use);
-        self.learn_until(|_, on_card| on_card == 4);
+        self.learn_until(|_, on_card| on_card == 3);
     }
 
     /// A call each way and an optimizer step, which must all give what they do without a card. Returns how many of the
-    /// four jobs the card did.
+    /// three jobs that it is offered the card did.
     fn learn(&mut self) -> usize {
         let len = 5 * self.spec.expert_width;
         let [x, dy] = [(); 2].map(|()| Vec::from_iter((0..len).map(|_| self.rng.random_range(-1.0..1.0))));
         let restore = || TrainablePart::restore(&self.spec, PartId(0), &self.checkpoint).unwrap();
         let timing =
             StepTiming { elapsed: Duration::from_secs(5), planned: None, rate_scale: 1.0, staleness: 0.0 };
-        let [(found, stepped), (expected, usual)] = [Some(self.counted.clone() as _), None].map(|card| {
+        let [(found, stepped), (expected, usual)] = [Some(self.counted.clone()), None].map(|card| {
             let mut expert = restore();
-            let rows = offering(card, (PartId(0), expert.fingerprint()), || {
-                let rows = [expert.forward(&x), expert.backward(&x, &dy)];
-                expert.step(timing);
-                rows
-            });
+            let experts =
+                &[ExpertCalls { part: PartId(0), expert: &expert, inputs: vec![(Bits::Eight, x.clone())] }];
+            let job = ExpertJob::Forward { spec: &self.spec, experts };
+            let y = card.as_ref().and_then(|card| card.run(job)).unwrap_or_else(|| job.as_usual()).concat();
+            let rows = [y, expert.backward(&x, &dy)];
+            offering(card.map(|card| card as _), || expert.step(timing));
             (rows, expert)
         });
         for (found, expected) in found.iter().zip(&expected) {
@@ -104,7 +105,7 @@ fn experts_wait_for_the_trunks_check_and_then_follow_their_changing_weights() {
     assert_eq!([(); 3].map(|()| host.learn()), [0; 3]);
     host.come_to_use_the_card();
     let before = host.checkpoint.clone();
-    (0..5).for_each(|_| host.learn_until(|_, on_card| on_card == 4));
+    (0..5).for_each(|_| host.learn_until(|_, on_card| on_card == 3));
     let [before, after] = [&before, &host.checkpoint]
         .map(|bytes| TrainablePart::restore(&host.spec, PartId(0), bytes).unwrap());
     assert_ne!(before.fingerprint(), after.fingerprint());
@@ -174,6 +175,42 @@ fn jobs_at_which_the_card_is_slower_stay_on_the_processor() {
             (Experts::open(config).unwrap(), ExpertJob::NewtonSchulz { matrix: &[0.5; 4], columns: 2 });
         job.as_usual();
         assert_eq!((0..10).filter_map(|_| experts.run(job)).count(), expected);
+    }
+}
+
+#[test]
+fn a_groups_calls_of_any_sizes_take_one_round_trip_and_give_the_processors_outputs() {
+    let mut config = CardConfig { ignores_speed: true, ..CardConfig::new(crate::driver) };
+    [config.timeout, config.job_wait_max] = [Duration::from_secs(300); 2];
+    let (card, mut rng) = (Experts::open(config).unwrap(), ChaCha8Rng::seed_from_u64(0));
+    let spec = &Arc::new(ModelSpec { expert_width: 192, expert_hidden: 320, ..ModelSpec::tiny() });
+    let mut noise = |rows: usize| Vec::from_iter((0..rows * 192).map(|_| rng.random_range(-1.0..1.0)));
+    // An expert's output is zero until it has stepped.
+    let group = [0, 1, 2].map(|part| {
+        let mut expert = TrainablePart::initial(spec, PartId(part));
+        expert.backward(&noise(64), &noise(64));
+        expert.step(StepTiming {
+            elapsed: Duration::from_secs(5),
+            planned: None,
+            rate_scale: 1.0,
+            staleness: 0.0,
+        });
+        expert
+    });
+    let experts = &[(2, &[1, 19][..]), (0, &[8]), (1, &[9, 3])].map(|(part, calls)| ExpertCalls {
+        part: PartId(part),
+        expert: &group[part as usize],
+        inputs: calls.iter().map(|&rows| (Bits::Three, noise(rows))).collect(),
+    });
+    let job = ExpertJob::Forward { spec, experts };
+    assert!(!card.takes_rows(40) && card.run(job).is_none(), "the first job is checked");
+    assert!(card.takes_rows(40) && !card.takes_rows(8));
+    card.take_traffic();
+    let (found, expected) = (card.run(job).unwrap(), job.at_full_precision());
+    assert_eq!((card.take_traffic().round_trips, found.len()), (1, 5));
+    for (found, expected) in found.iter().zip(&expected) {
+        assert_eq!(found.len(), expected.len());
+        assert!(distance(found, expected) < 1e-5 * distance(&vec![0.0; found.len()], expected));
     }
 }
 

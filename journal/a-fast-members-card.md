@@ -1,0 +1,1 @@
+# A fast member's card
