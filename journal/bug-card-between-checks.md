@@ -12,7 +12,7 @@ If so the card is given up before the reply is used. The comparisons with the pr
 **Tests.** `no_step_counts_on_a_card_that_begins_to_miscalculate_between_checks`, `an_expert_answers_rightly_on_a_card_that_begins_to_miscalculate_between_checks`, and
 `one_wrong_bit_in_memory_in_a_kernel_or_in_a_reply_is_caught_before_the_result_is_used`.
 
-**The cost.** The card does all of its arithmetic twice, and a step needs a second copy of its largest buffer. This has run only on Mesa's software driver, so its speed on a real card is not measured.
+**The cost.** The card does all of its arithmetic twice. A step also needed a second copy of its largest buffer, until [the first run became a dry one](a-fast-members-card.md). This has run only on Mesa's software driver, so its speed on a real card is not measured.
 
 **Not chosen, by reasoning.** Freivalds's test is cheaper, but covers only products, and needs a tolerance under which a slip can hide. It would miss a weight that goes bad in the card's memory.
 
