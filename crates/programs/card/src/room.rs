@@ -4,7 +4,7 @@
 //! Between its stages a step therefore has a small **seat**, with only their inputs. A stage waits for a **turn**, which has room
 //! for all of its tensors, and lasts until its gradients have been read.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use hivemesh_model::{Footprint, ModelSpec};
 use parking_lot::{Condvar, Mutex};
@@ -73,6 +73,7 @@ struct State {
 pub struct Seat {
     room: Arc<Room>,
     bytes: [u64; 2],
+    latest_turn: Mutex<Weak<Turn>>,
 }
 
 pub struct Turn(Arc<Seat>);
@@ -86,17 +87,24 @@ impl Room {
         (seats + largest_turn <= bytes).then(|| {
             (state.bytes, state.taken) = (bytes, state.taken + seat);
             state.seats.push([seat, turn]);
-            Arc::new(Seat { room: self.clone(), bytes: [seat, turn] })
+            Arc::new(Seat { room: self.clone(), bytes: [seat, turn], latest_turn: Mutex::default() })
         })
     }
 }
 
 impl Seat {
-    pub fn wait_for_turn(self: &Arc<Self>) -> Turn {
+    pub fn wait_for_turn(self: &Arc<Self>) -> Arc<Turn> {
         let (mut state, [_, turn]) = (self.room.state.lock(), self.bytes);
         self.room.freed.wait_while(&mut state, |state| state.taken + turn > state.bytes);
         state.taken += turn;
-        Turn(self.clone())
+        let turn = Arc::new(Turn(self.clone()));
+        *self.latest_turn.lock() = Arc::downgrade(&turn);
+        turn
+    }
+
+    /// That of the stage that is running.
+    pub fn turn(&self) -> Option<Arc<Turn>> {
+        self.latest_turn.lock().upgrade()
     }
 }
 

@@ -45,7 +45,7 @@ impl WeightGradient for Gradient {
 
 impl Gpu {
     fn gradient(&self, matrix: Tensor) -> Gradient {
-        let _turn = self.seat.as_ref().and_then(|(_, turn)| turn.lock().upgrade());
+        let _turn = self.seat.as_ref().and_then(|seat| seat.turn());
         Gradient { gpu: self.clone(), matrix, _turn }
     }
 }
@@ -59,10 +59,7 @@ impl Device for Gpu {
     const KEEPS_ACTIVATIONS: bool = false;
 
     fn wait_for_room(&self) -> Option<Arc<dyn Any>> {
-        let (seat, latest) = self.seat.as_ref()?;
-        let turn = Arc::new(seat.wait_for_turn());
-        *latest.lock() = Arc::downgrade(&turn);
-        Some(turn)
+        Some(self.seat.as_ref()?.wait_for_turn())
     }
 
     fn upload(&self, values: &[f32], columns: usize) -> Tensor {

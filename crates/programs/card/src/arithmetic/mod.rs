@@ -9,8 +9,8 @@ mod pushes;
 mod weights;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ pub use self::product::Tile;
 use self::pushes::Residuals;
 use self::weights::ResidentWeights;
 use crate::Failure;
-use crate::room::{Seat, Turn};
+use crate::room::Seat;
 use crate::session::{Buffer, Session, Shader, Traffic};
 
 /// A dispatch may have 65,535 workgroups along each axis.
@@ -33,8 +33,8 @@ pub struct Gpu {
     residuals: Arc<Residuals>,
     /// For small products, and for large ones.
     tiles: [Tile; 2],
-    /// That of the step which this clone is for, with its latest turn. Without one, a stage waits for nothing.
-    seat: Option<(Arc<Seat>, Arc<Mutex<Weak<Turn>>>)>,
+    /// That of the step which this clone is for. Without one, a stage waits for nothing.
+    seat: Option<Arc<Seat>>,
 }
 
 /// A matrix on the card, in row order. Clones share the numbers until one of them changes.
@@ -68,7 +68,7 @@ impl Gpu {
     }
 
     pub(crate) fn in_seat(&self, seat: Arc<Seat>) -> Self {
-        Self { seat: Some((seat, Arc::default())), ..self.clone() }
+        Self { seat: Some(seat), ..self.clone() }
     }
 
     pub fn name(&self) -> &str {
