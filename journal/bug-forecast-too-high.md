@@ -2,6 +2,8 @@
 
 **Found by** a reading of the project's records.
 
+[The forecast has since been replaced](planning-a-run.md), with the fit and the tests that are named here.
+
 **How it showed.** For 200 nodes it gave 16,751 tokens/s. [The real run's](the-whole-loom-again.md) median was 5,263.
 
 **The cause.** The forecast is a roofline, which the stand-in reaches and 200 real nodes didn't.

@@ -31,25 +31,17 @@ fn one_card_beats_a_club_and_not_thousands_for_a_week() {
 }
 
 #[test]
-fn the_forecast_is_within_a_quarter_of_the_real_run_of_a_hundred_nodes() {
-    let half_loom = "--preset loom --set grid=[16,16,8] --set architecture.groups=false";
-    let plan = Workspace::new()
-        .json(&format!("plan --volunteers 100 --tokens 20B {half_loom} --cores 3 --memory-mb 6000"));
-    let number = |value: &Value| value.as_f64().unwrap();
-    let report: Value =
-        serde_json::from_str(include_str!("../../../../../docs/results/loom-half-1601.json")).unwrap();
-    let sent: f64 = report["bytes"].as_object().unwrap().values().map(number).sum();
-    let months = number(&report["nodes"]) * number(&report["train_s"]) / (30.0 * 86_400.0);
-    let (rate, upload_gb) = (number(&report["useful_tokens_per_s"]), sent / months / 1e9);
-    for (key, measured) in
-        [("useful_tokens_per_s", rate), ("upload_gb_per_month", upload_gb), ("days", 20e9 / rate / 86_400.0)]
-    {
-        assert!(
-            (0.75..1.25).contains(&(number(&plan[key]) / measured)),
-            "{key} is {} and not {measured}",
-            plan[key]
-        );
+fn the_days_follow_from_the_rate_which_is_under_the_limit_and_at_last_the_hosts_are_full() {
+    let workspace = Workspace::new();
+    let [few, many] = [300, 20_000]
+        .map(|size| workspace.json(&format!("plan --volunteers {size} --tokens 20B --preset loom")));
+    for plan in [&few, &many] {
+        let [rate, limit, days] =
+            ["useful_tokens_per_s", "limit_tokens_per_s", "days"].map(|key| plan[key].as_f64().unwrap());
+        assert!(rate < limit && (rate * days * 86_400.0 / 20e9 - 1.0).abs() < 1e-9, "{plan}");
     }
+    assert!(few["hosts"] == 256 && few["hosts_are_full"] == false, "{few}");
+    assert!(many["hosts"] == 1024 && many["hosts_are_full"] == true, "{many}");
 }
 
 #[test]
@@ -85,23 +77,7 @@ fn init_warns_only_of_a_corpus_that_would_be_read_many_times() {
     assert!(warning(50).contains("would read text 50 times"));
 }
 
-/// See `journal/the-whole-loom-again.md`.
-#[test]
-fn the_forecast_is_within_a_quarter_of_the_whole_looms_real_rate() {
-    let as_it_ran = "--preset loom --set architecture.groups=false";
-    let plan = Workspace::new()
-        .json(&format!("plan --volunteers 200 --tokens 20B {as_it_ran} --cores 3 --memory-mb 6000"));
-    let rate = |line: &str| line.split_once(" tokens/s")?.0.rsplit(' ').next()?.parse::<u32>().ok();
-    let progress = include_str!("../../../../../docs/results/whole-loom-rc3-1601.txt");
-    let mut rates = Vec::from_iter(progress.lines().filter_map(rate));
-    rates.sort();
-    let median = f64::from(rates[rates.len() / 2]);
-    let forecast = plan["useful_tokens_per_s"].as_f64().unwrap();
-    assert!(forecast < 1.25 * median, "the forecast is too high: {forecast} tokens/s, and not {median}");
-    assert!(forecast > 0.75 * median, "the forecast is too low: {forecast} tokens/s, and not {median}");
-}
-
-/// The forecast was not fitted to this run. See `journal/bug-forecast-too-high.md`.
+/// The efficiencies are not from this run. See `journal/planning-a-run.md`.
 #[test]
 #[should_panic(expected = "the forecast is off")]
 fn known_bug_the_forecast_is_within_a_quarter_of_the_real_run_of_a_thousand_nodes() {
@@ -123,15 +99,17 @@ fn plan_and_init_agree_on_members_and_memory() {
     let model = serde_json::json!({ "type": "WordLevel", "unk_token": "w0", "vocab": vocab });
     let tokenizer = serde_json::json!({ "model": model, "pre_tokenizer": { "type": "Whitespace" } });
     fs::write(workspace.path("tokenizer.json"), tokenizer.to_string()).unwrap();
-    for (run, (preset, sizes)) in
-        [("--preset loom", ""), ("--preset medium", "--set grid=[24,8,8]"), ("", "")].iter().enumerate()
-    {
-        let flags = format!("--volunteers 300 --tokens 20B --tokenizer tokenizer.json {sizes}");
+    let loom = [300, 1000, 4000].map(|volunteers| (volunteers, "--preset loom", ""));
+    let others = [(300, "--preset medium", "--set grid=[24,8,8]"), (300, "", "")];
+    for (run, (volunteers, preset, sizes)) in loom.into_iter().chain(others).enumerate() {
+        let flags = format!("--volunteers {volunteers} --tokens 20B --tokenizer tokenizer.json {sizes}");
         let plan = workspace.json(&format!("plan {flags} {preset}"));
         let made = workspace.json(&format!("init {run} --data text {flags} {preset}"));
         assert_eq!(plan["volunteers_needed"], made["volunteers"], "{preset}");
         let run = fs::read_to_string(workspace.path(&format!("{run}/run.toml"))).unwrap();
         assert!(["preset", "vocab"].iter().all(|key| run.contains(&format!("{key} = {}", plan[key]))));
+        let groups = hivemesh_run::RunFile::from_toml(&run).unwrap().model.groups();
+        assert_eq!(plan["group_size"], groups.map_or(1, |groups| groups.size), "{volunteers} {preset}");
 
         let (least, preset) = (plan["memory_mb"].as_u64().unwrap(), plan["preset"].as_str().unwrap());
         let accepts = |mb| {

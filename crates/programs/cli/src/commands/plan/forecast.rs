@@ -1,43 +1,48 @@
-//! How fast a swarm would train a model, from what a token costs its links and its processors.
-//! `journal/planning-a-run.md` has where each constant comes from, and how far off the result has been.
+//! How fast a swarm would train a model: the limits of its links and processors, times the share of each that real swarms
+//! reach. `journal/planning-a-run.md` has where each constant comes from, and how far off the result has been.
 
 use std::ops::RangeInclusive;
 
-use hivemesh_model::ModelSpec;
+use hivemesh_model::{Bench, ModelSpec};
 
-/// The share of a link's narrower direction that a node fills.
-const LINK_SHARE: f64 = 0.85;
-/// The share of its cores that arithmetic gets. The rest is for messages, or idle between bursts.
-const PROCESSOR_SHARE: f64 = 0.65;
-/// The share of tokens whose gradients the experts apply.
-const USEFUL_SHARE: f64 = 0.9;
-/// Headers, parity, acknowledgements and resends multiply a message's bytes by this.
-const WIRE_OVERHEAD: f64 = 1.2;
-/// What a call takes beside its rows, forward and back.
-const CALL_BYTES: f64 = 100.0;
-/// The same for the messages in which one host gets all of its calls of a round.
-const MESSAGE_BYTES: f64 = 1500.0;
+/// The share of each limit that a swarm reaches where that limit is what binds.
+#[derive(Clone, Copy)]
+pub struct Efficiency {
+    /// Of a link's narrower direction.
+    pub links: f64,
+    /// Of the cores of a member that trains, and hosts its share.
+    pub processors: f64,
+    /// Of a host's cores, where there are far more members than groups.
+    pub hosts: f64,
+}
+
+impl Efficiency {
+    /// From the newest whole run, which `tests.rs` names. In its report's table by link, `processors` is the widest members' rate
+    /// over their limit, and `links` then makes the mean rate come out. `hosts` is a guess, since 200 members don't fill theirs.
+    pub const MEASURED: Self = Self { links: 0.8, processors: 0.37, hosts: 0.37 };
+    pub const PERFECT: Self = Self { links: 1.0, processors: 1.0, hosts: 1.0 };
+}
+
+/// Headers and resends multiply a message's bytes by this.
+const WIRE_OVERHEAD: f64 = 1.1;
+/// What each expert's call takes beside its rows, forward and back.
+const CALL_BYTES: f64 = 50.0;
+/// The same for the messages in which one host gets all of its calls of a round, with their parity and acknowledgements.
+const MESSAGE_BYTES: f64 = 800.0;
+/// Pushes take this for each number that a token sends to an expert, before the projection down. They keep to this share of a link.
+const PUSHED_BYTES_PER_NUMBER: f64 = 0.25;
+const PUSHES_SHARE_MAX: f64 = 0.2;
 /// The DHT and the councils.
 const UPKEEP_BYTES_PER_S: f64 = 40_000.0;
 /// The trunk's deltas take this for each weight, up to their allowance.
 const DELTA_BYTES_PER_WEIGHT_S: f64 = 0.5;
 /// The copies of an expert's saves take this for each weight.
-const SAVE_BYTES_PER_WEIGHT_S: f64 = 0.0053;
-/// Deltas and saves become rarer before they leave calls less than this share.
-const CALLS_SHARE_MIN: f64 = 0.15;
-/// One core's seconds for each weight: of the trunk for a token, and of an expert for a call, a row and a step.
-const TRUNK_S: f64 = 24e-12;
-const CALL_S: f64 = 230e-12;
-const ROW_S: f64 = 29e-12;
-const STEP_S: f64 = 28e-9;
-/// The time between an expert's steps.
-const STEP_INTERVAL_S: f64 = 6.5;
-/// Real swarms have reached their links' and processors' limit with up to about this many hosts, and larger ones this
-/// share of it.
-const HOSTS_AT_FULL_RATE: u32 = 96;
-const LARGE_SWARM_SHARE: f64 = 1.0 / 3.0;
-/// Every size of swarm up to this is worked out, and beyond it sizes that are one part in this many apart.
-const SIZES_EXACT: u32 = 5000;
+const SAVE_BYTES_PER_WEIGHT_S: f64 = 0.0083;
+/// Training gets this share of a link, whatever deltas and saves would take.
+const TRAINING_SHARE_MIN: f64 = 0.1;
+/// A trainer of so short a context has two steps of 3,072 tokens in flight at most, which take 4.5 s between homes.
+const SHORT_CONTEXT_MAX: usize = 512;
+const SMALL_STEPS_TOKENS_PER_S: f64 = 2.0 * 3072.0 / 4.5;
 
 #[derive(Clone, Debug)]
 pub struct Volunteers {
@@ -57,113 +62,151 @@ pub struct Volunteers {
 pub struct Forecast {
     /// How many are online at a time. The others rest, to keep within their caps.
     pub online: u32,
+    /// The most of them that can host experts, since a group has one host.
+    pub hosts: u32,
     /// Of the whole swarm.
     pub useful_tokens_per_s: f64,
     pub upload_bytes_per_s: f64,
-    /// The share of nodes that their processors hold back, and not their links.
+    /// Whether the hosts are full, so that more volunteers would add little.
+    pub are_hosts_full: bool,
+    /// The share of those hosts, or else of all members, that their processors hold back, and not their links.
     pub processor_bound_share: f64,
 }
 
 impl Forecast {
-    /// A swarm is taken to be as fast as the fastest that some of its members could form, so more are never slower.
-    pub fn of(spec: &ModelSpec, volunteers: &Volunteers) -> Self {
-        let next_size = |size: u32| size + (size / SIZES_EXACT).max(1);
-        let sizes = std::iter::successors(Some(1), |&size| Some(next_size(size)));
-        let (links, mut fastest, mut forecast) = (narrower_bytes_per_s(volunteers), 0.0, Self::default());
-        for online in sizes.take_while(|&size| size <= volunteers.online) {
-            let swarm = Swarm::of(spec, volunteers, &links, online);
-            fastest = swarm.tokens_per_s.max(fastest);
-            let upload_bytes_per_s = fastest * swarm.token_bytes + swarm.steady_bytes_per_s;
-            if 2.0 * upload_bytes_per_s <= volunteers.traffic_bytes_per_s {
-                let (useful_tokens_per_s, processor_bound_share) =
-                    (fastest * USEFUL_SHARE, swarm.processor_bound_share);
-                forecast = Self { online, useful_tokens_per_s, upload_bytes_per_s, processor_bound_share };
+    /// Of as many at a time as their caps allow.
+    pub fn of(spec: &ModelSpec, volunteers: &Volunteers, bench: &Bench, efficiency: Efficiency) -> Self {
+        let links = narrower_bytes_per_s(volunteers);
+        let (mut within_caps, mut too_many) = (Self::default(), volunteers.online + 1);
+        while within_caps.online + 1 < too_many {
+            let online = u32::midpoint(within_caps.online, too_many);
+            let forecast = Swarm::of(spec, online, bench, efficiency).forecast(volunteers, &links);
+            match 2.0 * forecast.upload_bytes_per_s <= volunteers.traffic_bytes_per_s {
+                true => within_caps = forecast,
+                false => too_many = online,
             }
         }
-        if next_size(forecast.online) > volunteers.online {
-            forecast.online = volunteers.online;
-        }
-        forecast
+        within_caps
     }
 }
 
-/// The figures of one size of swarm, for all its members together.
+/// What a token costs so many members, and what each sends whatever its tokens. A member takes in as much as it sends.
 struct Swarm {
-    tokens_per_s: f64,
-    token_bytes: f64,
-    /// What it sends beside calls.
+    online: u32,
+    hosts: u32,
+    efficiency: Efficiency,
+    /// Trainers send half of these, and hosts half.
+    call_bytes: f64,
+    push_bytes: f64,
+    /// Deltas, saves and upkeep.
     steady_bytes_per_s: f64,
-    processor_bound_share: f64,
+    /// One core's time: all of it, and the hosts' part.
+    token_s: f64,
+    experts_s: f64,
+    /// The most tokens a second of one trainer.
+    by_round_trips: f64,
 }
 
 impl Swarm {
-    fn of(spec: &ModelSpec, volunteers: &Volunteers, links: &[f64], online: u32) -> Self {
-        let attained = if online.min(spec.experts()) <= HOSTS_AT_FULL_RATE { 1.0 } else { LARGE_SWARM_SHARE };
-        let (experts, expert, online) =
-            (f64::from(spec.experts()), spec.expert_params() as f64, f64::from(online));
-        let (visits, trunk) = (spec.visits_per_token() as f64, spec.trunk_params() as f64);
-        let hosted_weights = experts * expert / online;
+    fn of(spec: &ModelSpec, online: u32, bench: &Bench, efficiency: Efficiency) -> Self {
+        let (experts, visits, members) =
+            (f64::from(spec.experts()), spec.visits_per_token() as f64, f64::from(online));
         // A step has about a thousand tokens or more, and calls each expert once.
         let step_tokens = spec.context.max(1024) as f64;
         let calls = visits.min(experts / step_tokens);
-        let messages = calls.min(online * spec.rounds as f64 / step_tokens);
-        // Half of a token's bytes and all of its experts' arithmetic fall on the nodes that have an expert.
-        let crowding = (online / experts).max(1.0);
-
+        // A larger swarm is given smaller groups. Messages are counted as for the smallest, so that no forecast falls there.
+        let smallest_group = spec
+            .groups()
+            .map_or(1, |groups| spec.groups_for(usize::MAX).unwrap_or(groups).size.min(groups.size));
+        let messages =
+            calls.min((experts / smallest_group as f64).min(members * spec.rounds as f64) / step_tokens);
         let bits = spec.precision();
         let rows = [bits.input, bits.output, bits.output_gradient, bits.input_gradient]
             .map(|bits| spec.row_bytes_per_token(bits) as f64);
-        let call_bytes = rows.iter().sum::<f64>() + calls * CALL_BYTES + messages * MESSAGE_BYTES;
-        let push_bytes = visits * spec.width as f64 / 8.0;
-        let token_bytes = WIRE_OVERHEAD * (call_bytes + push_bytes);
-        let deltas = (trunk * DELTA_BYTES_PER_WEIGHT_S).min(hivemesh_protocol::trunk::delta_bytes_per_s());
-        let steady = UPKEEP_BYTES_PER_S + WIRE_OVERHEAD * (deltas + hosted_weights * SAVE_BYTES_PER_WEIGHT_S);
 
-        let token_s = trunk * TRUNK_S + crowding * expert * (calls * CALL_S + visits * ROW_S);
-        let left = |all: f64, taken: f64| (all - taken).max(all * CALLS_SHARE_MIN);
-        let by_processor =
-            left(volunteers.cores * PROCESSOR_SHARE, hosted_weights * STEP_S / STEP_INTERVAL_S) / token_s;
-
-        let by_link =
-            |link: f64| left(link * LINK_SHARE, steady) / token_bytes / f64::midpoint(1.0, crowding);
-        let mean =
-            |of: &dyn Fn(f64) -> f64| links.iter().map(|&link| of(link)).sum::<f64>() / links.len() as f64;
-        let (cards, no_cards) = (volunteers.card_share, 1.0 - volunteers.card_share);
-        let each = mean(&|link| cards * by_link(link) + no_cards * by_link(link).min(by_processor));
+        let deltas = spec.trunk_params() as f64 * DELTA_BYTES_PER_WEIGHT_S;
+        let deltas = deltas.min(hivemesh_protocol::trunk::delta_bytes_per_s());
+        let saves = experts * spec.expert_params() as f64 * SAVE_BYTES_PER_WEIGHT_S / members;
+        let token_ms = bench.cpu_ms_per_token_of(spec);
+        let trunk_ms =
+            bench.ms_per_token.trunk * spec.trunk_params() as f64 / bench.costs.model.trunk_params() as f64;
         Self {
-            tokens_per_s: online * attained * each,
-            token_bytes,
-            steady_bytes_per_s: online * mean(&|link| link * LINK_SHARE - left(link * LINK_SHARE, steady)),
-            processor_bound_share: no_cards * mean(&|link| f64::from(by_processor < by_link(link))),
+            online,
+            hosts: online.min(spec.experts() / spec.groups().map_or(1, |groups| groups.size as u32)),
+            efficiency,
+            call_bytes: WIRE_OVERHEAD * rows.iter().sum::<f64>()
+                + calls * CALL_BYTES
+                + messages * MESSAGE_BYTES,
+            push_bytes: WIRE_OVERHEAD * visits * spec.width as f64 * PUSHED_BYTES_PER_NUMBER,
+            steady_bytes_per_s: UPKEEP_BYTES_PER_S + WIRE_OVERHEAD * (deltas + saves),
+            by_round_trips: if spec.context <= SHORT_CONTEXT_MAX {
+                SMALL_STEPS_TOKENS_PER_S
+            } else {
+                f64::INFINITY
+            },
+            token_s: token_ms / 1e3,
+            experts_s: (token_ms - trunk_ms) / 1e3,
+        }
+    }
+
+    /// What a link has left for calls and pushes.
+    fn spare(&self, link: f64) -> f64 {
+        (self.efficiency.links * link - self.steady_bytes_per_s).max(TRAINING_SHARE_MIN * link)
+    }
+
+    /// The lower of two limits: that of all members, who share all the work, and that of the hosts, who alone do the experts'.
+    fn forecast(&self, volunteers: &Volunteers, links: &[f64]) -> Forecast {
+        let (members, cores) = (f64::from(self.online), self.efficiency.processors * volunteers.cores);
+        let (cards, no_cards) = (volunteers.card_share, 1.0 - volunteers.card_share);
+        // The mean tokens a second of members with these links, and the share that their processors hold back.
+        let each = |links: &[f64], by_link: &dyn Fn(f64) -> f64, by_processor: f64| {
+            let rate = mean(links, |link| cards * by_link(link) + no_cards * by_link(link).min(by_processor));
+            (rate, no_cards * mean(links, |link| f64::from(by_processor < by_link(link))))
+        };
+        let by_link = |link| {
+            let with_whole_pushes = self.spare(link) / (self.call_bytes + self.push_bytes);
+            let with_smaller_pushes = (self.spare(link) - PUSHES_SHARE_MAX * link) / self.call_bytes;
+            with_whole_pushes.max(with_smaller_pushes).min(self.by_round_trips)
+        };
+        let (of_member, members_bound) = each(links, &by_link, cores / self.token_s);
+        let by_hosts_processor = self.efficiency.hosts * volunteers.cores / self.experts_s;
+        let widest = &links[..(links.len() * self.hosts as usize).div_ceil(self.online as usize)];
+        let (of_host, hosts_bound) =
+            each(widest, &|link| 2.0 * self.spare(link) / self.call_bytes, by_hosts_processor);
+
+        let [by_members, by_hosts] = [members * of_member, f64::from(self.hosts) * of_host];
+        let (useful_tokens_per_s, are_hosts_full) = (by_members.min(by_hosts), by_hosts < by_members);
+        let sent = |link: f64, rate: f64| {
+            let rate = rate * useful_tokens_per_s / by_members;
+            let steady = self.efficiency.links * link - self.spare(link);
+            steady + rate * self.call_bytes + (rate * self.push_bytes).min(PUSHES_SHARE_MAX * link)
+        };
+        let upload = mean(links, |link| {
+            cards * sent(link, by_link(link)) + no_cards * sent(link, by_link(link).min(cores / self.token_s))
+        });
+        Forecast {
+            online: self.online,
+            hosts: self.hosts,
+            useful_tokens_per_s,
+            upload_bytes_per_s: members * upload,
+            are_hosts_full,
+            processor_bound_share: if are_hosts_full { hosts_bound } else { members_bound },
         }
     }
 }
 
-/// An even sample of the volunteers' links. A node takes in as much as it sends, so the narrower direction counts.
+fn mean(links: &[f64], of: impl Fn(f64) -> f64) -> f64 {
+    links.iter().map(|&link| of(link)).sum::<f64>() / links.len() as f64
+}
+
+/// An even sample of the volunteers' links, widest first. A node takes in as much as it sends, so the narrower direction counts.
 fn narrower_bytes_per_s(Volunteers { up_mbps, down_mbps, .. }: &Volunteers) -> Vec<f64> {
     let sample = |range: &RangeInclusive<f64>| -> [f64; 16] {
         std::array::from_fn(|at| range.start() + (range.end() - range.start()) * (at as f64 + 0.5) / 16.0)
     };
-    sample(up_mbps)
-        .into_iter()
-        .flat_map(|up| sample(down_mbps).map(|down| up.min(down) * 1e6 / 8.0))
-        .collect()
-}
-
-#[test]
-fn more_volunteers_are_never_forecast_to_be_slower() {
-    let presets = ModelSpec::PRESETS.map(|name| ModelSpec::forms_of_preset(name).unwrap()[1].clone());
-    for (spec, (mbps, cores, cap)) in presets.iter().flat_map(|spec| {
-        [(10.0, 3.0, f64::INFINITY), (1000.0, 0.5, f64::INFINITY), (50.0, 8.0, 400_000.0)]
-            .map(|kind| (spec, kind))
-    }) {
-        let rates = [3, 50, 96, 97, 100, 120, 150, 173, 200, 300, 600, 1500].map(|online| {
-            let (up_mbps, down_mbps, traffic_bytes_per_s) =
-                (mbps..=mbps, mbps..=mbps, cap * f64::from(online));
-            let volunteers =
-                Volunteers { online, traffic_bytes_per_s, up_mbps, down_mbps, cores, card_share: 0.0 };
-            Forecast::of(spec, &volunteers).useful_tokens_per_s
-        });
-        assert!(rates.is_sorted() && rates[1] < rates[11], "{rates:?}");
-    }
+    let pairs =
+        sample(up_mbps).into_iter().flat_map(|up| sample(down_mbps).map(|down| up.min(down) * 1e6 / 8.0));
+    let mut links = Vec::from_iter(pairs);
+    links.sort_by(|one, other| other.total_cmp(one));
+    links
 }

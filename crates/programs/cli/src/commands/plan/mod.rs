@@ -2,15 +2,17 @@
 
 mod forecast;
 mod one_card;
+#[cfg(test)]
+mod tests;
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::builder::PossibleValuesParser;
-use forecast::{Forecast, Volunteers};
+use forecast::{Efficiency, Forecast, Volunteers};
 use hivemesh_dataset::Tokenizer;
-use hivemesh_model::ModelSpec;
+use hivemesh_model::{Bench, ModelSpec};
 use hivemesh_run::RunFile;
 use one_card::CARDS;
 use serde_json::json;
@@ -105,6 +107,8 @@ struct Plan {
     preset: String,
     run: RunFile,
     forecast: Forecast,
+    /// If no link or core of theirs were ever idle.
+    limit_tokens_per_s: f64,
     tokens: f64,
 }
 
@@ -122,7 +126,7 @@ impl Args {
         self.memory_mb.map_or(MEMORY_DEFAULT_BYTES, |megabytes| u64::from(megabytes) * 1_000_000)
     }
 
-    fn plan(&self, preset: &str) -> Result<Plan> {
+    fn plan(&self, preset: &str, bench: &Bench) -> Result<Plan> {
         let mut run =
             sizes::draft(preset, preset, &self.set, Text::Words(self.vocab), Some(self.volunteers))?;
         run.councils = Some(hivemesh_run::councils_for(run.model.parts(), self.volunteers));
@@ -137,7 +141,8 @@ impl Args {
             cores: self.cores.unwrap_or(CORES_DEFAULT),
             card_share: self.cards.unwrap_or_default() / 100.0,
         };
-        let mut forecast = Forecast::of(&run.model, &volunteers);
+        let [mut forecast, limit] = [Efficiency::MEASURED, Efficiency::PERFECT]
+            .map(|efficiency| Forecast::of(&run.model, &volunteers, bench, efficiency));
         forecast.useful_tokens_per_s *= self.share_training();
         forecast.upload_bytes_per_s *= self.share_training();
         let in_days = self.days.unwrap_or_default() * DAY_S * forecast.useful_tokens_per_s;
@@ -145,20 +150,21 @@ impl Args {
             preset: preset.into(),
             run,
             forecast,
+            limit_tokens_per_s: limit.useful_tokens_per_s * self.share_training(),
             tokens: self.tokens.map_or(in_days, |tokens| tokens as f64),
         })
     }
 
     /// The largest model that the volunteers have room for and that would read enough, or else the smallest.
-    fn recommend(&self) -> Result<Plan> {
+    fn recommend(&self, bench: &Bench) -> Result<Plan> {
         let [smallest, larger @ ..] = ModelSpec::PRESETS;
         let suits = |plan: &Plan| {
             plan.tokens >= TOKENS_PER_WEIGHT_MIN * plan.run.model.active_params() as f64
                 && self.check_room(plan).is_ok()
         };
         // A setting may not fit every preset.
-        let found = larger.into_iter().rev().flat_map(|preset| self.plan(preset)).find(suits);
-        found.map_or_else(|| self.plan(smallest), Ok)
+        let found = larger.into_iter().rev().flat_map(|preset| self.plan(preset, bench)).find(suits);
+        found.map_or_else(|| self.plan(smallest, bench), Ok)
     }
 
     /// Returns how many must be online for the run to start, and the least memory with which these would do.
@@ -205,20 +211,23 @@ pub fn recommended_preset(
     settings: &[String],
 ) -> Result<String> {
     let args = Args { volunteers, tokens, days: Some(30.0), vocab, set: settings.into(), ..Args::default() };
-    Ok(args.recommend()?.preset)
+    Ok(args.recommend(&Bench::recorded())?.preset)
 }
 
 pub fn main(mut args: Args) -> Result<()> {
     if let Some(path) = &args.tokenizer {
         args.vocab = Some(Tokenizer::read(Some(path))?.with_end_of_text()?.vocab());
     }
-    let plan = args.preset.as_deref().map_or_else(|| args.recommend(), |preset| args.plan(preset))?;
+    let bench = Bench::recorded();
+    let plan =
+        args.preset.as_deref().map_or_else(|| args.recommend(&bench), |preset| args.plan(preset, &bench))?;
     let (needed, memory) = args.check_room(&plan)?;
-    let Plan { preset, run: RunFile { model, .. }, forecast, tokens } = plan;
+    let Plan { preset, run: RunFile { model, .. }, forecast, limit_tokens_per_s, tokens } = plan;
     sizes::warn_of_cards(&model);
     let seconds = tokens / forecast.useful_tokens_per_s;
     let upload = forecast.upload_bytes_per_s * MONTH_S / f64::from(args.volunteers);
     let limit = if forecast.processor_bound_share > 0.5 { "processors" } else { "links" };
+    let group_size = model.groups().map_or(1, |groups| groups.size);
     let sparsity = f64::from(model.experts()) / model.visits_per_token() as f64;
     let flops = one_card::flops_to_match(model.active_params() as f64, sparsity, tokens);
     let is_card_sooner = flops / CARDS[0].flops < seconds;
@@ -230,6 +239,7 @@ pub fn main(mut args: Args) -> Result<()> {
             "tokens": tokens as u64, "useful_tokens_per_s": forecast.useful_tokens_per_s, "days": seconds / DAY_S,
             "memory_mb": memory / 1_000_000, "upload_gb_per_month": upload / 1e9, "volunteers_needed": needed,
             "volunteers_online": forecast.online, "vocab": model.vocab, "limited_by": limit, "one_card": cards, "one_card_is_sooner": is_card_sooner,
+            "limit_tokens_per_s": limit_tokens_per_s, "group_size": group_size, "hosts": forecast.hosts, "hosts_are_full": forecast.are_hosts_full,
         });
         println!("{plan}");
         return Ok(());
@@ -251,9 +261,13 @@ pub fn main(mut args: Args) -> Result<()> {
         words::bytes(args.memory_bytes()),
         forecast.online
     );
+    let grouped = if group_size > 1 { format!(", in groups of {group_size}") } else { String::new() };
+    println!("Experts  {}{grouped}, on up to {} hosts", model.experts(), forecast.hosts);
     println!(
-        "Rate     about {} useful tokens/s, limited by their {limit}",
-        count(forecast.useful_tokens_per_s)
+        "Rate     about {} useful tokens/s, limited by {} {limit}. With none idle, it would be {}.",
+        count(forecast.useful_tokens_per_s),
+        if forecast.are_hosts_full { "the hosts'" } else { "their" },
+        count(limit_tokens_per_s)
     );
     println!("Length   {} tokens in {}", count(tokens), time(seconds));
     println!("Memory   at least {} MB for each volunteer", memory / 1_000_000);
