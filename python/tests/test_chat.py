@@ -6,6 +6,7 @@ import math
 import random
 import re
 
+import datasets
 import pyarrow
 import pyarrow.feather
 import pyarrow.parquet
@@ -135,6 +136,44 @@ def test_every_kind_of_table_gives_the_same_chats(binary, tmp_path):
     assert len(corpora) == 5 and len(set(corpora)) == 1
 
 
+def test_tools_and_sharegpts_names_give_the_tokens_of_transformers_from_each_kind_of_table(binary, tmp_path):
+    listing = "{% for tool in tools or [] %}{{ tool | tojson }}{% endfor %}"
+    tokenizer = tokenizer_in(tmp_path / "words", listing + TEMPLATES["chatml"])
+    rows = chats(400)
+    tool = dict(name="hoot", description='{"it\'s": "<b>"}', parameters=dict(times=dict(type="int")))
+    tools = [[tool] if at % 2 else None for at in range(len(rows))]
+    expected = []
+    for chat, its_tools in zip(rows, tools, strict=True):
+        made = tokenizer.apply_chat_template(chat, tools=its_tools, return_assistant_tokens_mask=True)
+        pairs = zip([*made["input_ids"], 0], [*made["assistant_masks"], 0], strict=True)
+        expected += [token | (0 if is_learned else 1 << 31) for token, is_learned in pairs]
+
+    names = dict(user="human", assistant="gpt")
+    shared = [[{"from": names[one["role"]], "value": one["content"]} for one in chat] for chat in rows]
+    as_text = [[json.dumps(cell) for cell in column] for column in (shared, tools)]
+    forms = dict(lists=(rows, tools), shared=(shared, tools), text=as_text)
+    tables = {name: pyarrow.table(dict(tools=one[1], conversations=one[0])) for name, one in forms.items()}
+    for name, table in tables.items():
+        (tmp_path / f"chats-{name}.json").write_text(json.dumps(table.to_pylist(), indent=2))
+    # `datasets` gives the type JSON to what has several shapes.
+    text = datasets.Value("string")
+    kinds = dict(name=text, description=text, parameters=datasets.Json())
+    kinds = datasets.Features(tools=datasets.List(kinds), conversations=datasets.List(datasets.Json()))
+    tables["typed"] = datasets.Dataset.from_dict(dict(tools=tools, conversations=rows), kinds).data.table
+    for name, table in tables.items():
+        pyarrow.parquet.write_table(table, tmp_path / f"chats-{name}.parquet", row_group_size=150)
+        pyarrow.feather.write_feather(table, tmp_path / f"chats-{name}.feather", chunksize=150)
+    (tmp_path / "valid.jsonl").write_text(json.dumps(dict(conversations=turns("Why?", "Because."))))
+    for at, file in enumerate(sorted(tmp_path.glob("chats-*"))):
+        space = Workspace(binary, tmp_path / str(at))
+        space.folder.mkdir()
+        flags = ["--column=conversations", "--tokenizer=../words", "--held-out=../valid.jsonl"]
+        space.init("--data", file, *flags, settings=SMALL)
+        chunk = max(stored(space).values(), key=len)
+        assert torch.frombuffer(bytearray(chunk), dtype=torch.uint32).tolist() == expected, file.name
+    assert at == 10
+
+
 def test_bad_chats_and_templates_are_told_and_leave_nothing(binary, tmp_path):
     space = Workspace(binary, tmp_path)
     tokenizer_in(tmp_path / "words", TEMPLATES["instructions"])
@@ -145,7 +184,7 @@ def test_bad_chats_and_templates_are_told_and_leave_nothing(binary, tmp_path):
         (chats(400), ["--chat-template=plain"], "plain has no chat template"),
         (chats(400), ["--chat-template=nowhere.jinja"], "can't read nowhere.jinja"),
         (chats(400), ["--chat-template=broken.jinja"], "can't be used: syntax error"),
-        ([[{"from": "gpt", "value": "Hi"}]] * 400, ["--tokenizer=words"], 'have a "role"'),
+        ([[{"who": "gpt", "value": "Hi"}]] * 400, ["--tokenizer=words"], 'have a "role"'),
         ([turns("Hi")] * 400, ["--tokenizer=words"], "nothing to learn"),
         ([[*turns("Hi"), *turns("Hi", "Hello")]] * 400, ["--tokenizer=words"], "roles must alternate"),
     ]:

@@ -24,6 +24,7 @@ pub struct StreamFiles {
     pub manifest: Manifest,
     pub list: Bytes,
     pub tokenizer: Vec<u8>,
+    pub chat_template: Vec<u8>,
     pub held_out: Vec<u8>,
 }
 
@@ -37,6 +38,7 @@ impl StreamFiles {
             manifest: manifest.clone(),
             list: manifest.join(manifest.streamed()?.list.clone(), &fetch).await?.into(),
             tokenizer: manifest.attachment(Attachment::Tokenizer, &fetch).await?,
+            chat_template: manifest.attachment(Attachment::ChatTemplate, &fetch).await?,
             held_out: manifest.attachment(Attachment::HeldOutText, &fetch).await?,
         })
     }

@@ -75,11 +75,21 @@ pub enum Problem {
     #[error("the column {0:?} doesn't hold text; name another with --column")]
     ColumnNotText(String),
     #[error(
-        "the column {0:?} holds chats, which need a template; give --data a --chat-template, or a --tokenizer whose folder has one"
+        "the column {0:?} holds chats, which need a template; give --chat-template a Jinja file, or the folder of a model that chats"
     )]
     NoTemplate(String),
-    #[error("this is not a chat, which is a list of messages that each have a \"role\" and a \"content\"")]
+    #[error(
+        "this is not a chat, which is a list of messages that each have a \"role\" and a \"content\", or a \"from\" and a \"value\""
+    )]
     NotChat,
+    #[error("a message is from {0:?}, and not from \"human\", \"gpt\", \"system\" or \"tool\"")]
+    UnknownSpeaker(String),
+    #[error("a message has something other than text, such as an image")]
+    NotOnlyText,
+    #[error("the column \"tools\" has no list, nor JSON text of one")]
+    NotTools,
+    #[error("this chat is written as Python prints it, and not as JSON; save the table as JSONL or parquet")]
+    PrintedChat,
     #[error("no \"assistant\" answers in this chat, so it has nothing to learn")]
     NoAnswer,
     #[error("the chat template fails on this chat ({0})")]

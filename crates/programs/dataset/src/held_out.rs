@@ -66,7 +66,7 @@ fn with_plain_breaks(text: &[u8]) -> (Vec<u8>, Vec<usize>) {
 
 impl HeldOut {
     pub fn new(text: &[u8]) -> Self {
-        let chats = chat::documents(text).filter(|one| chat::is_chat(one)).map(Digest::of).collect();
+        let chats = chat::rows(text).filter(|one| chat::is_chat(one)).map(Digest::of).collect();
         let (text, _) = with_plain_breaks(text);
         let mut blocks: BTreeMap<_, _> =
             windows(&text).step_by(BLOCK_EVERY_BYTES).map(|(at, hash)| (hash, (at, 0_u8))).collect();
@@ -86,7 +86,7 @@ impl HeldOut {
                 true => self.without_answers(one),
                 false => self.remove_from(&Excerpt::new(&[], one, &[])),
             };
-            return Vec::from_iter(chat::documents(excerpt.text()).map(clean)).concat();
+            return Vec::from_iter(chat::rows(excerpt.text()).map(clean)).concat();
         }
         let Excerpt { with_margins: text, own } = excerpt;
         let (mut kept, mut done) = (Vec::with_capacity(own.len()), own.start);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use hivemesh_corpus::{Attachment, Digest, Manifest, Token, Tokens};
 use hivemesh_dataset::{BuildJob, ChatTemplate, Input, Tokenizer, build, read_chats};
-use serde_json::json;
+use serde_json::{Value, json};
 
 const TEMPLATE: &str = "{% for m in messages %}{{ m.role }}: {{ m.content }};\n{% endfor %}\
                         {% if add_generation_prompt %}assistant: {% endif %}";
@@ -39,6 +39,101 @@ fn a_users_words_are_never_learned_whatever_they_hold_and_a_turn_may_end_the_doc
         let measured = Tokenizer::Bytes.measure(&text).unwrap();
         assert_eq!(measured.iter().map(|token| token.bytes as usize).sum::<usize>(), text.len());
     }
+}
+
+/// The text of a row, and what of it is learned, or else why it is refused.
+fn read_row(row: &Value, column: &str) -> Result<[String; 2], String> {
+    let folder = tempfile::tempdir().unwrap();
+    let chats = folder.path().join("chats.jsonl");
+    fs::write(&chats, format!("{row}\n").repeat(2000)).unwrap();
+    let template = format!("{{% if tools %}}{{{{ tools | tojson }}}}{{% endif %}}{TEMPLATE}");
+    let template = Arc::new(ChatTemplate::new(template).unwrap());
+    let text = read_chats(&chats, column, Some(&template)).map_err(|why| why.to_string())?;
+    let ids = Tokenizer::Bytes.encode(&text[..text.len() / 2000]).unwrap();
+    Ok([Tokenizer::Bytes.decode(&ids).unwrap(), learned(ids)])
+}
+
+#[test]
+fn a_chat_is_the_same_in_each_of_the_usual_forms() {
+    let [question, answer] =
+        [json!({ "role": "user", "content": "Owls?" }), json!({ "role": "assistant", "content": "Hoot." })];
+    let shared = json!([{ "from": "human", "value": "Owls?", "weight": null }, { "from": "gpt", "value": "Hoot.", "weight": 1.0 }]);
+    let parts = json!({ "role": "assistant", "content": [{ "type": "text", "text": "Ho" }, { "type": "text", "text": "ot." }] });
+    let tool = json!({ "name": "hoot\u{fdd1}" });
+    for chat in [
+        json!([question, answer]),
+        json!([question, parts]),
+        json!([question.to_string(), answer.to_string()]),
+        shared.to_string().into(),
+        shared,
+    ] {
+        let listed = "[{\"name\": \"hoot \"}]";
+        for (tools, start) in [
+            (Value::Null, ""),
+            (json!("[]"), ""),
+            (json!([tool]), listed),
+            (json!([tool.to_string()]), listed),
+            (json!([tool]).to_string().into(), listed),
+        ] {
+            let read = read_row(&json!({ "conversations": chat, "tools": tools }), "conversations").unwrap();
+            assert_eq!(
+                read,
+                [&format!("{start}user: Owls?;\nassistant: Hoot.;\n\x03"), "Hoot.;"],
+                "{chat} {tools}"
+            );
+        }
+    }
+    let wrong = json!({ "role": "assistant", "content": "Moo.", "weight": 0 });
+    let [text, learned] =
+        read_row(&json!({ "messages": [question, wrong, question, answer] }), "messages").unwrap();
+    assert!(text.contains("Moo.") && learned == "Hoot.;", "{learned}");
+}
+
+#[test]
+fn what_would_teach_something_other_than_the_chat_is_refused() {
+    let question = json!({ "role": "user", "content": "Owls?" });
+    for (row, why) in [
+        (json!({ "messages": [question, { "role": "assistant", "text": "Hoot." }] }), "this is not a chat"),
+        (json!({ "messages": [question, { "role": "assistant", "content": null }] }), "this is not a chat"),
+        (json!({ "messages": [{ "from": "Ann", "value": "Owls?" }] }), "is from \"Ann\""),
+        (json!({ "messages": [{ "role": "user", "content": [{ "type": "image" }] }] }), "such as an image"),
+        (json!({ "messages": [question], "tools": "a hammer" }), "has no list"),
+        (json!({ "messages": "[{'role': 'user', 'content': 'Owls?'}]" }), "as Python prints it"),
+    ] {
+        let refusal = read_row(&row, "messages").unwrap_err();
+        assert!(refusal.contains(why), "{refusal}");
+    }
+}
+
+#[test]
+fn a_turn_that_ends_as_a_document_does_stays_in_its_chat_though_a_held_out_chat_has_it_too() {
+    let folder = tempfile::tempdir().unwrap();
+    let [chats, valid, staging] =
+        ["chats.jsonl", "valid.jsonl", "staging"].map(|name| folder.path().join(name));
+    fs::write(&chats, String::from_iter((0..500).map(|number| row("Count.", &number.to_string())))).unwrap();
+    fs::write(&valid, row("Count.", "No.")).unwrap();
+    let job = BuildJob {
+        inputs: &[Input { path: chats, weight: None }],
+        column: "messages",
+        tokenizer: &Tokenizer::Bytes,
+        chat_template: Some(&Arc::new(ChatTemplate::new(TEMPLATE.replace(';', "\x03")).unwrap())),
+        context: 64,
+        held_out: Some(&valid),
+        base: None,
+        base_held_out: &[],
+        earlier_contributors: &[],
+        replicated_bytes: None,
+        staging: &staging,
+    };
+    build(&job, &|_| {}).unwrap();
+    let files = fs::read_dir(&staging).unwrap().map(|file| fs::read(file.unwrap().path()).unwrap());
+    let chunk = Tokens::new(files.max_by_key(Vec::len).unwrap().into(), 4);
+    let text = Tokenizer::Bytes.decode(&Vec::from_iter(chunk.ids(0..chunk.count()))).unwrap();
+    assert!(
+        text == String::from_iter(
+            (0..500).map(|number| format!("user: Count.\x03\nassistant: {number}\x03\n\x03"))
+        )
+    );
 }
 
 #[test]

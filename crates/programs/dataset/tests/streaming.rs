@@ -6,8 +6,10 @@ use std::io::Write;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use hivemesh_corpus::{Attachment, Digest, StreamFiles};
-use hivemesh_dataset::{DatasetError, FetchError, Listing, Sampler, Shard, StreamJob, Tokenizer, Web, pin};
+use hivemesh_corpus::{Attachment, Digest, StreamFiles, Token};
+use hivemesh_dataset::{
+    ChatTemplate, DatasetError, FetchError, Listing, Sampler, Shard, StreamJob, Tokenizer, Web, pin,
+};
 use parquet::data_type::ByteArrayType;
 use parquet::file::writer::SerializedFileWriter;
 use serde_json::json;
@@ -212,4 +214,80 @@ fn a_shard_that_is_damaged_or_gone_is_skipped_and_named_but_none_for_an_absence(
 fn a_large_shard_that_can_be_read_only_from_its_start_is_refused() {
     let large = Shard { name: "web.jsonl.zst".into(), bytes: 300 << 20, version: None };
     assert!(matches!(pinned(&server(), Some(large)), Err(DatasetError::NotStreamable(..))));
+}
+
+const TURNS: [(&str, &str); 4] = [("human", "q"), ("gpt", "a"), ("human", "r"), ("gpt", "b")];
+
+/// Its column of tools is far from the chats.
+fn parquet_of_chats(count: usize) -> Vec<u8> {
+    let schema = "message m { required binary tools (UTF8); required binary page (UTF8); required group turns (LIST) { \
+                  repeated group list { required group element { required binary from (UTF8); required binary value (UTF8); } } } }";
+    let schema = parquet::schema::parser::parse_message_type(schema).unwrap();
+    let mut file = SerializedFileWriter::new(Vec::new(), schema.into(), Default::default()).unwrap();
+    let mut group = file.next_row_group().unwrap();
+    let (defined, repeated) = (vec![1; 4 * count], [0, 1, 1, 1].repeat(count));
+    for cells in [
+        vec!["[]".into(); count],
+        Vec::from_iter((0..count).map(document)),
+        Vec::from_iter((0..count).flat_map(|_| TURNS.map(|(from, _)| from.into()))),
+        Vec::from_iter((0..count).flat_map(|number| TURNS.map(|(_, word)| format!("{word}{number}")))),
+    ] {
+        let [defined, repeated] =
+            [&defined, &repeated].map(|levels| Some(&levels[..]).filter(|_| cells.len() > count));
+        let cells = Vec::from_iter(cells.iter().map(|cell| cell.as_str().into()));
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<ByteArrayType>().write_batch(&cells, defined, repeated).unwrap();
+        column.close().unwrap();
+    }
+    group.close().and_then(|_| file.into_inner()).unwrap()
+}
+
+#[test]
+fn a_pass_over_chats_gives_each_whole_and_only_its_answers_are_learned() {
+    const CHATS: usize = 8000;
+    // In a model of bytes, each of these turns ends as a document does.
+    let template = "{% for m in messages %}{{ m.role }}:{{ m.content }}\x03{% endfor %}\
+                    {% if add_generation_prompt %}assistant:{% endif %}";
+    let row = |number: usize| {
+        let turns = TURNS.map(|(from, word)| json!({ "from": from, "value": format!("{word}{number}") }));
+        format!("{}\n", json!({ "turns": turns }))
+    };
+    let lines = String::from_iter((1000..CHATS).map(row)).into_bytes();
+    let files = [("chats.jsonl".into(), lines), ("chats.parquet".into(), parquet_of_chats(1000))];
+    let server = Server { files: files.into(), ..Server::default() };
+    let shard = |(name, bytes): (&String, &Vec<u8>)| Shard {
+        name: name.clone(),
+        bytes: bytes.len() as u64,
+        version: None,
+    };
+    let files = server.files.iter().map(shard).collect();
+    let staging = tempfile::tempdir().unwrap();
+    let job = StreamJob {
+        chat_template: Some(&ChatTemplate::new(template.into()).unwrap().into()),
+        column: "turns",
+        tokenizer: &Tokenizer::Bytes,
+        held_out: None,
+        earlier_contributors: &[],
+        staging: staging.path(),
+    };
+    let manifest = pin(&job, Listing { name: "chats".into(), hub: None, files }, &server).unwrap().manifest;
+    let piece =
+        async |digest: Digest| Some(std::fs::read(staging.path().join(digest.file_name())).ok()?.into());
+    let files = futures::FutureExt::now_or_never(StreamFiles::of(&manifest, piece)).flatten().unwrap();
+    let mut ids = Tokenizer::Bytes.encode(&files.held_out).unwrap();
+    let (sampler, mut fetched) = (Sampler::new(files).unwrap(), BTreeSet::new());
+    assert!(ids.len() > 1000 && sampler.parts() > 1);
+    while (fetched.len() as u64) < sampler.parts() {
+        let sample = sampler.sample(&server, 0, &fetched).unwrap();
+        fetched.extend(sample.parts);
+        ids.extend(sample.tokens.ids(0..sample.tokens.count()));
+    }
+    // What is learned is shown in capitals.
+    let letter = |id: u32| if Token::is_learned(id) { (id as u8).to_ascii_uppercase() } else { id as u8 };
+    let text = String::from_utf8(ids.into_iter().map(letter).collect()).unwrap();
+    let mut chats = Vec::from_iter(text.split_terminator("\x03\x03"));
+    chats.sort_by_key(|chat| chat["user:q".len()..].split('\x03').next().unwrap().parse::<usize>().unwrap());
+    let expected = |n| format!("user:q{n}\x03assistant:A{n}\x03user:r{n}\x03assistant:B{n}");
+    assert_eq!(chats.len(), CHATS);
+    chats.into_iter().enumerate().for_each(|(number, chat)| assert_eq!(chat, expected(number)));
 }

@@ -17,7 +17,7 @@ use super::read_ahead::{WEEK, bytes_max};
 use crate::cache::Cache;
 use crate::limits::{PASSAGE_TOKENS, PIECE_BYTES_MAX, RETRY_EVERY, WRITE_RETRY};
 use crate::streaming::{Sample, Stream, StreamFiles};
-use crate::{Digest, Manifest, Tokens};
+use crate::{Digest, Manifest, Token, Tokens};
 
 const LEDGER_FILE: &str = "stream-ledger";
 const LEDGER: Format<Ledger> = Format::new("stream ledger", 1);
@@ -107,7 +107,7 @@ impl Supply {
 
     pub fn disk_bytes(&self, manifest: &Manifest) -> u64 {
         let tokens: u64 = self.ledger.lock().chunks.iter().map(|chunk| u64::from(chunk.tokens)).sum();
-        tokens * u64::from(manifest.token_bytes)
+        tokens * manifest.token_bytes_of(0) as u64
     }
 
     async fn load(&self, world: &World) {
@@ -143,7 +143,8 @@ impl Supply {
         let context = (length - 1).max(1);
         let starts = (chunk.taken as usize..).step_by(context).take(PASSAGE_TOKENS.div_ceil(context));
         let starts = starts.take_while(|start| start + length <= tokens.count());
-        let sequences = Vec::from_iter(starts.map(|start| tokens.ids(start..start + length).collect()));
+        let mut sequences: Vec<Vec<_>> =
+            starts.map(|start| tokens.ids(start..start + length).collect()).collect();
         let taken = chunk.taken as usize + sequences.len() * context;
         {
             let mut ledger = self.ledger.lock();
@@ -154,6 +155,8 @@ impl Supply {
         if taken + length > tokens.count() {
             self.forget(chunk.digest).await;
         }
+        // A long prompt of a chat may fill a whole one.
+        sequences.retain(|sequence| sequence.iter().skip(1).any(|&id| Token::is_learned(id)));
         Some(sequences)
     }
 
@@ -224,7 +227,7 @@ impl StoreInner {
                 continue;
             };
             let is_stored =
-                supply.store(sample, stream.parts(), manifest.token_bytes(), room_bytes.max(1)).await;
+                supply.store(sample, stream.parts(), manifest.token_bytes_of(0), room_bytes.max(1)).await;
             supply.save(world).await;
             world.sleep(if is_stored { SAMPLES_APART } else { WRITE_RETRY }).await;
         }
@@ -264,7 +267,8 @@ impl StoreInner {
             let mut taken = Vec::new();
             while taken.len() < lacking
                 && let Some(length) = length
-                && let Some(more) = self.supply.take(&mut world.rng(), length, manifest.token_bytes()).await
+                && let Some(more) =
+                    self.supply.take(&mut world.rng(), length, manifest.token_bytes_of(0)).await
             {
                 taken.extend(more);
             }

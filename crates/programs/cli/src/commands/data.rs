@@ -4,10 +4,11 @@ pub mod repeats;
 pub mod stream;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Result;
 use hivemesh_corpus::Mix;
-use hivemesh_dataset::{BuildJob, BuildProgress, Built, END_OF_TEXT, TEXT_COLUMN};
+use hivemesh_dataset::{BuildJob, BuildProgress, Built, ChatTemplate, END_OF_TEXT, TEXT_COLUMN, Tokenizer};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 
@@ -33,6 +34,20 @@ impl Flags {
     pub fn replicated_bytes(&self, urls: &[String]) -> Option<u64> {
         (!urls.is_empty()).then_some(u64::from(self.replicate_mb) * 1_000_000)
     }
+}
+
+/// The one that was `given`, or else the one `beside` the tokenizer. Text needs none, so if that can't be used it is only lost.
+pub fn chat_template(
+    given: Option<&Path>,
+    beside: Option<&Path>,
+    tokenizer: &Tokenizer,
+) -> Result<Option<Arc<ChatTemplate>>> {
+    if let Some(path) = given {
+        return Ok(Some(ChatTemplate::read(path, tokenizer)?.into()));
+    }
+    let own =
+        |path| ChatTemplate::beside(path, tokenizer).inspect_err(|why| eprintln!("Warning: {why}")).ok()?;
+    Ok(beside.and_then(own).map(Arc::new))
 }
 
 pub fn build(job: &BuildJob) -> Result<Built> {

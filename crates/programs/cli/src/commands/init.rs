@@ -251,14 +251,11 @@ fn read_tokenizer(args: &Args, export: Option<&Export>) -> Result<Option<Tokeniz
     Ok(Some(tokenizer))
 }
 
-/// Text needs none, so a tokenizer whose own can't be used only loses it.
-fn read_chat_template(args: &Args, tokenizer: &Tokenizer) -> Result<Option<Arc<ChatTemplate>>> {
-    if let Some(path) = &args.data_flags.chat_template {
-        return Ok(Some(ChatTemplate::read(path, tokenizer)?.into()));
+impl Args {
+    fn chat_template(&self, tokenizer: &Tokenizer) -> Result<Option<Arc<ChatTemplate>>> {
+        let folder = self.tokenizer.as_deref().or(self.from.as_deref());
+        data::chat_template(self.data_flags.chat_template.as_deref(), folder, tokenizer)
     }
-    let Some(path) = args.tokenizer.as_ref().or(args.from.as_ref()) else { return Ok(None) };
-    let template = ChatTemplate::beside(path, tokenizer).inspect_err(|why| eprintln!("Warning: {why}"));
-    Ok(template.ok().flatten().map(Arc::new))
 }
 
 /// Also chooses the preset, if `--volunteers` is to.
@@ -310,7 +307,7 @@ fn build_corpus(
         let end = export.and_then(Export::end_of_text);
         if !contributors.is_empty() || args.tokenizer.is_some() || end.is_some() {
             let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?;
-            let template = read_chat_template(args, &tokenizer)?;
+            let template = args.chat_template(&tokenizer)?;
             let manifest =
                 build_attachments(&tokenizer, template.as_deref(), end, &contributors, &dir.join(STAGING))?;
             run.attachments = Some(Data { manifest, vocab: tokenizer.vocab(), urls: Vec::new() });
@@ -320,7 +317,7 @@ fn build_corpus(
     let vocab = tokenizer.vocab();
     let data = |manifest| Some(Data { manifest, vocab, urls: args.url.clone() });
     RunFile { data: data(Digest::of(&[])), ..run.clone() }.validate()?;
-    let template = read_chat_template(args, &tokenizer)?;
+    let template = args.chat_template(&tokenizer)?;
     let job = BuildJob {
         inputs: &args.data,
         column: &args.data_flags.column,
@@ -342,7 +339,7 @@ fn build_corpus(
             &StreamJob {
                 column,
                 tokenizer,
-                chat_template: template.as_deref(),
+                chat_template: template.as_ref(),
                 held_out,
                 earlier_contributors,
                 staging,

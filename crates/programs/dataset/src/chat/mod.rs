@@ -4,9 +4,11 @@
 //! one, and each says how the text up to the next is used. They are Unicode's noncharacters, which are set aside for such uses.
 
 mod jinja;
+mod row;
 mod template;
 mod tokens;
 
+pub(crate) use row::{Chat, TOOLS_COLUMN, begins_as_chat, is_column_of_chats};
 pub use template::{ChatTemplate, TemplateError};
 pub(crate) use tokens::{encode, measure};
 
@@ -28,6 +30,19 @@ pub(crate) fn has_chats(text: &[u8]) -> bool {
 /// Each with its end.
 pub(crate) fn documents(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     text.split_inclusive(|&byte| byte == END_OF_TEXT)
+}
+
+/// The same, but a chat stays in one piece even if its turns end as documents do. What goes on from such an end begins
+/// with two marks.
+pub(crate) fn rows(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let goes_on = |rest: &[u8]| {
+        let after_mark = rest.strip_prefix(READ.as_bytes());
+        after_mark.is_some_and(|rest| [READ, LEARNED].iter().any(|mark| rest.starts_with(mark.as_bytes())))
+    };
+    let ends =
+        memchr::memchr_iter(END_OF_TEXT, text).map(|at| at + 1).filter(move |&end| !goes_on(&text[end..]));
+    let rows = ends.chain([text.len()]).scan(0, |start, end| Some(&text[std::mem::replace(start, end)..end]));
+    rows.filter(|row| !row.is_empty())
 }
 
 /// A chat's stretches between the marks, each with whether it is learned.

@@ -5,10 +5,10 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use minijinja::value::ValueKind;
 use minijinja::{Environment, Value, context};
 use serde_json::{Value as Json, json};
 
+use super::row::{Chat, is_learned};
 use super::{LEARNED, READ, jinja};
 use crate::error::Problem;
 use crate::read::decoded;
@@ -97,9 +97,9 @@ impl ChatTemplate {
         let jinja = jinja::compile(&source).map_err(|why| why.to_string())?;
         let template = Self { source, jinja, opening: String::new(), closing: String::new() };
         let question = context! { role => "user", content => "Hello" };
-        let turns = [question.clone(), placeholder(), question];
-        let [last, followed] = [&turns[..2], &turns].map(|turns| template.render(turns, false));
-        let (last, followed, prompt) = (last?, followed?, template.render(&turns[..1], true)?);
+        let (turns, no_tools) = ([question.clone(), placeholder(), question], Value::from(()));
+        let [last, followed] = [&turns[..2], &turns].map(|turns| template.render(turns, &no_tools, false));
+        let (last, followed, prompt) = (last?, followed?, template.render(&turns[..1], &no_tools, true)?);
         let halves = last.split_once(LEARNED).zip(followed.split_once(LEARNED));
         let ((before, after), (_, before_more)) = halves.ok_or("it leaves out what the assistant says")?;
         let opening = before[shared_start(before, &prompt)..].into();
@@ -116,30 +116,33 @@ impl ChatTemplate {
         ids.first().copied().filter(|&id| tokenizer.is_added(id))
     }
 
-    fn render(&self, messages: &[Value], add_generation_prompt: bool) -> Result<String, String> {
-        let (messages, none) = (Value::from(messages.to_vec()), || Value::from(()));
-        let variables = context! { messages, add_generation_prompt, tools => none(), documents => none() };
+    fn render(
+        &self,
+        messages: &[Value],
+        tools: &Value,
+        add_generation_prompt: bool,
+    ) -> Result<String, String> {
+        let (messages, documents) = (Value::from(messages.to_vec()), Value::from(()));
+        let variables = context! { messages, add_generation_prompt, tools => tools.clone(), documents };
         let text = self.jinja.get_template(jinja::NAME).and_then(|template| template.render(variables));
         text.map_err(|why| why.to_string())
     }
 
     /// The chat as a document, without its end. It is empty if there are no messages.
-    pub(crate) fn marked(&self, chat: &Value) -> Result<String, Problem> {
-        let messages = Vec::from_iter(without_marks(chat).try_iter().map_err(|_| Problem::NotChat)?);
+    pub(crate) fn marked(&self, Chat { messages, tools }: &Chat) -> Result<String, Problem> {
         if messages.is_empty() {
             return Ok(String::new());
         }
-        let without_answer = |(turn, message): (usize, &Value)| {
-            // One that opens the chat answers nothing.
-            let is_answer = message.get_attr("role").ok()?.as_str()? == "assistant" && turn > 0;
-            Some(if is_answer { placeholder() } else { message.clone() })
+        // One that opens the chat answers nothing.
+        let without_answer = |(turn, message)| {
+            if turn > 0 && is_learned(message) { placeholder() } else { Value::clone(message) }
         };
-        let frame = messages.iter().enumerate().map(without_answer).collect::<Option<Vec<_>>>();
-        let frame = self.render(&frame.ok_or(Problem::NotChat)?, false).map_err(Problem::Template)?;
+        let frame = Vec::from_iter(messages.iter().enumerate().map(without_answer));
+        let frame = self.render(&frame, tools, false).map_err(Problem::Template)?;
         if !frame.contains(LEARNED) {
             return Err(Problem::NoAnswer);
         }
-        let text = self.render(&messages, false).map_err(Problem::Template)?;
+        let text = self.render(messages, tools, false).map_err(Problem::Template)?;
         let lost =
             || Problem::Template("the text around the assistant's turns depends on what they say".into());
         let (mut marked, mut done) = (String::new(), 0);
@@ -188,22 +191,4 @@ fn shared_start(one: &str, other: &str) -> usize {
     one.floor_char_boundary(
         one.bytes().zip(other.bytes()).take_while(|(ours, theirs)| ours == theirs).count(),
     )
-}
-
-/// So that nobody's words can end a document, or have themselves learned.
-fn without_marks(value: &Value) -> Value {
-    let is_mark =
-        |letter| letter == char::from(END_OF_TEXT) || READ.contains(letter) || LEARNED.contains(letter);
-    let inner = || value.try_iter().into_iter().flatten();
-    match (value.kind(), value.as_str()) {
-        (_, Some(text)) if memchr::memchr2(END_OF_TEXT, READ.as_bytes()[0], text.as_bytes()).is_some() => {
-            text.replace(is_mark, " ").into()
-        }
-        (ValueKind::Seq, _) => Value::from(Vec::from_iter(inner().map(|item| without_marks(&item)))),
-        (ValueKind::Map, _) => Value::from_pairs(
-            inner()
-                .map(|key| (without_marks(&key), without_marks(&value.get_item(&key).unwrap_or_default()))),
-        ),
-        _ => value.clone(),
-    }
 }

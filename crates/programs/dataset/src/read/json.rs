@@ -11,6 +11,7 @@ use serde::de::{Error as _, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::{Chunker, Contents, ROW_BYTES_MAX, check_no_hole};
+use crate::chat::{TOOLS_COLUMN, is_column_of_chats};
 use crate::error::Problem;
 
 /// Only the wanted field is decoded, so half an emoji in another does no harm.
@@ -18,13 +19,14 @@ type Row<'a> = BTreeMap<String, &'a RawValue>;
 
 enum Content {
     Text(Option<String>),
-    List(Value),
+    /// With its tools.
+    Chat(Value, Value),
 }
 
 fn add(chunker: &mut Chunker, content: Result<Content, Problem>) -> Result<(), Problem> {
     match content {
         Ok(Content::Text(text)) => chunker.row(text.as_deref()),
-        Ok(Content::List(chat)) => chunker.chat(&chat),
+        Ok(Content::Chat(chat, tools)) => chunker.chat(&chat, &tools),
         Err(problem) => chunker.skip(problem),
     }
 }
@@ -100,10 +102,12 @@ fn text_of(row: &str, column: &str) -> Result<Content, Problem> {
     let row: Row = serde_json::from_str(row)
         .map_err(|error| Problem::NotJson(error.to_string().replace("line 1 column", "byte")))?;
     match row.get(column).map(|cell| cell.get()) {
-        Some(cell) if is_text(cell) => decode(cell),
-        Some(cell) if cell.starts_with('[') => {
-            serde_json::from_str(cell).map(Content::List).map_err(|_| Problem::LoneSurrogate)
+        Some(cell) if cell.starts_with('[') || is_text(cell) && is_column_of_chats(column) => {
+            let tools = row.get(TOOLS_COLUMN).map_or("null", |tools| tools.get());
+            let value = |cell| serde_json::from_str(cell).map_err(|_| Problem::LoneSurrogate);
+            Ok(Content::Chat(value(cell)?, value(tools)?))
         }
+        Some(cell) if is_text(cell) => decode(cell),
         Some(_) => Err(Problem::ColumnNotText(column.into())),
         None => Err(Problem::NoColumn { wanted: column.into(), found: row.into_keys().collect() }),
     }

@@ -25,15 +25,15 @@ use self::bad_rows::BadRows;
 pub use self::bad_rows::Skipped;
 pub(crate) use self::contents::Contents;
 pub(crate) use self::mixed_encodings::MixedEncodings;
+pub(crate) use self::tables::columns_of_chats;
 pub(crate) use self::unpack::decoded;
+use crate::chat::{Chat, begins_as_chat, is_column_of_chats};
 use crate::error::Problem;
 use crate::files::{DataFile, TableFormat};
 use crate::{DatasetError, END_OF_TEXT};
 
 /// The column of a table that is read unless another is named.
 pub const TEXT_COLUMN: &str = "text";
-/// In a column of this name, a text that is a JSON array is a chat. CSV has no other way to hold one.
-const CHAT_COLUMN: &str = "messages";
 /// Far longer than any book. It keeps a file without line breaks from filling the memory.
 pub(crate) const ROW_BYTES_MAX: u64 = 32 << 20;
 /// Large enough that handing it to a thread costs nothing, and small enough to queue two for every core.
@@ -158,19 +158,21 @@ fn check_no_hole(bytes: &[u8]) -> Result<(), Problem> {
     memchr::memmem::find(bytes, &[0; HOLE_BYTES_MIN]).map_or(Ok(()), |_| Err(Problem::damaged(HOLE)))
 }
 
-fn begins_as_chat(cell: &Value) -> bool {
-    cell.get_item_by_index(0)
-        .and_then(|first| first.get_attr("role"))
-        .is_ok_and(|role| role.as_str().is_some())
-}
-
 impl Chunker<'_> {
     /// A row that is null or empty is no document.
     fn row(&mut self, text: Option<&str>) -> Result<(), Problem> {
+        self.row_with_tools(text, &Value::UNDEFINED)
+    }
+
+    fn row_with_tools(&mut self, text: Option<&str>, tools: &Value) -> Result<(), Problem> {
         if let Some(text) = text.filter(|text| !text.is_empty()) {
-            let may_be_chat = self.data.column == CHAT_COLUMN && text.starts_with('[');
-            if may_be_chat && let Some(chat) = serde_json::from_str(text).ok().filter(begins_as_chat) {
-                return self.chat(&chat);
+            if text.starts_with('[') && is_column_of_chats(&self.data.column) {
+                match serde_json::from_str(text).ok().filter(begins_as_chat) {
+                    Some(chat) => return self.chat(&chat, tools),
+                    // As pandas writes a list into CSV.
+                    None if text.starts_with("[{'") => return self.skip(Problem::PrintedChat),
+                    None => {}
+                }
             }
             self.append(text.as_bytes());
             self.end_document();
@@ -178,11 +180,13 @@ impl Chunker<'_> {
         self.end_row()
     }
 
-    /// For a cell that is a list, or null.
-    fn chat(&mut self, cell: &Value) -> Result<(), Problem> {
+    /// For a cell that is a list, a text or null, and its row's cell of [`TOOLS_COLUMN`](crate::chat::TOOLS_COLUMN).
+    fn chat(&mut self, cell: &Value, tools: &Value) -> Result<(), Problem> {
         let marked = match &self.data.chat_template {
-            _ if cell.is_none() => Ok(String::new()),
-            Some(template) => template.marked(cell),
+            _ if cell.is_none() || cell.as_str().is_some() => {
+                return self.row_with_tools(cell.as_str(), tools);
+            }
+            Some(template) => Chat::of(cell, tools).and_then(|chat| template.marked(&chat)),
             None if begins_as_chat(cell) => Err(Problem::NoTemplate(self.data.column.clone())),
             None => Err(Problem::ColumnNotText(self.data.column.clone())),
         };

@@ -12,6 +12,7 @@ use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 use parquet::schema::types::{ColumnDescPtr, Type, TypePtr};
 
 use super::{Chunker, Contents, HOLE, nested, pages};
+use crate::chat::{TOOLS_COLUMN, is_column_of_chats};
 use crate::error::Problem;
 
 /// Only the pages of these rows are in memory, however large their row group.
@@ -47,10 +48,8 @@ pub(super) fn row_groups(
     let reader = SerializedFileReader::new(file).map_err(Problem::damaged)?;
     let metadata = reader.metadata().file_metadata();
     let columns = metadata.schema_descr().columns();
-    if let Some(lists) =
-        metadata.schema().get_fields().iter().find(|field| field.name() == column && field.is_group())
-    {
-        return chats(&reader, lists, groups, bytes, chunker);
+    if let Some(wanted) = columns_of_chats(metadata.schema(), column) {
+        return chats(&reader, wanted, groups, bytes, chunker);
     }
     // A list is named whole, as a column of chats is.
     let name = |leaf: &ColumnDescPtr| match leaf.path().parts() {
@@ -98,25 +97,36 @@ pub(super) fn row_groups(
     Ok(())
 }
 
-/// The same for a column that has others within it, in a file of so many `bytes`.
+/// The column and then any tools, if it has others within it, or is chats as text that have tools.
+pub(crate) fn columns_of_chats(schema: &Type, column: &str) -> Option<Vec<TypePtr>> {
+    let named = |name: &str| schema.get_fields().iter().find(|field| field.name() == name).cloned();
+    let (chats, tools) = (named(column)?, named(TOOLS_COLUMN).filter(|_| column != TOOLS_COLUMN));
+    let are_chats = chats.is_group() || is_column_of_chats(column) && tools.is_some();
+    are_chats.then(|| [chats].into_iter().chain(tools).collect())
+}
+
+/// Reads those columns, from a file of so many `bytes`.
 fn chats(
     reader: &impl FileReader,
-    column: &TypePtr,
+    columns: Vec<TypePtr>,
     groups: Range<usize>,
     bytes: u64,
     chunker: &mut Chunker,
 ) -> Result<(), Problem> {
     let metadata = reader.metadata().file_metadata();
-    let only = Type::group_type_builder(metadata.schema().name()).with_fields(vec![column.clone()]).build();
+    let only = Type::group_type_builder(metadata.schema().name()).with_fields(columns).build();
     let only = only.map_err(Problem::damaged)?;
     for group in groups.start..groups.end.min(reader.num_row_groups()) {
         let group = reader.get_row_group(group).map_err(Problem::damaged)?;
         for row in group.get_row_iter(Some(only.clone())).map_err(Problem::damaged)? {
             chunker.position =
                 bytes.min((bytes as f64 * chunker.rows as f64 / metadata.num_rows() as f64) as u64);
-            for (_, cell) in row.map_err(Problem::damaged)?.get_column_iter() {
-                chunker.chat(&nested::of_parquet(cell))?;
-            }
+            let row = row.map_err(Problem::damaged)?;
+            let mut cells = row
+                .get_column_iter()
+                .zip(only.get_fields())
+                .map(|((_, cell), kind)| nested::of_parquet(cell, kind));
+            chunker.chat(&cells.next().unwrap_or_default(), &cells.next().unwrap_or_default())?;
         }
     }
     Ok(())
@@ -156,8 +166,12 @@ fn arrow(
     for rows in reader {
         let rows = rows.map_err(Problem::damaged)?;
         chunker.position = file.stream_position().map_err(Problem::damaged)?;
-        if rows.column(index).data_type().is_nested() {
-            nested::of_arrow(rows.column(index)).iter().try_for_each(|cell| chunker.chat(cell))?;
+        let tools = rows.column_by_name(TOOLS_COLUMN);
+        if rows.column(index).data_type().is_nested() || is_column_of_chats(column) && tools.is_some() {
+            let mut tools = tools.into_iter().flat_map(nested::of_arrow);
+            for cell in nested::of_arrow(rows.column(index)) {
+                chunker.chat(&cell, &tools.next().unwrap_or_default())?;
+            }
             continue;
         }
         for cell in cells(rows.column(index)).ok_or_else(|| Problem::ColumnNotText(column.into()))? {

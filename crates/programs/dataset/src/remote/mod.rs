@@ -6,13 +6,14 @@ mod pin;
 mod sampler;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use hivemesh_world::format::Format;
 use serde::{Deserialize, Serialize};
 
 pub use self::pin::{Listing, StreamJob, pin};
 pub use self::sampler::Sampler;
-use crate::DatasetError;
+use crate::{ChatTemplate, DatasetError};
 
 const LIST: Format<ShardList> = Format::new("shard list", 1);
 
@@ -43,6 +44,9 @@ pub struct ShardList {
     part_bytes: u64,
     /// Its `.json` files are arrays, which can be read only from their start.
     has_arrays: bool,
+    /// If its rows are chats. The corpus has this beside the list.
+    #[serde(skip)]
+    chat_template: Option<Arc<ChatTemplate>>,
 }
 
 /// The way to the shards.

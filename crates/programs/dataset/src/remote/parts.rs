@@ -8,6 +8,7 @@ use bytes::{Buf, Bytes};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::reader::{ChunkReader, Length};
+use parquet::schema::types::ColumnPath;
 
 use super::{Shard, ShardList, Web};
 use crate::DatasetError;
@@ -90,7 +91,8 @@ impl ShardList {
     }
 
     pub(super) fn read(&self, web: &dyn Web, shard: &Shard, part: u64) -> Result<Documents, DatasetError> {
-        let (file, mut documents) = (shard.as_file(&self.column), Documents::default());
+        let file = DataFile { chat_template: self.chat_template.clone(), ..shard.as_file(&self.column) };
+        let mut documents = Documents::default();
         let take = &mut |chunk: Chunk| {
             documents.text.extend(chunk.text);
             documents.skipped.add(chunk.skipped);
@@ -136,7 +138,12 @@ fn column_of(
 ) -> Result<Vec<(u64, Bytes)>, DatasetError> {
     let chunks = metadata.row_groups()[groups].iter().flat_map(|group| group.columns());
     let mut ranges: Vec<Range<u64>> = Vec::new();
-    for chunk in chunks.filter(|chunk| chunk.column_path().string() == column) {
+    let chats = read::columns_of_chats(metadata.file_metadata().schema(), column).unwrap_or_default();
+    let is_wanted = |path: &ColumnPath| {
+        path.string() == column
+            || chats.iter().any(|one| path.parts().first().is_some_and(|top| top == one.name()))
+    };
+    for chunk in chunks.filter(|chunk| is_wanted(chunk.column_path())) {
         let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
         let range = u64::try_from(start).ok().zip(u64::try_from(chunk.compressed_size()).ok());
         let range = range.map(|(start, bytes)| start..start + bytes).filter(|range| range.end <= shard.bytes);

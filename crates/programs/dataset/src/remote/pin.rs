@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 
 use hivemesh_corpus::{Manifest, Source};
 use hivemesh_world::Rng;
@@ -13,7 +14,7 @@ use super::parts::{Documents, FETCH_BYTES_MAX, Layout, PART_BYTES_MIN, too_large
 use super::sampler::Parts;
 use super::{FetchError, HubDataset, LIST, Shard, ShardList, Web};
 use crate::build::{HELD_OUT_BYTES, HELD_OUT_BYTES_MAX, PREVIEW_TOKENS, attach_and_name};
-use crate::chat::documents;
+use crate::chat::{has_chats, is_chat, rows};
 use crate::files::{self, TableFormat};
 use crate::staging::Staging;
 use crate::whole::{TEXT_BYTES_MIN, read_documents};
@@ -40,8 +41,8 @@ pub struct Listing {
 pub struct StreamJob<'a> {
     pub column: &'a str,
     pub tokenizer: &'a Tokenizer,
-    /// For exports, and for chats that are added later.
-    pub chat_template: Option<&'a ChatTemplate>,
+    /// It travels with the corpus, whether or not the dataset is of chats.
+    pub chat_template: Option<&'a Arc<ChatTemplate>>,
     /// Text to score on, in place of some of the dataset's documents.
     pub held_out: Option<&'a Path>,
     pub earlier_contributors: &'a [u8],
@@ -50,12 +51,20 @@ pub struct StreamJob<'a> {
 
 /// Leaves the pieces in `job.staging`, to be published. The report counts the documents that were sampled.
 pub fn pin(job: &StreamJob, listing: Listing, web: &dyn Web) -> Result<Built, DatasetError> {
-    let held_out =
-        job.held_out.map(|path| read_documents(path, job.column, None, HELD_OUT_BYTES_MAX)).transpose()?;
+    let held_out = job
+        .held_out
+        .map(|path| read_documents(path, job.column, job.chat_template, HELD_OUT_BYTES_MAX))
+        .transpose()?;
     let Listing { name, hub, files } = listing;
     let (shards, left_out) = shards_among(files, hub.is_some())?;
-    let mut list =
-        ShardList { hub, shards, column: job.column.into(), part_bytes: PART_BYTES_MIN, has_arrays: false };
+    let mut list = ShardList {
+        hub,
+        shards,
+        column: job.column.into(),
+        part_bytes: PART_BYTES_MIN,
+        has_arrays: false,
+        chat_template: job.chat_template.cloned(),
+    };
     // The same dataset gives the same corpus.
     let mut rng = Rng::seed_from_u64(0);
     list.choose_parts(web, &mut rng)?;
@@ -68,7 +77,7 @@ pub fn pin(job: &StreamJob, listing: Listing, web: &dyn Web) -> Result<Built, Da
         let start = &text[..crate::cut::cut_before(text, PART_BYTES_MIN as usize)];
         let ids = job.tokenizer.encode(start)?;
         tokens += ids.len() as u64 * text.len() as u64 / start.len() as u64;
-        report.documents += documents(text).count() as u64;
+        report.documents += rows(text).count() as u64;
         report.text_bytes += text.len() as u64;
         report.skipped.add(skipped.clone());
         if report.preview.is_empty() {
@@ -88,11 +97,12 @@ pub fn pin(job: &StreamJob, listing: Listing, web: &dyn Web) -> Result<Built, Da
             &LIST.encode(&list),
             tokens,
         ))?;
+        manifest.sources[0].is_of_chats = sampled.iter().any(|part| has_chats(&part.text));
         attach_and_name(
             &staging,
             &mut manifest,
             job.tokenizer,
-            job.chat_template,
+            job.chat_template.map(Arc::as_ref),
             Some((&held_out, job.earlier_contributors)),
         )
     });
@@ -182,15 +192,23 @@ impl ShardList {
     }
 }
 
-/// An equal share from each part, of whole documents unless the first is longer than that.
+/// An equal share from each part, of whole rows. If the first is longer than that, it is cut, unless it is a chat.
 fn first_documents(sampled: &[Documents], all_text_bytes: u64) -> Vec<u8> {
     let share =
         HELD_OUT_BYTES.min((all_text_bytes * HELD_OUT_PERCENT / 100) as usize).div_ceil(sampled.len());
     let mut held_out = Vec::new();
     for Documents { text, .. } in sampled {
-        let start = &text[..crate::cut::cut_before(text, share)];
-        held_out.extend(&start[..memchr::memrchr(END_OF_TEXT, start).unwrap_or(start.len())]);
-        held_out.push(END_OF_TEXT);
+        let mut ends = rows(text).scan(0, |end, row| {
+            *end += row.len();
+            Some(*end)
+        });
+        let first = ends.next().unwrap_or(0);
+        if first <= share || is_chat(text) {
+            held_out.extend(&text[..ends.take_while(|&end| end <= share).last().unwrap_or(first)]);
+        } else {
+            held_out.extend(&text[..crate::cut::cut_before(text, share)]);
+            held_out.push(END_OF_TEXT);
+        }
     }
     held_out
 }

@@ -9,10 +9,10 @@ use rand::seq::SliceRandom;
 use rand::{Rng as _, SeedableRng};
 
 use super::{FetchError, LIST, ShardList, Web};
-use crate::chat::documents;
+use crate::chat::rows;
 use crate::excerpt::Excerpt;
 use crate::held_out::HeldOut;
-use crate::{DatasetError, Tokenizer};
+use crate::{ChatTemplate, DatasetError, Tokenizer};
 
 /// Parts are joined until they have so many tokens, since the end of a sample may be too short for a sequence.
 const SAMPLE_TOKENS_MIN: usize = 32 << 10;
@@ -61,6 +61,7 @@ pub struct Sampler {
     list: ShardList,
     parts: Parts,
     tokenizer: Tokenizer,
+    token_bytes: usize,
     held_out: HeldOut,
     /// Documents that are too short or too common for [`HeldOut`] are known by these.
     held_out_documents: BTreeSet<Digest>,
@@ -69,14 +70,23 @@ pub struct Sampler {
 }
 
 impl Sampler {
-    pub fn new(StreamFiles { manifest, list, tokenizer, held_out }: StreamFiles) -> Result<Self, String> {
-        let list = LIST.decode(&list).map_err(|why| format!("the list of shards can't be read: {why}"))?;
+    pub fn new(
+        StreamFiles { manifest, list, tokenizer, chat_template, held_out }: StreamFiles,
+    ) -> Result<Self, String> {
+        let mut list =
+            LIST.decode(&list).map_err(|why| format!("the list of shards can't be read: {why}"))?;
+        if manifest.sources.first().is_some_and(|source| source.is_of_chats) {
+            let template = ChatTemplate::new(String::from_utf8_lossy(&chat_template).into());
+            list.chat_template =
+                Some(template.map_err(|why| format!("the chat template can't be read: {why}"))?.into());
+        }
         let tokenizer = Tokenizer::of_corpus(tokenizer, &manifest);
         Ok(Self {
             parts: Parts::of(&list),
             list,
+            token_bytes: manifest.token_bytes_of(0),
             tokenizer: tokenizer.map_err(|why| format!("the tokenizer can't be read: {why}"))?,
-            held_out_documents: documents(&held_out).map(Digest::of).collect(),
+            held_out_documents: rows(&held_out).map(Digest::of).collect(),
             held_out: HeldOut::new(&held_out),
             bad_shards: Mutex::default(),
         })
@@ -101,7 +111,7 @@ impl Sampler {
 
     /// See [`hivemesh_corpus::Stream::sample`].
     pub fn sample(&self, web: &dyn Web, seed: u64, fetched: &BTreeSet<u64>) -> Result<Sample, DatasetError> {
-        let (mut rng, width) = (Rng::seed_from_u64(seed), self.tokenizer.token_bytes());
+        let (mut rng, width) = (Rng::seed_from_u64(seed), self.token_bytes);
         let (mut parts, mut tokens) = (Vec::new(), Vec::new());
         let mut why_empty = DatasetError::NoShardLeft;
         for _ in 0..PARTS_MAX {
@@ -139,15 +149,13 @@ impl Sampler {
 
     /// A shard may be sorted by its subject, so its documents are shuffled.
     fn encode(&self, text: &[u8], rng: &mut Rng, tokens: &mut Vec<u8>) -> Result<(), DatasetError> {
-        let mut documents = Vec::from_iter(documents(text));
+        let mut documents = Vec::from_iter(rows(text));
         documents.retain(|document| !self.held_out_documents.contains(&Digest::of(document)));
         documents.shuffle(rng);
         for document in documents {
             let kept = self.held_out.remove_from(&Excerpt::new(&[], document, &[]));
             if kept.len() > 1 {
-                tokens.extend(
-                    Tokens::pack(&self.tokenizer.encode(&kept)?, self.tokenizer.token_bytes()).bytes(),
-                );
+                tokens.extend(Tokens::pack(&self.tokenizer.encode(&kept)?, self.token_bytes).bytes());
             }
         }
         Ok(())

@@ -16,6 +16,8 @@ use url::Url;
 use crate::mirror::shards::{self, Client, below, text_of, version_named};
 
 const FORM: &str = "hf://datasets/OWNER/NAME[@REVISION][/GLOB]";
+const SOURCES: &str =
+    "--stream takes hf://datasets/OWNER/NAME, or a text file with one shard's URL on each line";
 /// With round trips of 100 ms, so many get through 40,000 URLs in about a minute.
 const REQUESTS_AT_ONCE: usize = 64;
 /// A dataset's description lists all its files.
@@ -23,11 +25,14 @@ const REPLY_BYTES_MAX: u64 = 256 << 20;
 
 pub fn pin(source: &str, invite: &Invite, job: &StreamJob) -> Result<Built> {
     let is_at_home = crate::mirror::is_at_home(invite);
+    let named = source.rsplit_once('#').filter(|_| !Path::new(source).exists());
+    let (source, column) = named.unwrap_or((source, job.column));
     let (listing, client) = match source.strip_prefix("hf://") {
         Some(path) => of_hub(path, is_at_home)?,
+        None if source.contains("://") => bail!("{SOURCES}, and not a web page's address"),
         None => of_urls(source.as_ref(), is_at_home)?,
     };
-    Ok(hivemesh_dataset::pin(job, listing, &client)?)
+    Ok(hivemesh_dataset::pin(&StreamJob { column, ..*job }, listing, &client)?)
 }
 
 /// Volunteers' nodes would refuse it, so it is refused now.
@@ -47,9 +52,7 @@ fn check_reachable(url: &Url, is_at_home: bool) -> Result<()> {
 }
 
 fn of_urls(path: &Path, is_at_home: bool) -> Result<(Listing, Client)> {
-    let text = hivemesh_dataset::read_list(path).with_context(|| {
-        format!("--stream takes {FORM}, or a text file with one shard's URL on each line")
-    })?;
+    let text = hivemesh_dataset::read_list(path).context(SOURCES)?;
     let lines =
         (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty() && !line.starts_with('#'));
     let parse = |(number, line): (usize, &str)| {

@@ -4,19 +4,17 @@ mod printer;
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use hivemesh_corpus::Token;
-use hivemesh_dataset::{
-    ChatTemplate, END_OF_TEXT, TEXT_COLUMN, Tokenizer, learned_bytes, load_text, read_chats,
-};
+use hivemesh_dataset::{END_OF_TEXT, TEXT_COLUMN, Tokenizer, learned_bytes, load_text, read_chats};
 use hivemesh_model::Sampling;
 use hivemesh_model::files::{Export, locate};
 use hivemesh_world::Rng;
 use rand::SeedableRng;
 
+use super::data::chat_template;
 use super::export::{HELD_OUT_FILE, tokenizer_file};
 use printer::Printer;
 
@@ -34,6 +32,9 @@ pub struct EvalArgs {
     /// The column of a table that holds the text
     #[arg(long, default_value = TEXT_COLUMN)]
     column: String,
+    /// How the chats of --held-out become text: a Jinja file, or the folder of a model that chats [default: the export's own]
+    #[arg(long, value_name = "PATH", requires = "held_out")]
+    chat_template: Option<PathBuf>,
     /// Score only the first so many bytes
     #[arg(long)]
     bytes: Option<usize>,
@@ -80,9 +81,8 @@ fn load(dir: &Path) -> Result<(Export, Tokenizer)> {
 fn text_to_score(args: &EvalArgs, tokenizer: &Tokenizer) -> Result<(Bytes, bool)> {
     let held_out = std::fs::read(locate(&args.model, HELD_OUT_FILE)).ok().map(Bytes::from);
     if let Some(path) = &args.held_out {
-        let template =
-            ChatTemplate::beside(&args.model, tokenizer).inspect_err(|why| eprintln!("Warning: {why}"));
-        let text = read_chats(path, &args.column, template.ok().flatten().map(Arc::new).as_ref())?;
+        let template = chat_template(args.chat_template.as_deref(), Some(&args.model), tokenizer)?;
+        let text = read_chats(path, &args.column, template.as_ref())?;
         let is_held_out = held_out.is_some_and(|held_out| without_ends(&held_out) == without_ends(&text));
         return Ok((text.into(), is_held_out));
     }

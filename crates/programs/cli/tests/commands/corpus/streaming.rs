@@ -189,6 +189,41 @@ fn a_list_of_urls_is_trained_on_and_its_server_is_sent_no_token() {
 }
 
 #[test]
+fn a_swarm_learns_the_answers_of_streamed_chats_and_not_the_questions() {
+    let chat = |question: &str, answer: &str| {
+        let turns = [("user", question), ("assistant", answer)];
+        format!(
+            "{}\n",
+            json!({ "messages": turns.map(|(role, content)| json!({ "role": role, "content": content })) })
+        )
+    };
+    let chats = String::from_iter((0..20_000).map(|number| chat(&format!("{number} quiz"), "the owl")));
+    let (workspace, hub) = (Workspace::new(), Hub::with([("chats.jsonl".into(), chats.into_bytes())]));
+    let template = "{% for m in messages %}{{ m.role[0] }}:{{ m.content }};{% endfor %}{{ 'a:' if add_generation_prompt }}";
+    fs::write(workspace.path("chat.jinja"), template).unwrap();
+    let source = at_home("hf://datasets/owls/sightings#messages --chat-template chat.jinja");
+    let (said, beside) = hub.init(&workspace, &source, TOKEN);
+    assert!(said.contains("only the assistant's turns are learned"), "{said}{beside}");
+    let founder = workspace.start_with("founder", "--key run --found", &hub.variables());
+    founder.until("it has joined", |status| status["node"].is_object());
+    let _hosts = ["a", "b"]
+        .map(|name| workspace.start(name, &format!("{} --port 0 --host-only", invite_of(&workspace))));
+    until("the saved model has learned", || {
+        workspace.output("export model --dir founder").status.success()
+            && workspace.json("eval model")["bits_per_byte"].as_f64().unwrap() < 0.5
+    });
+    // Another template has the questions scored.
+    fs::write(
+        workspace.path("turned.jinja"),
+        "{% for m in messages %}u:7 {{ m.content }};{% endfor %}{{ 'u:7 ' if add_generation_prompt }}",
+    )
+    .unwrap();
+    fs::write(workspace.path("turned.jsonl"), chat("quiz", "quiz")).unwrap();
+    let score = workspace.json("eval model --held-out turned.jsonl#messages --chat-template turned.jinja");
+    assert!(score["bytes"] == 5 && score["bits_per_byte"].as_f64().unwrap() > 4.0, "{score}");
+}
+
+#[test]
 fn forty_thousand_shards_are_pinned_with_a_request_for_each_page_and_a_few_more() {
     let workspace = Workspace::new();
     let hub =
@@ -218,6 +253,7 @@ fn a_source_that_cannot_be_streamed_is_refused_and_leaves_nothing() {
         (at_home(&format!("{dataset}@old")), TOKEN, "can't list"),
         (at_home(&format!("{dataset}/*.parquet")), TOKEN, "no file matches"),
         (at_home(&format!("{dataset} --column body")), TOKEN, "there is no column \"body\""),
+        (at_home(&format!("{}/datasets/owls/sightings", hub.url)), TOKEN, "not a web page's address"),
         (at_home("text"), TOKEN, "text, line 1: that is no URL"),
         (at_home("none.txt"), TOKEN, "can't read none.txt"),
         (at_home("gone.txt"), TOKEN, "gone.jsonl"),
