@@ -176,7 +176,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Volunteers, organisers and researchers
 
-- [Planning a run](planning-a-run.md): a roofline, and a comparison with one graphics card.
+- [Planning a run](planning-a-run.md): limits times a measured efficiency, what binds at 20,000, and a comparison with one graphics card.
 - [Streaming a dataset](streaming-a-dataset.md): even drawing with no index, and fetching at most twice.
 - [Growing a run](growing-a-run.md): how experts are copied onto a larger grid.
 - [Chat tuning](chat-tuning.md): finding the assistant's turns in any template.
@@ -224,6 +224,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [A day of churn](a-day-of-churn.md): ten councils through a night with half the swarm off, and whether anything grows.
 - [Two hours of churn](two-hours-of-churn.md): the same question on real processes.
 - [Following the guides](following-the-guides.md): what a new user met.
+- [A new organiser's trial](a-new-organisers-trial.md): streaming, chats, growing and upgrades, from their guides.
 - [A second reading](second-reading-of-roles-and-rates.md) and [an outside check](outside-check-of-roles-and-rates.md) of roles and rates.
 - [The outside check of 1.0.0-rc.3](outside-check-of-rc3.md)
 - [Two thousand seeds of 1.0.0-rc.3](two-thousand-seeds-of-rc3.md): each failure, and its cause.
