@@ -290,10 +290,13 @@ impl<'a> Step<'a> {
                     let rows = trainer.client.output_rows(&answer.output, &answer.ticket).ok()?;
                     Some(((answer.ticket.part, rows), answer.ticket))
                 };
-                let (mut outputs, tickets): (Vec<_>, _) =
+                let (mut outputs, tickets): (Vec<_>, Vec<Option<Ticket>>) =
                     answers.into_iter().map(read).map(Option::unzip).unzip();
                 let (spec, mix_at) = (trainer.client.spec(), |place: usize| &visits[place].mix);
-                let left_out = trainer.output_filter.lock().drop_outlying_sums(spec, &mut outputs, mix_at);
+                let hosts = Vec::from_iter(tickets.iter().map(|ticket| Some(ticket.as_ref()?.host)));
+                let left_out =
+                    trainer.output_filter.lock().drop_outlying_sums(spec, &mut outputs, mix_at, &hosts);
+                pass.set_hosts(hosts);
                 let outputs = Vec::from_iter(outputs.into_iter().map(|output| Some(output?.1)));
                 if left_out.iter().any(Option::is_some) {
                     return (pass, tickets, Some((visits, outputs, left_out)));

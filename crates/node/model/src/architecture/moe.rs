@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, PeerId};
 
 use crate::defences::clipping::{MEAN_RATIO_MAX, clip, penalty_share, usual_output};
 use crate::kernels::matrix::{add_scaled, dot, root_mean_square};
@@ -76,6 +76,7 @@ struct LayerVisit {
     /// Row by row.
     chosen: Vec<Chosen>,
     experts: usize,
+    host: Option<PeerId>,
     reply: Option<Vec<f32>>,
     /// What the host answered, if that was too large to use. Any `reply` was then computed from the save.
     left_out: Option<Vec<f32>>,
@@ -120,6 +121,7 @@ impl LayerVisit {
         let own = Self {
             chosen,
             experts: mix.experts(part).count(),
+            host: None,
             reply: None,
             left_out: None,
             sent_norm: 0.0,
@@ -190,6 +192,11 @@ impl MoeLayer {
         }
     }
 
+    /// Takes the host that answered each visit.
+    pub fn set_hosts(&mut self, hosts: &mut impl Iterator<Item = Option<PeerId>>) {
+        self.visits.iter_mut().for_each(|visit| visit.host = hosts.next().flatten());
+    }
+
     /// `[tokens, width]`
     pub fn mixed(&self) -> &[f32] {
         &self.mixed
@@ -216,11 +223,9 @@ impl MoeLayer {
         let size =
             |visit: &LayerVisit| Some(root_mean_square(visit.left_out.as_ref().or(visit.reply.as_ref())?));
         let sizes: Vec<Option<f32>> = self.visits.iter().map(size).collect();
-        let by_expert = self
-            .visits
-            .iter()
-            .zip(&sizes)
-            .flat_map(|(visit, &size)| std::iter::repeat_n(size, visit.experts));
+        let by_expert = self.visits.iter().zip(&sizes).flat_map(|(visit, &size)| {
+            std::iter::repeat_n(size.map(|size| (size, visit.host)), visit.experts)
+        });
         let quartile = usual_output(by_expert.flatten()).filter(|_| penalizes);
         let gradient = |(visit, size): (&mut LayerVisit, Option<f32>)| {
             let (reply, size) = (visit.left_out.as_ref().or(visit.reply.as_ref())?, size?);
@@ -284,7 +289,8 @@ impl MoeLayer {
         // Tokens' gradients differ far more than experts do, so each is measured against what was sent for it.
         clip(self.visits.iter().zip(&mut returned).filter_map(|(visit, rows)| {
             rows.as_mut().map(|rows| {
-                (dot(rows, rows).sqrt() / visit.sent_norm.max(f32::MIN_POSITIVE.sqrt()), visit.experts, rows)
+                let size = dot(rows, rows).sqrt() / visit.sent_norm.max(f32::MIN_POSITIVE.sqrt());
+                ((size, visit.host), visit.experts, rows)
             })
         }));
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, PeerId};
 
 use crate::architecture::moe::MoeLayer;
 use crate::architecture::stages::{OnDevice, Question, Stages};
@@ -166,6 +166,13 @@ impl Pass {
         let mut left_out = left_out.into_iter();
         let round = self.rounds.last_mut().expect("shrink follows combine");
         round.iter_mut().for_each(|layer| layer.moe.shrink(&mut left_out));
+    }
+
+    /// Takes the host that answered each of the last round's visits, so that none sets the usual size by itself.
+    pub fn set_hosts(&mut self, hosts: Vec<Option<PeerId>>) {
+        let mut hosts = hosts.into_iter();
+        let round = self.rounds.last_mut().expect("hosts follow dispatch");
+        round.iter_mut().for_each(|layer| layer.moe.set_hosts(&mut hosts));
     }
 
     /// The mean loss, in nats a token.

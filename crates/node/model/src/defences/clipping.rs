@@ -1,7 +1,7 @@
 //! Clips experts' outputs and input gradients, so that one host's huge but finite answers can't dominate a step.
 //!
 //! A size is a root mean square, relative to the upper quartile of the layer's answers to the same batch. A fifth of
-//! the hosts can't move that quartile far.
+//! the hosts can't move that quartile far, and no one host sets it unless it gives half of the answers.
 //!
 //! An export has no filter, so a trainer computes from the expert's save what the filter has taken out. That is slow,
 //! and honest experts should stay within it. Nothing in the loss opposes a large output, since the next norm hides its
@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 use std::iter::repeat_n;
 
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, PeerId};
 
 use crate::kernels::matrix::{root_mean_square, scale};
 use crate::{Mix, ModelSpec};
@@ -27,22 +27,29 @@ pub(crate) const MEAN_RATIO_MAX: f32 = 4.0;
 const SINGLE_RATIO_MAX: f32 = 16.0;
 /// Outputs up to this size have no penalty. Nearly all are, even without one.
 const UNPENALIZED_RATIO_MAX: f32 = 2.0;
-/// The outputs' quartile counts for at most this many medians, or a host with over a quarter of them would set it.
+/// The outputs' quartile counts for at most this many medians, or hosts with over a quarter of them would set it.
 const QUARTILE_MEDIANS_MAX: f32 = 3.0;
 /// With fewer answers than this, a liar's may be the quartile.
 const ANSWERS_MIN: usize = 4;
 const SIZE_EMA_RATE: f32 = 0.1;
 
-/// The upper quartile and the upper median.
-fn quantiles(sizes: impl Iterator<Item = f32>) -> Option<(f32, f32)> {
-    let mut sizes: Vec<f32> = sizes.filter(|size| size.is_normal()).collect();
-    sizes.sort_unstable_by(f32::total_cmp);
-    (sizes.len() >= ANSWERS_MIN).then(|| (sizes[(sizes.len() - 1) * 3 / 4], sizes[sizes.len() / 2]))
+/// The size of one expert's answer, and the host that gave it, if hosts are told apart.
+pub(crate) type Answer = (f32, Option<PeerId>);
+
+/// The upper quartile and the upper median. A quartile that only one host's answers reach falls to the others' largest,
+/// but not below the median, or a host with tiny answers would set it.
+fn quantiles(answers: impl Iterator<Item = Answer>) -> Option<(f32, f32)> {
+    let mut answers: Vec<Answer> = answers.filter(|(size, _)| size.is_normal()).collect();
+    answers.sort_unstable_by(|one, other| one.0.total_cmp(&other.0));
+    let (_, loudest) = *answers.last().filter(|_| answers.len() >= ANSWERS_MIN)?;
+    let (quartile, median) = (answers[(answers.len() - 1) * 3 / 4].0, answers[answers.len() / 2].0);
+    let others = answers.iter().rfind(|&&(_, host)| host != loudest);
+    Some((others.map_or(quartile, |&(size, _)| size.clamp(median, quartile)), median))
 }
 
 /// What a layer's outputs are measured by.
-pub(crate) fn usual_output(sizes: impl Iterator<Item = f32>) -> Option<f32> {
-    quantiles(sizes).map(|(quartile, median)| quartile.min(QUARTILE_MEDIANS_MAX * median))
+pub(crate) fn usual_output(answers: impl Iterator<Item = Answer>) -> Option<f32> {
+    quantiles(answers).map(|(quartile, median)| quartile.min(QUARTILE_MEDIANS_MAX * median))
 }
 
 /// The size of the gradient that shrinks an output of this size, as a share of a usual token's gradient. It is all of
@@ -51,16 +58,18 @@ pub(crate) fn penalty_share(ratio: f32) -> f32 {
     ((ratio - UNPENALIZED_RATIO_MAX) / (MEAN_RATIO_MAX - UNPENALIZED_RATIO_MAX)).clamp(0.0, 1.0).powi(2)
 }
 
-/// Scales down those of a layer's input gradients that are too large. Each comes with its size and its number of
-/// experts, and the larger an outlier is, the smaller it ends up.
-pub(crate) fn clip<'a>(answers: impl Iterator<Item = (f32, usize, &'a mut Vec<f32>)>) {
+/// Scales down those of a layer's input gradients that are too large. Each comes with its size, its host and its
+/// number of experts, and the larger an outlier is, the smaller it ends up.
+pub(crate) fn clip<'a>(answers: impl Iterator<Item = (Answer, usize, &'a mut Vec<f32>)>) {
     let answers: Vec<_> = answers.collect();
     let Some((quartile, _)) =
-        quantiles(answers.iter().flat_map(|&(size, experts, _)| repeat_n(size, experts)))
+        quantiles(answers.iter().flat_map(|&(answer, experts, _)| repeat_n(answer, experts)))
     else {
         return;
     };
-    for (size, _, answer) in answers.into_iter().filter(|&(size, ..)| size > MEAN_RATIO_MAX * quartile) {
+    for ((size, _), _, answer) in
+        answers.into_iter().filter(|&((size, _), ..)| size > MEAN_RATIO_MAX * quartile)
+    {
         scale(answer, (MEAN_RATIO_MAX * quartile / size).powi(2));
     }
 }
@@ -92,15 +101,16 @@ impl OutputFilter {
         outputs: &mut [Option<(PartId, Vec<f32>)>],
     ) -> Vec<Option<Vec<f32>>> {
         let alone = Mix::ALONE;
-        self.drop_outlying_sums(spec, outputs, |_| &alone)
+        self.drop_outlying_sums(spec, outputs, |_| &alone, &[])
     }
 
-    /// The same, given the mix of the visit at each place. A sum of several experts that is too large is only dropped.
+    /// The same, given the mix and the host of the visit at each place. A sum of several experts that is too large is only dropped.
     pub fn drop_outlying_sums<'a>(
         &mut self,
         spec: &ModelSpec,
         outputs: &mut [Option<(PartId, Vec<f32>)>],
         mix_at: impl Fn(usize) -> &'a Mix,
+        hosts: &[Option<PeerId>],
     ) -> Vec<Option<Vec<f32>>> {
         let (mut layers, mut dropped) = (BTreeMap::<usize, Vec<_>>::new(), vec![None; outputs.len()]);
         for (place, output) in outputs.iter().enumerate() {
@@ -112,14 +122,15 @@ impl OutputFilter {
             // An expert that is already left out would lift the quartile, and so give cover to noise. But if over a
             // quarter are, it may be the rest that are too small.
             let is_large = |part| self.means.get(&part).is_some_and(|&mean| mean > MEAN_RATIO_MAX);
-            let experts = layer
-                .iter()
-                .flat_map(|&(part, size, place)| mix_at(place).experts(part).map(move |one| (one, size)));
+            let experts = layer.iter().flat_map(|&(part, size, place)| {
+                let answer = (size, hosts.get(place).copied().flatten());
+                mix_at(place).experts(part).map(move |one| (one, answer))
+            });
             let experts = Vec::from_iter(experts);
             let are_many = 4 * experts.iter().filter(|&&(part, _)| is_large(part)).count() > experts.len();
             let all_count = are_many || experts.len() == ANSWERS_MIN;
             let counted = experts.iter().filter(|&&(part, _)| all_count || !is_large(part));
-            let Some(quartile) = usual_output(counted.map(|&(_, size)| size)) else { continue };
+            let Some(quartile) = usual_output(counted.map(|&(_, answer)| answer)) else { continue };
             for (part, size, place) in layer {
                 if let Some((_, sums)) = outputs[place].as_ref().filter(|_| !mix_at(place).is_alone()) {
                     let is_outlier = size > MEAN_RATIO_MAX * quartile;
@@ -167,9 +178,42 @@ mod tests {
         let (of_four, alone) = (Mix::new([(0..4).map(|offset| (offset, 1.0))].into_iter()), Mix::ALONE);
         let sums = (1..5).map(|group| (PartId(4 * group), vec![1.0]));
         let mut outputs = Vec::from_iter((0..4).map(|part| (PartId(part), vec![20.0])).chain(sums).map(Some));
-        OutputFilter::default()
-            .drop_outlying_sums(&spec, &mut outputs, |place| if place < 4 { &alone } else { &of_four });
+        OutputFilter::default().drop_outlying_sums(
+            &spec,
+            &mut outputs,
+            |place| if place < 4 { &alone } else { &of_four },
+            &[],
+        );
         assert_eq!(outputs.iter().position(Option::is_some), Some(4));
+    }
+
+    /// Each host gives a list of sizes.
+    fn usual_among(hosts: &[&[f32]]) -> Option<f32> {
+        let of_host = |(id, sizes): (u8, &&[f32])| {
+            Vec::from_iter(sizes.iter().map(|&size| (size, Some(PeerId([id; 32])))))
+        };
+        usual_output((0..).zip(hosts).flat_map(of_host))
+    }
+
+    #[test]
+    fn no_host_with_under_half_of_a_layer_sets_its_usual_size() {
+        assert_eq!(usual_among(&[&[8.0; 4], &[1.0; 4], &[1.5; 4]]), Some(1.5));
+        assert_eq!(usual_among(&[&[8.0; 5], &[1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.25]]), Some(1.25));
+        assert_eq!(usual_among(&[&[1e-3; 5], &[1.0; 7]]), Some(1.0));
+    }
+
+    #[test]
+    fn a_quartile_that_two_hosts_reach_stays_as_it_is() {
+        assert_eq!(usual_among(&[&[2.0, 9.0], &[1.0, 1.0, 2.5], &[1.0; 3]]), Some(2.0));
+        assert_eq!(usual_among(&[&[1.0, 1.0, 1.0, 1.0, 1.0, 2.0, 2.0, 2.0]]), Some(2.0));
+    }
+
+    #[test]
+    fn a_host_with_a_third_of_a_layer_has_its_huge_input_gradients_shrunk() {
+        let mut answers =
+            [(1.0, 0), (1.0, 1), (40.0, 2)].map(|(size, id)| (vec![size], Some(PeerId([id; 32]))));
+        clip(answers.iter_mut().map(|(answer, host)| ((answer[0], *host), 4, answer)));
+        assert!(answers[..2].iter().all(|(answer, _)| answer == &[1.0]) && answers[2].0[0] < 0.5);
     }
 
     #[test]
@@ -180,7 +224,7 @@ mod tests {
         let usual = || (1..8).map(|group| Some((PartId(4 * group), vec![1.0, 1.0])));
         let mut filter = OutputFilter::default();
         let mut outputs = Vec::from_iter([Some((PartId(0), vec![7.0, 1.0]))].into_iter().chain(usual()));
-        let left_out = filter.drop_outlying_sums(&spec, &mut outputs, |_| &mix);
+        let left_out = filter.drop_outlying_sums(&spec, &mut outputs, |_| &mix, &[]);
         assert!(outputs[0].is_none() && outputs[1..].iter().all(Option::is_some));
         assert!(left_out.iter().all(Option::is_none) && filter.too_large().is_empty());
         assert_eq!(Vec::from_iter(filter.called_alone()), [PartId(0), PartId(1)]);
@@ -198,7 +242,7 @@ mod tests {
     #[test]
     fn a_huge_answer_is_shrunk_to_little_and_the_rest_are_untouched() {
         let mut answers = [0.5, 1.0, 1.0, 1.0, 1.0, 1.0, 3.0, 1000.0].map(|size| vec![size]);
-        clip(answers.iter_mut().map(|answer| (answer[0], 1, answer)));
+        clip(answers.iter_mut().map(|answer| ((answer[0], None), 1, answer)));
         assert_eq!(answers[..7].concat(), [0.5, 1.0, 1.0, 1.0, 1.0, 1.0, 3.0]);
         assert!(answers[7][0] < 0.1);
     }
@@ -208,7 +252,7 @@ mod tests {
     #[should_panic(expected = "a reversed gradient is used")]
     fn known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used() {
         let mut answers = [1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, -1.0].map(|value| vec![value]);
-        clip(answers.iter_mut().map(|answer| (root_mean_square(answer), 1, answer)));
+        clip(answers.iter_mut().map(|answer| ((root_mean_square(answer), None), 1, answer)));
         assert!(answers[7][0] > -0.1, "a reversed gradient is used");
     }
 
