@@ -24,7 +24,7 @@ use crate::consensus::{Configuration, RaftNode};
 use crate::limits::{COPIES_MIN, MEMBERS_MAX, POLL_EVERY, SEARCH_EVERY, SLOW_CALL_TIME, TICK};
 use crate::receipt::Voucher;
 use crate::scheduler::{Scheduler, SearchResults};
-use crate::snapshots::{Change, Rollback, Target};
+use crate::snapshots::{Change, Rollback};
 use crate::state_machine::{Command, CouncilState, Effect, PartRecord, SignedCommand};
 use crate::wire::{FirstCouncil, Search};
 
@@ -88,16 +88,10 @@ impl LeaderState {
     ) -> oneshot::Receiver<()> {
         // What an order undoes is kept, unless it is known to have been given to this generation.
         let scope = self.leader_certificate.chain.scope;
-        let may_be_for_another = |to: &Target| match self.snapshots.orders.rollback {
-            Some(order) if order.generations.is_some() => order.given_to_another(scope).is_some(),
-            _ => {
-                matches!(to, Target::Checkpoint(copies) if copies.label.version.generation < scope.generation)
-            }
-        };
+        let may_be_for_another = (self.snapshots.orders.rollback)
+            .is_none_or(|order| order.generations.is_none() || order.given_to_another(scope).is_some());
         let keep_undone = |command: &Command| match command {
-            Command::Snapshots(Change::RollBack { part, to, .. })
-                if self.holds_out || may_be_for_another(to) =>
-            {
+            Command::Snapshots(Change::RollBack { part, .. }) if self.holds_out || may_be_for_another => {
                 Some(Command::KeepUndone { part: *part })
             }
             _ => None,

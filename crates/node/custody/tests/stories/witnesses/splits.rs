@@ -117,8 +117,7 @@ fn a_rollback_that_outruns_the_news_of_a_split_leaves_the_older_halfs_saves() {
 
 /// An earlier release's order names no generation.
 #[test]
-#[should_panic(expected = "is not kept")]
-fn known_bug_an_earlier_releases_rollback_that_outruns_the_news_of_a_split_leaves_the_older_halfs_saves() {
+fn an_earlier_releases_rollback_that_outruns_the_news_of_a_split_leaves_the_older_halfs_saves() {
     run(671, async |bed| {
         let (swarm, saves) = roll_back_the_newer_half(bed, false, None).await;
         let listed = listed(&swarm);
