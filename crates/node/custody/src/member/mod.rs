@@ -13,6 +13,7 @@ mod room;
 mod save_checks;
 mod serve;
 mod starvation;
+mod vouching;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,6 +48,7 @@ pub struct Member {
     /// The named suspects, surest first. A leader relies on them for nothing.
     pub suspects: Mutex<Vec<PeerId>>,
     starvation: Mutex<Starvation>,
+    vouching: Mutex<vouching::Vouching>,
     link_test: Arc<Mutex<LinkTest>>,
 }
 
@@ -80,6 +82,7 @@ impl Member {
             }),
             suspects: Mutex::default(),
             starvation: Mutex::default(),
+            vouching: Mutex::default(),
             link_test: Arc::default(),
             memberships,
             context,

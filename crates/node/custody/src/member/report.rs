@@ -7,7 +7,6 @@ use hivemesh_net::{Net, Reachability, network_of};
 
 use super::Member;
 use crate::membership::CouncilMembership;
-use crate::scheduler::VOUCHED_WITHIN;
 use crate::wire::{Capacity, MemberReport};
 
 /// A node is busy above this pressure on its host, or this share of its link in use beside its own training. Calls come
@@ -36,7 +35,14 @@ impl Member {
         let parts_max = if is_leaving { Some(0) } else { parts_max };
         let address = net.contact().address().map(|address| network_of(address.ip()));
         let mut still_heard = context.silent_members.lock().get(&council).cloned().unwrap_or_default();
-        still_heard.retain(|&peer| net.heard_within(peer, VOUCHED_WITHIN).is_some());
+        let (leader, is_heard_within) =
+            (context.directory.leader(council), |peer, time| net.heard_within(peer, time).is_some());
+        self.vouching.lock().keep_heard(
+            &mut still_heard,
+            (council, leader),
+            is_heard_within,
+            context.uptime(),
+        );
         still_heard.truncate(STILL_HEARD_MAX);
         let capacity = self.capacity();
         MemberReport {

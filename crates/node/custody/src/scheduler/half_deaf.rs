@@ -13,7 +13,8 @@ use crate::limits::{MEMBER_CONGESTED, MEMBER_DEAD};
 pub const VOUCHED_WITHIN: Duration = Duration::from_secs(3);
 /// Only reports that come when the owner has been silent for this long count. Earlier ones may vouch for the dead.
 const VOUCHED_FROM: Duration = MEMBER_DEAD.saturating_sub(Duration::from_secs(1));
-/// It takes so many owners, and so many voters for each, so that one liar can't move the lead.
+/// It takes so many voters for an owner, so that no one liar among them can move the lead. So many owners move it at once, and
+/// one does when it would otherwise be deposed.
 const AGREEING_MIN: usize = 2;
 /// A younger leader deposes them, so that the lead doesn't go round for ever where every voter misses somebody.
 const TENURE_MIN: Duration = Duration::from_secs(30);
@@ -43,7 +44,8 @@ impl HalfDeaf {
         }
         self.missed.retain(|&owner| members.silence(owner) >= VOUCHED_FROM);
         self.missed.extend(owners.iter().copied().filter(is_missed));
-        if self.missed.len() >= AGREEING_MIN {
+        let is_due = |&owner: &PeerId| members.is_dead(owner) && members.silence(owner) < MEMBER_CONGESTED;
+        if self.missed.len() >= AGREEING_MIN || self.missed.iter().any(is_due) {
             let heard_by = |&voter: &PeerId| self.missed.iter().filter(|&&owner| hears(voter, owner)).count();
             let mut able = Vec::from_iter(voters.iter().copied().filter(|voter| heard_by(voter) > 0));
             able.sort_by_key(|voter| std::cmp::Reverse(heard_by(voter)));

@@ -42,7 +42,7 @@ fn a_leader_that_stops_hearing_three_owners_costs_them_no_step() {
 }
 
 #[test]
-#[should_panic(expected = "experts have lost steps")]
-fn known_bug_a_leader_that_stops_hearing_one_owner_costs_it_no_step() {
-    assert_eq!(experts_set_back(seed(), 1), 0, "experts have lost steps");
+fn a_leader_that_stops_hearing_one_owner_costs_it_no_step() {
+    let lost = Vec::from_iter((seed()..seed() + 4).map(|seed| experts_set_back(seed, 1)));
+    assert!(lost.iter().all(|&count| count == 0), "experts have lost steps: {lost:?}");
 }
