@@ -27,7 +27,7 @@ pub async fn stored_run_file(disk: &dyn Disk) -> Option<SignedRunFile> {
 
 /// Whether this file of a node's disk is one that it is handed as it joins, before it has any save, text or duty.
 pub fn is_bookkeeping(name: &str) -> bool {
-    [FILE.name, "orders", "peers", "issuers", "swarm-size", "scores", "credit"].contains(&name)
+    [FILE.name, "orders", "peers", "issuers", "swarm-size", "scores", "credit", "credit-due"].contains(&name)
 }
 
 /// Sets aside a stored run file that is damaged. One of another run stays, since that run's copies would be taken for old saves of

@@ -30,6 +30,7 @@ use crate::state_file::StateFile;
 use crate::{Guest, Node};
 
 const FILE: StateFile<Vote> = StateFile::new("credit", 1);
+const DUE_FILE: StateFile<Due> = StateFile::new("credit-due", 4);
 const WITHHELD_FILE: StateFile<Withheld> = StateFile::new("withheld-credit", 1);
 
 /// For each kind of work. With the node's own table that makes seven votes.
@@ -61,7 +62,7 @@ impl Rpc for PullCredit {
 }
 
 /// A rollback can make the swarm's count leap either way, so two counts are compared only if none came between them.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Count {
     rollback: u64,
     tokens: u64,
@@ -70,8 +71,8 @@ struct Count {
 /// What all members together have earned for each kind of work, by this node's count of the swarm's tokens.
 ///
 /// Members' counts lag by different amounts, and so do their tables. A median of those would lose the difference at
-/// each comparison, so a table is held to this total.
-#[derive(Clone, Copy)]
+/// each comparison, so a table is held to this total. It outlasts an absence, so an old table shows how much it lacks.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Due {
     count: Count,
     amounts: [u64; 2],
@@ -82,6 +83,8 @@ pub struct CreditCounter {
     node: Node,
     /// The table at the last comparison, and what was due then.
     settled: Mutex<(Credit, Option<Due>)>,
+    /// What was due before the node stopped, or was cut off. Others have shared out what the count has gained since.
+    due_before_absence: Mutex<Option<Due>>,
     withheld: Mutex<Withheld>,
     /// It passes only if the node has been stopped or cut off for long, and must catch up.
     current_until: Mutex<Option<Instant>>,
@@ -90,8 +93,8 @@ pub struct CreditCounter {
 
 impl CreditCounter {
     pub fn new(node: Node) -> Arc<Self> {
-        let (settled, withheld, current_until, has_been_online) = Default::default();
-        Arc::new(Self { node, settled, withheld, current_until, has_been_online })
+        let (settled, due_before_absence, withheld, current_until, has_been_online) = Default::default();
+        Arc::new(Self { node, settled, due_before_absence, withheld, current_until, has_been_online })
     }
 
     /// Without the banned.
@@ -125,12 +128,17 @@ impl CreditCounter {
     fn due(&self) -> Option<Due> {
         let (count, (table, before)) = (self.count(), &*self.settled.lock());
         let Some(count) = count else { return *before };
-        let Some(before) = before.filter(|before| before.count.rollback == count.rollback) else {
-            return Some(Due { count, amounts: WORKS.map(|work| table.sum(work)) });
+        let grown = |before: Option<Due>| {
+            let before = before.filter(|before| before.count.rollback == count.rollback)?;
+            let tokens = count.tokens.saturating_sub(before.count.tokens);
+            let growth = [tokens, tokens.saturating_mul(self.node.run().model.visits_per_token() as u64)];
+            Some([0, 1].map(|work| before.amounts[work].saturating_add(growth[work])))
         };
-        let tokens = count.tokens.saturating_sub(before.count.tokens);
-        let growth = [tokens, tokens.saturating_mul(self.node.run().model.visits_per_token() as u64)];
-        Some(Due { count, amounts: [0, 1].map(|work| before.amounts[work].saturating_add(growth[work])) })
+        let amounts = grown(*before).unwrap_or_else(|| {
+            let least = grown(*self.due_before_absence.lock()).unwrap_or_default();
+            WORKS.map(|work| table.sum(work).max(least[work as usize]))
+        });
+        Some(Due { count, amounts })
     }
 
     /// The table, with what has become `due` since the last comparison, unless others' tables have brought that already.
@@ -152,6 +160,7 @@ impl CreditCounter {
     pub async fn run(self: Arc<Self>, founds: bool) {
         let (net, world) = (self.node.net(), self.node.net().world());
         self.settled.lock().0 = FILE.read(world).await.map(|(_, table)| table).unwrap_or_default();
+        *self.due_before_absence.lock() = DUE_FILE.read(world).await;
         let stored_withheld = WITHHELD_FILE.read(world).await.unwrap_or_default();
         *self.withheld.lock() = stored_withheld.clone();
         let counter = Arc::downgrade(&self);
@@ -187,8 +196,8 @@ impl CreditCounter {
         loop {
             self.wait_to_compare().await;
             if !self.is_current() {
-                // The others have shared out what the count has gained meanwhile.
-                self.settled.lock().1 = None;
+                let due = self.settled.lock().1.take();
+                due.inspect(|&due| *self.due_before_absence.lock() = Some(due));
                 self.catch_up().await;
                 world.take_work_seen();
                 continue;
@@ -196,6 +205,10 @@ impl CreditCounter {
             let table = self.compare().await;
             if table != stored && FILE.write(world, &(net.id(), table.clone())).await.is_ok() {
                 stored = table;
+                let due = self.settled.lock().1;
+                if let Some(due) = due {
+                    DUE_FILE.write_or_warn(world, &due).await;
+                }
             }
         }
     }
@@ -309,6 +322,7 @@ impl Credit {
 #[test]
 fn golden() {
     hivemesh_testbed::golden::file(&FILE.format);
+    hivemesh_testbed::golden::file(&DUE_FILE.format);
     hivemesh_testbed::golden::file(&WITHHELD_FILE.format);
     hivemesh_testbed::golden::call::<PullCredit>();
 }

@@ -199,10 +199,8 @@ fn old_tables_outvote_no_credit_when_most_members_get_their_links_back() {
     );
 }
 
-/// See `journal/bug-credit-outvoted-after-a-restart.md`.
 #[test]
-#[should_panic(expected = "credit was lost")]
-fn known_bug_old_tables_outvote_no_credit_though_they_are_back_first() {
+fn old_tables_outvote_no_credit_though_they_are_back_first() {
     assert_credit_outlasts_old_tables(
         |_, member| member.machine.power_loss(),
         async |swarm| restart_all(swarm, 90).await,
