@@ -1,6 +1,7 @@
 """Trainers that share parameters, but begin from different values."""
 
 import contextlib
+import itertools
 
 import pytest
 import torch
@@ -9,6 +10,7 @@ from torch import nn
 
 import hivemesh
 from hivemesh.torch import SharedParameters
+from hivemesh.torch.shared import _start_point
 
 
 def test_a_trainer_that_starts_from_other_weights_is_refused_or_follows() -> None:
@@ -50,6 +52,22 @@ def test_the_start_is_saved_with_what_was_learned_and_bears_rounding() -> None:
             SharedParameters(swarm, [nn.Parameter(weights(1))], timeout_s=120)
         for same in (weights(0) * (1 + 1e-7), weights(0).bfloat16()):
             SharedParameters(swarm, [nn.Parameter(same)], timeout_s=120)
+
+
+def test_a_start_whose_first_point_is_the_same_by_chance_is_refused() -> None:
+    def weights(seed: int) -> torch.Tensor:
+        return torch.randn(1024, generator=torch.Generator().manual_seed(seed))
+
+    point = _start_point([weights(0)], 0)
+    twin = next(seed for seed in itertools.count(1) if abs(_start_point([weights(seed)], 0) - point) < 5e-4)
+    with (
+        hivemesh.local_swarm(3, layers=1, grid=[2, 2], dense_params=1024) as local,
+        hivemesh.connect(local.invite) as first,
+        hivemesh.connect(local.invite) as second,
+    ):
+        SharedParameters(first, [nn.Parameter(weights(0))], timeout_s=120)
+        with pytest.raises(ValueError, match="began from other values"):
+            SharedParameters(second, [nn.Parameter(weights(twin))], timeout_s=120)
 
 
 def test_a_second_set_of_parameters_and_complex_ones_are_refused() -> None:

@@ -68,7 +68,8 @@ class SharedParameters:
             parameter.detach().to("cpu", torch.float32, copy=True) for parameter in self._parameters
         ]
         self._connection, self._lock = swarm._connection, threading.RLock()
-        self._dense = _native.DenseParameters(swarm._connection, _start_mark(self._initial))
+        start = [_start_point(self._initial, seed) for seed in range(3)]
+        self._dense = _native.DenseParameters(swarm._connection, start)
         self._load(self._first_pull(timeout_s))
         _in_use[id(swarm._connection)] = self
 
@@ -142,13 +143,16 @@ class SharedParameters:
         return list(torch.split(torch.from_numpy(values)[: sum(self._sizes)], self._sizes))
 
 
-def _start_mark(initial: list[Tensor]) -> float:
-    """From 1 to 2: a random projection of the values, which rounding hardly moves."""
+def _start_point(initial: list[Tensor], seed: int) -> float:
+    """From 1 to 2: a random projection of the values, which rounding hardly moves. Old runs saved seed 0."""
     # NumPy promises that this generator's numbers never change.
-    random, total = np.random.RandomState(0), 0.0
+    random, total = np.random.RandomState(seed), 0.0
     for tensor in initial:
         values = tensor.bfloat16().double().numpy().ravel()
         direction = random.uniform(-1, 1, values.size)
         if norm := np.linalg.norm(values):
-            total += float(values @ direction / norm + np.log1p(norm / values.size**0.5))
+            # Each point turns with the size at a pace of its own, so no one factor brings all three round.
+            total += float(
+                values @ direction / norm + np.log1p(norm / values.size**0.5) * math.sqrt(1 + seed)
+            )
     return 1 + total / math.sqrt(len(initial)) % 1

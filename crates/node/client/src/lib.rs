@@ -45,7 +45,7 @@ use tokio::sync::Semaphore;
 pub use backpressure::Backpressure;
 pub use error::CallError;
 pub use hivemesh_protocol::calls::{CALL_BYTES_MAX, InputGradient, Payload};
-pub use hivemesh_protocol::programs::StartMark;
+pub use hivemesh_protocol::programs::Start;
 pub use pull::*;
 pub use replies::{Arrival, Replies, ReplyRelay};
 pub use sampler::CallSample;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Instant;
 
-use hivemesh_client::{Answer, CallError, Gradient, Payload, StartMark, Ticket};
+use hivemesh_client::{Answer, CallError, Gradient, Payload, Start, Ticket};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::{ErrorFeedback, Quantized};
 use numpy::{PyArray1, PyArrayMethods, PyReadonlyArray1};
@@ -32,7 +32,7 @@ pub struct DenseParameters {
     misses: Misses,
     /// What [`Self::check_learning`] is to raise.
     stuck: Option<(usize, CallError)>,
-    start: StartMark,
+    start: Start,
     /// That of the first shard's last pull, which names its owner.
     first_pulled: Option<Ticket>,
     /// An epoch of the first shard in which that owner had learned from this start.
@@ -58,7 +58,7 @@ struct DenseShard {
 #[pymethods]
 impl DenseParameters {
     #[new]
-    fn new(connection: Py<Connection>, start: f32) -> Self {
+    fn new(connection: Py<Connection>, start: [f32; 3]) -> Self {
         let spec = connection.get().client.spec().clone();
         let mut end = 0;
         let shard = |part| {
@@ -82,7 +82,7 @@ impl DenseParameters {
             last_push: None,
             misses: Misses::default(),
             stuck: None,
-            start: StartMark(start),
+            start: Start(start),
             first_pulled: None,
             start_settled_in: None,
             is_of_one_side: false,
@@ -235,8 +235,8 @@ impl DenseParameters {
         }
         let Connection { worker, client, .. } = self.connection.get();
         let (client, start, epoch) = (client.clone(), self.start, pulled.version);
-        match worker.run(py, async move { client.agree_on_start(&pulled, start).await })? {
-            Ok(agreed) if !agreed.mark.matches(start) => Err(bad_value(
+        match worker.run(py, async move { client.agree_on_start(&pulled, start.mark()).await })? {
+            Ok(agreed) if !start.has(agreed.mark) => Err(bad_value(
                 "the swarm's shared parameters began from other values than these. Every trainer must build the same \
                  model after torch.manual_seed(swarm.run.seed), and load no trained weights into it. Another model \
                  needs another run, or half a minute's wait if this one has learned nothing",
