@@ -108,6 +108,25 @@ fn one_death_strands_a_council_that_has_shrunk_to_five_and_the_organiser_revives
     });
 }
 
+#[test]
+fn one_of_three_witnesses_forgets_and_the_council_needs_no_order() {
+    for forgetful in 0..3 {
+        race_in(&["swarm.nodes=3", "swarm.train_share=1.0"], async |swarm| {
+            swarm.until("all are saved", 90, || swarm.saved_versions().iter().all(Option::is_some)).await;
+            let (mut nodes, mut growth) = (swarm.nodes(), CouncilGrowth::default());
+            growth.review(swarm);
+            nodes.swap(forgetful, 2);
+            swarm.kill(&nodes[..2], DiskLeft::Own);
+            swarm.kill(&nodes[2..], DiskLeft::Empty);
+            let saved = swarm.saved_versions();
+            swarm.restart(&nodes);
+            swarm.recovers().await;
+            assert_eq!(swarm.restart_hopeless_councils(&growth).await, [""; 0]);
+            assert_eq!((swarm.broken_descent(&saved), swarm.events("lost").len()), (None, 0));
+        });
+    }
+}
+
 /// That is beyond the design's bound, so the council waits though nobody has gone. One disk has every save.
 #[test]
 fn two_of_three_witnesses_forget_and_the_organiser_ends_the_wait_with_no_loss() {
