@@ -213,14 +213,16 @@ impl Simulation {
         if !self.scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Hostile { .. })) {
             swarm.judge_steps().await?;
         }
-        let harm = match swarm.judge_export(text, &trainers).await {
+        let mut exported = swarm.judge_export(text, &trainers).await;
+        // A part that has lost its saves may not fit the rest at first, but training must mend that.
+        if let Some(bits) = exported.as_ref().ok().filter(|&&bits| bits >= wrecked_at && swarm.losses() > 0) {
+            allowances.push(format!("its export scored {bits:.1} bits after a loss, so it trained on"));
+            swarm.set_working(true);
+            swarm.bed().sleep(HEALING_MAX).await;
+            exported = swarm.judge_export(text, &trainers).await;
+        }
+        let harm = match exported {
             Ok(bits) if bits < wrecked_at => return Ok(()),
-            Ok(bits) if bits.is_finite() && swarm.losses() > 0 => {
-                allowances.push(format!(
-                    "its export scores {bits:.1} bits, since parts that lost saves don't fit the rest"
-                ));
-                return Ok(());
-            }
             Ok(bits) => format!("the export is wrecked: {bits} bits per byte"),
             // Trainers leave out the experts that such a liar has blown up, but the export must still be had.
             Err(why) if liar_was_unopposed && why.starts_with(SCORES_DIFFER) => {

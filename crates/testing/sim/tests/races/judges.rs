@@ -56,6 +56,25 @@ fn a_last_export_that_scores_over_the_limit_for_a_wreck_is_noticed() {
 }
 
 #[test]
+fn a_lost_save_excuses_no_export_that_stays_wrecked() {
+    play(&[], async |swarm| {
+        swarm.next_save().await;
+        let holders = swarm.holders_of(PART);
+        swarm.kill(&holders, DiskLeft::Own);
+        for &holder in &holders {
+            swarm.lose_checkpoints(holder).await;
+        }
+        swarm.restart(&holders);
+        swarm.recovers().await;
+        assert!(!swarm.events("lost").is_empty());
+
+        let simulation = Simulation { scenario: scenario(&[]), text: small_text(), drawn: None };
+        let judged = simulation.judge_last_model(swarm, 0.1, false, &mut Vec::new()).await;
+        assert!(judged.is_err_and(|why| why.starts_with("the export is wrecked")));
+    });
+}
+
+#[test]
 fn a_part_that_has_begun_again_is_noticed_though_the_checker_excuses_it() {
     race(async |swarm| {
         let before = swarm.saved_versions();
