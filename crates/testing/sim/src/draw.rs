@@ -41,6 +41,8 @@ const SUBTLE_SHARE: f64 = 0.35;
 const SUBTLE_ATTACKS: &[&str] = &["patient_wreck", "frame", "overcount", "overcount_to_limit", "last_step"];
 /// Of those that remain. It is drawn apart, so that every earlier seed keeps its attack.
 const NO_PULLS_SHARE: f64 = 0.1;
+/// Of the seeds that are then left with neither a liar nor a sequel.
+const SCHISM_SHARE: f64 = 0.6;
 const ROUTINE_SHARE: f64 = 0.3;
 
 /// With fewer, a node that never returns could leave a council unable to start after a blackout.
@@ -107,6 +109,10 @@ pub fn draw(seed: u64) -> Draw {
         scenario += &generator.attack(SUBTLE_ATTACKS);
     } else if !has_liar && extras.sequel.is_none() && generator.chance(NO_PULLS_SHARE) {
         scenario += &generator.attack(&["no_pulls"]);
+    } else if !has_liar && extras.sequel.is_none() && generator.chance(SCHISM_SHARE) {
+        // The stale must be alone with the other side for longer than a restart waits for those who know better.
+        let (apart, away) = (generator.seconds(20..=FAULT_LENGTH_MAX_S), generator.seconds(100..=150));
+        extras.sequel = Some(Sequel::Schism { has_most_witnesses: generator.chance(0.5), apart, away });
     }
     Draw { scenario, extras }
 }
@@ -359,6 +365,8 @@ mod tests {
         assert!(has(|it| matches!(it.sequel, Some(Sequel::OldDisks { count: 5.., .. }))));
         assert!(has(|it| matches!(it.sequel, Some(Sequel::FirstDisk { .. }))));
         assert!(has(|it| matches!(it.sequel, Some(Sequel::Attrition { .. }))));
+        assert!(has(|it| matches!(it.sequel, Some(Sequel::Schism { has_most_witnesses: true, .. }))));
+        assert!(has(|it| matches!(it.sequel, Some(Sequel::Schism { has_most_witnesses: false, .. }))));
     }
 
     #[test]

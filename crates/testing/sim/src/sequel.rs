@@ -15,8 +15,9 @@ use rand::Rng as _;
 use rand::seq::SliceRandom;
 
 use crate::Swarm;
+use crate::growth::WITNESSES_ENOUGH;
 use crate::history::events;
-use crate::limits::{HEALING_MAX, POLL_EVERY};
+use crate::limits::{FORGETFUL_MAX, HEALING_MAX, POLL_EVERY};
 
 /// The nemesis numbers its own copies of disks from 0.
 const FIRST_DISK: u32 = u32::MAX;
@@ -39,6 +40,9 @@ pub enum Sequel {
     FirstDisk { age: Duration, apart: Duration },
     /// The rate is raised and lowered again, and the run is paused. Then disks are destroyed, one at a time.
     Attrition { rate: f32, trained: Duration },
+    /// The first council's leader is cut off with a bare majority of its voters, or of its witnesses. That side then crashes.
+    /// As many of it as may forget return to the other side with their disks from before, and the rest `away` later.
+    Schism { has_most_witnesses: bool, apart: Duration, away: Duration },
 }
 
 impl Sequel {
@@ -61,6 +65,9 @@ impl Sequel {
             Self::OldDisks { count, age, away } => old_disks(swarm, &running, count, [age, away]).await,
             Self::FirstDisk { apart, .. } => first_disk(swarm, &running, apart).await,
             Self::Attrition { rate, trained } => attrition(swarm, &running, rate, trained).await?,
+            Self::Schism { has_most_witnesses, apart, away } => {
+                schism(swarm, &running, has_most_witnesses, [apart, away]).await;
+            }
         }
         Ok(())
     }
@@ -119,17 +126,44 @@ async fn first_disk(swarm: &Swarm, running: &[Host], apart: Duration) {
     let Some(&newcomer) = running.iter().find(|&&host| host != FOUNDER) else { return };
     swarm.apply(Action::Stop(FOUNDER, Ending::Kill, DiskLeft::Stale(FIRST_DISK)));
     swarm.apply(Action::Stop(newcomer, Ending::Kill, DiskLeft::Empty));
-    let everyone = swarm.plan().members.iter().map(|member| swarm.machine(member.host));
-    let (inside, outside): (Vec<_>, Vec<_>) =
-        everyone.partition(|machine| [FOUNDER, newcomer].contains(&machine.host()));
-    swarm.bed().partition(&inside, &outside);
-    for host in [FOUNDER, newcomer] {
-        swarm.apply(Action::Announce { host, kind: "partition", lasts: apart });
-    }
+    cut_off(swarm, &[FOUNDER, newcomer], apart);
     restart(swarm, &[FOUNDER]);
     start(swarm, newcomer, vec![(FOUNDER, swarm.machine(FOUNDER).address())]);
     swarm.bed().sleep(apart).await;
     swarm.bed().heal();
+}
+
+/// Only the size of the two quorums keeps what the leader's side has saved from being undone by the other.
+async fn schism(swarm: &Swarm, running: &[Host], has_most_witnesses: bool, [apart, away]: [Duration; 2]) {
+    let Some((leader, council)) = swarm.leader(0).filter(|(_, it)| it.witnesses.len() >= WITNESSES_ENOUGH)
+    else {
+        return;
+    };
+    let trains = |host| swarm.plan().member(host).trains();
+    let mut side = running.to_vec();
+    side.sort_by_key(|&host| (host != leader, !council.voters.contains(&swarm.id(host)), !trains(host)));
+    side.truncate(if has_most_witnesses { council.witnesses.len() } else { council.voters.len() } / 2 + 1);
+    let (late, stale) = side.split_at(side.len().saturating_sub(FORGETFUL_MAX));
+
+    stale.iter().for_each(|&host| swarm.apply(Action::CopyDisk(host, OLD_DISK)));
+    cut_off(swarm, &side, apart);
+    swarm.bed().sleep(apart).await;
+    for &host in &side {
+        let disk = if stale.contains(&host) { DiskLeft::Stale(OLD_DISK) } else { DiskLeft::Own };
+        swarm.apply(Action::Stop(host, Ending::PowerLoss, disk));
+    }
+    swarm.bed().heal();
+    restart(swarm, stale);
+    swarm.bed().sleep(away).await;
+    restart(swarm, late);
+}
+
+/// From everyone else, probes included, until the testbed is healed.
+fn cut_off(swarm: &Swarm, hosts: &[Host], lasts: Duration) {
+    let everyone = swarm.plan().members.iter().map(|member| swarm.machine(member.host));
+    let (inside, outside): (Vec<_>, Vec<_>) = everyone.partition(|machine| hosts.contains(&machine.host()));
+    swarm.bed().partition(&inside, &outside);
+    hosts.iter().for_each(|&host| swarm.apply(Action::Announce { host, kind: "partition", lasts }));
 }
 
 async fn attrition(swarm: &Swarm, running: &[Host], rate: f32, trained: Duration) -> Result<(), String> {
