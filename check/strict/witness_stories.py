@@ -2,6 +2,7 @@
 
 import json
 import signal
+import subprocess
 import time
 from functools import partial
 
@@ -117,6 +118,11 @@ def _run_program(rig: Rig, program: str) -> None:
         node.program, node.hivemesh = program, [*node.inside, program]
 
 
+def _overstates_saves(program: str) -> bool:
+    """Up to 1.0.0-rc.3, an export from folders takes unconfirmed entries for saves. Only a running swarm can tell."""
+    return subprocess.check_output([program, "--version"], text=True).strip().endswith(("rc.1", "rc.2", "rc.3"))
+
+
 def upgrade(rig: Rig, older: str, stale: str = "1", empty: str = "1", late: str = "1") -> None:
     """A swarm of the `older` program is killed in training, and starts again with this one.
 
@@ -136,11 +142,15 @@ def upgrade(rig: Rig, older: str, stale: str = "1", empty: str = "1", late: str 
     time.sleep(15)
     ways = ["stale"] * int(stale) + ["empty"] * int(empty) + ["late"] * int(late)
     way, invite = dict(zip(rig.voters(), ways, strict=False)), rig.fresh_invite()
+    folder = "model-before" if _overstates_saves(older) else "offline-model-before"
+    if folder == "model-before":
+        rig.take("--folder", folder)
     each(lambda node: node.kill(), rig.nodes)
-    # This takes a log's last entries as committed. Every confirmed save is in several logs, so also in a sound one.
-    sound = [node.folder for node in rig.nodes if way.get(node) not in ("stale", "empty")]
-    rig.take("--folder", "offline-model-before", "--from-folders", *sound)
-    saves = json.loads((rig.options.out / "record" / "offline-model-before" / "versions.json").read_text())
+    if folder == "offline-model-before":
+        # Every confirmed save is in several logs, so also in a sound one.
+        sound = [node.folder for node in rig.nodes if way.get(node) not in ("stale", "empty")]
+        rig.take("--folder", folder, "--from-folders", *sound)
+    saves = json.loads((rig.options.out / "record" / folder / "versions.json").read_text())
 
     def start(node: Node) -> None:
         how = way.get(node, "own")
