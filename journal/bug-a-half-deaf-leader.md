@@ -13,7 +13,12 @@ If two voters each still hear two such owners, the leader hands the lead to one 
 
 **Cost.** A report has one more field. An owner that has really died meanwhile can wait 6 s longer for its heirs.
 
+## One owner
+
+At first it took two owners, since any member could otherwise move the lead at will, by ignoring its leader. Now one is enough, at the moment when it would be deposed. Each replica vouches for a member to only one
+leader in an hour (`custody/src/member/vouching.rs`), so a liar moves the lead once in that time. `a_leader_that_stops_hearing_one_owner_costs_it_no_step` passes on its four seeds.
+
 ## Still open
 
-A single owner that the leader misses is deposed as before: `known_bug_a_leader_that_stops_hearing_one_owner_costs_it_no_step`. If one were enough, any member could move the lead at will, by ignoring its leader.
+An owner that two leaders miss within an hour is deposed by the second.
 Owners are also deposed by a leader of under 30 s, or if too few voters happen to have heard them. The whole cure would be for reports and saves to reach a leader through other members, which we have not tried.

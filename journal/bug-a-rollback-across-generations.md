@@ -25,7 +25,9 @@ since it can't tell which of these happened.
 **Cost.** An order is 32 bytes longer. The rate, the mix and the curve belong to the whole run, so they follow an order that a council has passed over. In a run of several councils, the others
 may have gone back. The organiser then gives the order again, if that is wanted. A lying leader of another generation can pass one order over.
 
-**Earlier releases' orders** name no generation, and strike as before. What they undo in a later generation is kept (`a_rollback_that_a_new_generation_hears_of_late_leaves_its_saves_to_be_reclaimed`).
+**Earlier releases' orders** name no generation, and strike as before. All that they undo is kept for `order reclaim`. At first that was so only in a later generation, and the older half of a split dropped its saves if the order outran the news of the split
+(`an_earlier_releases_rollback_that_outruns_the_news_of_a_split_leaves_the_older_halfs_saves`). The cost is that a rollback which an upgrade interrupts leaves copies until `order discard`.
+Obeying such an order only once it is signed again would have left ruined weights in service, in a run whose organiser had been told that they were gone.
 
 ## Saves that `reclaim` couldn't reach
 

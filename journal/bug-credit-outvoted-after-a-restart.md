@@ -12,4 +12,14 @@
 
 **Cost.** Just after a blackout, two liars among the 24 tables that a member hears can inflate a figure for it.
 
-**What stays open.** A sleep in which the clocks stand still is not noticed here, and a member that catches up credits no work meanwhile. If the old tables are back over 30 s before the others, they count as current, and the later figures look like a minority's lie. The same rule at every comparison would let any two members give a friend what they like: `known_bug_old_tables_outvote_no_credit_though_they_are_back_first`.
+**What stays open.** A sleep in which the clocks stand still is not noticed here, and a member that catches up credits no work meanwhile.
+
+## Old tables that are back first
+
+If they were back over 30 s before the others they counted as current, and the later figures looked like a minority's lie. Believing two tables at every comparison would let any two members give a friend what they like.
+But two tables were already believed about credit that is due and that nobody has. What was due began anew from the table at each start, so an old table seemed complete.
+
+A node now stores what was due, with the swarm's count of tokens at the time, in `credit-due`. After an absence it adds what the count has gained, and so knows how much its table lacks.
+`old_tables_outvote_no_credit_though_they_are_back_first` passes. It needs no signed totals, which would have to say who may sign one.
+
+Two liars can claim that missing credit until its earners' tables are back, and no more. A rollback during the absence makes the counts incomparable, and the old tables then win as before.

@@ -17,4 +17,14 @@
 
 **Cost.** Full-size runs now exit with 1 for as long as their saves take over 85 s.
 
-**Still open.** Stalls are not judged while a voter is hostile. A wrecked export passes, with a note, after any excused loss.
+**A wrecked export** passed, with a note, after any excused loss. The swarm now trains on for 180 s, and the seed fails if its export is still wrecked (`a_lost_save_excuses_no_export_that_stays_wrecked`).
+
+**Three tests had been given an organiser's order,** and nothing then showed that the cases beside them need none. Each keeps its order, since the design asks for it, and has such a neighbour again.
+
+| needs an order | because | needs none |
+| --- | --- | --- |
+| A founder crashes before any witness has signed. | Its disk could be an old copy. The test now also asserts that it waits then, and only then. | `a_lone_voter_that_crashes_just_as_its_first_witness_has_signed_needs_no_order` |
+| A part's files vanish under running holders. | Their disks may only be away. | `a_part_that_loses_every_copy_says_so_and_goes_on_at_a_higher_version`, whose holders restart without them |
+| Two of three witnesses forget. | They may have confirmed a save that the third never saw. | `one_of_three_witnesses_forgets_and_the_council_needs_no_order` |
+
+**Still open.** Stalls are not judged while a voter is hostile.

@@ -12,6 +12,9 @@ became 36. **It is partly open.**
 
 **Cost.** Each of those also cuts elsewhere, and older builds lack them.
 
+**Testing at export** was weighed, and not built. It needs llama.cpp's own expressions, which change between its builds, and could only warn: no name is right for both kinds of text.
+The build that conda-forge offers is still b9222, and [upstream knows of the mismatch](https://github.com/ggml-org/llama.cpp/pull/28054) and had not decided to mend it.
+
 **What is left.** We tried 43 names in b9222 for each way. Seven cut Hindi rightly, and none of those also cut code and
 numbers rightly. So a run on English keeps the usual name, and errs on Hindi:
 `test_known_bug_llama_cpp_cuts_hindi_as_gpt_4o_does`.

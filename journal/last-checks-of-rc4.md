@@ -31,11 +31,16 @@ Thirty were played on `182264ed`, before the last fixes, with seeds from 840001.
 - `nights`, `waking` and `failovers` had late joins, and `waking` late saves. The last two ran while the machine was badly overloaded, and were not repeated.
 - `upgrade` from `17c568f5` broke P59 for 8 parts, and again on `93c36baa` for 18. Those saves were about 2 to 4 s old at the kill. The story's floor is the older release's export, which takes unconfirmed entries for saves.
   With training paused first it held twice, and so did a restart within rc.4 whose clients had recorded what was confirmed. So we take those saves for unconfirmed, but no client of rc.3 was there to prove it.
+  Ten later upgrades had such clients, and lost none of the saves that those had seen confirmed. That release's folders overstate just as much when it restarts itself. The story's floor for it is now an export from the running swarm; we have not played it since.
 
 ## Mutations
 
 `scripts/mutate` caught its seven older mutations within 20 seeds. **It did not catch the two new ones in 96:** a mark that one witness confirms, and a restart on one promise.
 So the drawn faults seldom or never need those rules, and only the stories and the model check guard them.
+
+Each rule has others behind it, so it takes the design's whole bound to need one: a split at a bare majority, two disks that forget what that side confirmed, and the others away for longer than vetoes are awaited.
+Some seeds now draw that as a sequel. A restart on one promise then lost saves in two of the three such seeds that we tried, of which the first is seed 0. A mark that one witness confirms did in one of three, seed 100.
+Sixteen such seeds pass with both rules in place.
 
 ## Not checked
 

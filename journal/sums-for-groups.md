@@ -49,12 +49,36 @@ These were argued, unless they have figures.
   noisy host, honest trainers were accused of reversing their gradients in three seeds of four, and in none of three without groups. With a sum counted once for each of its experts, it is one seed of four.
 - **In that seed an honest trainer was still named.** We guessed at the penalty for size, and a trace showed none on those experts. Visits were then cut at 256 rows, so one step made three calls to an expert, and
   its host counted them as three independent signs of the trainer's direction. After a pause for saves, three steps came at once, and nine like signs pass the bar. A round now has one visit for each group. Nobody was accused in eight seeds of that toy, against four before.
-- **That was only one cause, and the other is open.** [An outside check](outside-check-of-groups.md) gave the noisy host a third of a layer. An honest trainer was named in 1 seed of 12, and in 6 the liar kept its parts past 120 s.
+- **That was only one cause.** [An outside check](outside-check-of-groups.md) gave the noisy host a third of a layer. An honest trainer was named in 1 seed of 12, and in 6 the liar kept its parts past 120 s.
   In the seed that we traced, three trainers of four left out none of its experts, and the fourth, which did, was named. A third of the answers sets the upper quartile, which may then be three medians, so noise
-  of ten times the size is about at the bound of four. Without groups a host's experts are spread over the layers, and it seldom has such a share. Two `known_bug_` tests in `races/liars.rs` show both.
-  The commit "Bound a layer's usual size by one and a half medians where there are groups" named nobody honest in 12 seeds. It also changes which honest answers are shrunk, and no long run has tried that, so we took it back.
+  of ten times the size is about at the bound of four. Without groups a host's experts are spread over the layers, and it seldom has such a share. Two tests in `races/liars.rs` show both.
+  The commit "Bound a layer's usual size by one and a half medians where there are groups" named nobody honest in 12 seeds. It also changes which honest answers are shrunk, and no long run has tried that, so we took it back. [The fix](#no-one-host-sets-the-usual-size) is below.
 - **One frozen expert made its host refuse the whole group's gradients,** for the minutes that a handover took among 200 real members. A ticket now skips the experts that are moving, and the reply names them.
 - **A narrow member hosted as much as the wide ones.** With a quarter of the bytes, its link no longer seemed to be its limit. In the stand-in an 11 Mbps downlink then lost 16% of its
   packets, and its experts learned from 74% of their rows. Placement had reckoned with one step in flight at a trainer, where groups give about 2.5. With that, links under 11.4 Mbps only train.
   A member's need for the trunk is still counted as 300 KB/s in `host/src/capacity.rs`, though a large one's deltas take 450. Using `delta_bytes_per_s()` there, for trunks of over 4.5M weights,
   moved that line to 14 Mbps, which leaves fewer hosts. The stand-in for 320 members then had a host that learned from 5% of its rows, and moved parts in a calm run, so it was left out. The commit "Leave a large trunk's whole budget of deltas to training" has it.
+
+## No one host sets the usual size
+
+The quartile was chosen so that a fifth of the hosts couldn't move it, and groups let one host be a third of a layer. So a trainer now notes who gave each answer. If only one host's
+answers reach the upper quartile, it falls to the largest that any other host gave. It never falls below the median, or a host with tiny answers would set it. The filter, the penalty and the
+bound on input gradients all use that, and it takes no constant.
+
+| the story of the noisy group, seeds 1 to 12 | before | now |
+| --- | --- | --- |
+| an honest trainer is named | 1 | 0, and none is accused |
+| the liar has its parts after 120 s | 6 | 0; it is sidelined in 75 to 95 s |
+
+Where no host has over a quarter of a layer's answers, two reach the quartile, and every number is as it was. That is so in any swarm of the size that `loom` needs. We ran honest toys for 180 s, with and without the rule:
+
+| honest swarm | saved bits a byte, without | with |
+| --- | --- | --- |
+| no groups, six seeds | | the same, to the last digit |
+| three groups in a layer, six seeds | 1.037 (1.021 to 1.049) | 1.033 (1.016 to 1.075) |
+
+So it does change the training of a layer that has only three hosts, since a group that grows to twice the others is now shrunk. Those runs differ by chance, in both directions.
+
+**Counting each host once** was the other idea. It would change every layer whose hosts have unequal shares, and let a member with one expert weigh as much as one with sixteen, so we didn't build it.
+
+**What is left.** A host with half of a layer is its median. Noise of just four times the usual size would still be dropped by some trainers and not by others.

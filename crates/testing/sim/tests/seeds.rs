@@ -67,3 +67,11 @@ fn seeds_with_a_rollback_pass_and_parts_really_go_back() {
         simulations.iter().map(|simulation| pass(simulation).report.verdict.losses.len()).sum();
     assert_ne!(losses, 0);
 }
+
+#[test]
+fn seeds_that_go_on_to_a_schism_pass() {
+    pass_those(2, |simulation| {
+        let sequel = simulation.drawn.as_ref().and_then(|extras| extras.sequel.as_ref());
+        matches!(sequel, Some(hivemesh_sim::Sequel::Schism { .. })) && idle_s(simulation) == 0
+    });
+}
