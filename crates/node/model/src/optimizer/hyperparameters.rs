@@ -44,6 +44,14 @@ impl Recipe {
         *self == Self::Bold
     }
 
+    /// The factor on every learning rate. `steady` was tuned at a width of 256, and did better with 0.6 at 1,024.
+    fn width_factor(self, width: usize) -> f32 {
+        match self {
+            Self::Bold => 1.0,
+            Self::Steady => (256.0 / width as f32).powf(0.375).min(1.0),
+        }
+    }
+
     fn tuning(self) -> Tuning {
         match self {
             Self::Bold => Tuning {
@@ -99,6 +107,7 @@ pub struct Hyperparameters {
     /// The factor on the learning rates of the embedding and the head. In a large vocabulary each token is rare, so
     /// its row gets few updates and can take larger ones.
     vocabulary_factor: f32,
+    width_factor: f32,
     pub(crate) tuning: Tuning,
 }
 
@@ -110,7 +119,13 @@ impl Hyperparameters {
             (SHARD_STEPS_PER_TURNAROUND, SHARD_CRITICAL_BATCH_TOKENS)
         };
         let vocabulary_factor = (spec.vocab as f32 / 512.0).clamp(1.0, 8.0);
-        Self { steps_per_turnaround, critical_batch_rows, vocabulary_factor, tuning: spec.recipe.tuning() }
+        Self {
+            steps_per_turnaround,
+            critical_batch_rows,
+            vocabulary_factor,
+            width_factor: spec.recipe.width_factor(spec.width),
+            tuning: spec.recipe.tuning(),
+        }
     }
 
     /// About how far each of a matrix's weights moves in a turnaround, at this age.
@@ -119,7 +134,7 @@ impl Hyperparameters {
         let unit = (block.columns as f32).sqrt().recip();
         // The head needs a high rate at first, and oscillates if it keeps it.
         let young = (1.0 + turnarounds / 4.0).recip();
-        match block.weight {
+        let rate = match block.weight {
             Weight::Embedding => self.tuning.embedding_rate * self.vocabulary_factor,
             Weight::Query(_) | Weight::Key(_) => self.tuning.query_rate * unit,
             Weight::Value(_) | Weight::Output(_) => self.tuning.value_rate * unit,
@@ -133,7 +148,8 @@ impl Hyperparameters {
             Weight::HeadBias => (1.2 * young).max(0.05),
             // Adam's customary rate, a little raised for the delay's smaller steps; a guess.
             Weight::Dense => 0.003,
-        }
+        };
+        rate * self.width_factor
     }
 }
 
