@@ -1,9 +1,11 @@
 //! A part that was handed over answers forward calls until its heir can be found, since the heir may die first.
-//! It goes sooner if its memory is needed.
+//! While others of its group are still here, it answers until every caller has had time to find the heir, since a visit that
+//! named it would be refused for them too. It goes sooner if its memory is needed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use hivemesh_ids::PartId;
 use hivemesh_protocol::listing::{self, Listing};
 
 use crate::Host;
@@ -21,19 +23,30 @@ impl Host {
         let is_this = |other: &Arc<Part>| Arc::ptr_eq(other, &part);
         // Untrained parts move by the thousand while a swarm forms, and nobody is calling them.
         let is_trained = part.summary.lock().version.step > 0;
+        let may_stay = || {
+            let is_draining = self.draining.lock().get(&part.id).is_some_and(is_this);
+            is_draining && is_trained && !self.world.memory().is_short()
+        };
         let mut is_awaited = true;
         self.world.sleep(DRAINING_MIN - HEIR_SOUGHT_EVERY).await;
         while is_awaited {
             // The pause after the last search lets callers find the heir too.
             let pause = self.world.sleep(HEIR_SOUGHT_EVERY);
-            let is_draining = self.draining.lock().get(&part.id).is_some_and(is_this);
-            let is_affordable = !self.world.memory().is_short();
-            is_awaited = is_draining && is_trained && is_affordable && !self.heir_is_listed(&part).await;
+            is_awaited = may_stay() && !self.heir_is_listed(&part).await;
             pause.await;
+        }
+        let known_to_all = self.world.now() + hivemesh_dht::LEASE;
+        while self.world.now() < known_to_all && self.has_neighbours(part.id) && may_stay() {
+            self.world.sleep(HEIR_SOUGHT_EVERY).await;
         }
         if self.draining.lock().extract_if(part.id..=part.id, |_, other| is_this(other)).count() > 0 {
             self.changed.notify_one();
         }
+    }
+
+    fn has_neighbours(&self, part: PartId) -> bool {
+        self.spec.is_expert(part)
+            && self.spec.neighbours(part).any(|other| self.held(PartId(other)).is_some())
     }
 
     async fn heir_is_listed(&self, part: &Part) -> bool {

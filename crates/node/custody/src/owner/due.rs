@@ -17,7 +17,8 @@ use crate::limits::{
 };
 use crate::wire::TaskKind;
 
-/// A batch of handovers is one full-size shard, or 15 of `tiny`'s experts. Four such shards together stood still for 20 s on a slow link.
+/// A batch of handovers is one full-size expert or shard, or 15 of `tiny`'s experts. Four such shards together stood still for 20 s on
+/// a slow link, and a group of such experts for minutes (journal/handovers-that-keep-learning.md).
 const HANDOVER_BYTES_MAX: usize = 128 << 10;
 /// A large expert's weights are rounded so that a delta is at most about one part in this many of a checkpoint.
 const CHECKPOINT_PER_DELTA: usize = 3;
@@ -172,7 +173,18 @@ impl OwnedPart {
         self.has_loaded() && (self.unsaved_since.is_some() || self.repair().is_some())
     }
 
-    fn job(&self, part: PartId, now: Instant, can_save: bool, is_leaving: bool) -> Option<SaveJob> {
+    /// Whether the heir would first have to fetch the whole of the last save, and has not yet had the chance.
+    fn is_new_to(&self, heir: PeerId) -> bool {
+        self.offered_to != Some(heir) && !self.is_saved_on(&[heir].into())
+    }
+
+    /// If it `may_prepare` its heir, a part goes on learning until that holds a save, and is frozen only for the last delta.
+    fn job(
+        &self,
+        part: PartId,
+        now: Instant,
+        [can_save, may_prepare, is_leaving]: [bool; 3],
+    ) -> Option<SaveJob> {
         let is_urgent = self.is_short();
         let is_first_repair = is_urgent && self.repairs_begun == 0;
         if !is_first_repair && self.setback.is_some_and(|setback| now < setback.retry_at) {
@@ -186,7 +198,13 @@ impl OwnedPart {
             TaskKind::HandTo(heir) if may_freeze => Some(heir),
             _ => None,
         };
+        let prepares_heir = may_prepare
+            && can_save
+            && self.setback.is_none()
+            && matches!(self.phase, PartPhase::Running)
+            && heir.is_some_and(|heir| self.is_new_to(heir));
         let is_handover = match self.phase {
+            _ if prepares_heir => false,
             PartPhase::Loading { .. } => return None,
             PartPhase::Released(when) if now < when + CALL_TIME => return None,
             PartPhase::Frozen(_) | PartPhase::Released(_) => true,
@@ -194,8 +212,8 @@ impl OwnedPart {
                 heir.is_some() || (may_freeze && (self.task == TaskKind::Release || self.stays_damaged(now)))
             }
         };
-        let is_due = is_handover || (can_save && (self.is_due || is_urgent));
-        let is_repair = self.repair().is_some();
+        let is_due = is_handover || prepares_heir || (can_save && (self.is_due || is_urgent));
+        let is_repair = prepares_heir || self.repair().is_some();
         // A leader asks for no repair of a part that is to move, however few copies it has.
         let is_to_move = matches!(self.task, TaskKind::HandTo(_) | TaskKind::Release);
         let resends_first = (is_urgent && (self.is_pressing() || self.repairs_begun.is_multiple_of(2)))
@@ -245,8 +263,11 @@ impl PartOwner {
             queue.mark_due(&mut parts, now, workload, is_leaving);
         }
 
+        // One that leaves is soon switched off, so it is the whole handover that must be short.
+        let is_gradual = size == SizeClass::Large && !is_leaving;
         let job = |(part, owned): &(PartId, &mut OwnedPart)| {
-            Some((owned.job(*part, now, can_save, is_leaving)?, owned.is_pressing(), owned.setback))
+            let job = owned.job(*part, now, [can_save, is_gradual && !is_link_slow, is_leaving])?;
+            Some((job, owned.is_pressing(), owned.setback))
         };
         if size == SizeClass::Large {
             parts.sort_by_key(|(_, owned)| owned.unsaved_since);
@@ -288,8 +309,8 @@ impl PartOwner {
             true => scaled(HANDOVER_BYTES_MAX),
             false => scaled(SAVE_BATCH_BYTES_MAX),
         };
-        // A group's experts are called together, so they move in one commit.
-        let moving = is_handover_first.then(|| context.layout.group_of(jobs[0].part));
+        // A group's experts are called together, so they move in one commit, unless each would wait long for the others' deltas.
+        let moving = (is_handover_first && !is_gradual).then(|| context.layout.group_of(jobs[0].part));
         let mut bytes = 0;
         jobs.retain(|job| {
             let had_room =
@@ -356,7 +377,7 @@ impl PartOwner {
         for job in jobs.iter().filter(|job| !still_due.contains(&job.part)) {
             self.with_part(job.part, job.epoch_start, |owned| {
                 was_due |= std::mem::take(&mut owned.is_due) && owned.setback.is_none();
-                owned.setback = None;
+                (owned.setback, owned.offered_to) = (None, job.heir);
             });
         }
         let queue = &mut self.council(council).queues[size as usize];

@@ -50,6 +50,8 @@ pub struct OwnedPart {
     pub is_due: bool,
     /// For a large part, those who were to hold its copies at its last turn.
     pub partners: Option<BTreeSet<PeerId>>,
+    /// The heir that its last save was sent to, whether or not that signed in time.
+    pub offered_to: Option<PeerId>,
     /// A holder of its last save has failed a challenge, so it is saved again even if it doesn't step.
     pub has_failed_holder: bool,
     /// A checkpoint that reached too few holders, and is to be sent again as it is.
@@ -135,6 +137,7 @@ impl OwnedPart {
             unsaved_since: None,
             is_due: false,
             partners: None,
+            offered_to: None,
             has_failed_holder: false,
             to_repeat: None,
             setback: None,

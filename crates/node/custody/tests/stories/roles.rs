@@ -1,5 +1,8 @@
 //! Full-size experts go to the links that can carry them, and a failover moves none of their bytes.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
 use hivemesh_ids::PartId;
 use hivemesh_testbed::{Testbed, run};
 
@@ -154,4 +157,54 @@ fn an_heir_that_takes_over_a_minute_to_fetch_a_group_keeps_it() {
         swarm.serve_all(120).await;
         assert_eq!((swarm.epochs() - epochs, hosts_of_groups(&swarm).is_some()), (16, true));
     });
+}
+
+/// A group of `loom` leaves a host whose transfers get what they would of a busy home link. Returns the longest time for which an
+/// expert took no gradients, and the share of their time on the old host in which the experts did take them.
+fn hand_over_a_group(seed: u64, is_heir_a_holder: bool) -> (Duration, f64) {
+    run(seed, async |bed| {
+        let mut swarm = Swarm::new(bed, 16);
+        (swarm.config.shards_from, swarm.config.checkpoint_bytes) = (16, (3_000_000, 0));
+        (swarm.config.group_size, swarm.config.retention.tiers) = (16, Vec::new());
+        swarm.grow(7).await;
+        for node in 0..7 {
+            swarm.machine(node).set_mbps(8.0, 8.0);
+            swarm.life(node).host.makes_deltas.store(true, Relaxed);
+            swarm.life(node).host.delta_padding.store(700_000, Relaxed);
+        }
+        swarm.serve_all(60).await;
+        swarm.train(true);
+        swarm.save_all(300).await;
+        let (owner, holders, leader) = (swarm.owner(PartId(0)), swarm.holders(PartId(0)), swarm.voters()[0]);
+        let may_inherit = |&node: &usize| ![owner, leader].contains(&node);
+        let heir =
+            (0..7).filter(may_inherit).find(|node| holders.contains(node) == is_heir_a_holder).unwrap();
+        for node in (0..7).filter(|node| ![owner, heir].contains(node)) {
+            swarm.life(node).custody.set_parts_max(Some(0));
+        }
+        swarm.wait(5).await;
+        swarm.life(owner).custody.set_parts_max(Some(0));
+
+        let (began, mut closed_s, mut open_s) = (swarm.bed.now(), [0; 16], 0);
+        while hosts_of_groups(&swarm) != Some(vec![heir]) {
+            assert!(swarm.bed.now() - began < seconds(400), "the group is still moving");
+            let served = swarm.served();
+            open_s += served.values().filter(|&&(_, node)| node == owner).count() as u64;
+            swarm
+                .parts()
+                .for_each(|part| closed_s[part.0 as usize] += u64::from(!served.contains_key(&part)));
+            swarm.wait(1).await;
+        }
+        assert!(swarm.parts().all(|part| swarm.history(part).steps_dropped() == 0));
+        let all_s = open_s + closed_s.iter().sum::<u64>();
+        (seconds(closed_s.into_iter().max().unwrap()), open_s as f64 / all_s as f64)
+    })
+}
+
+/// See `journal/handovers-that-keep-learning.md`.
+#[test]
+fn a_group_learns_on_while_it_is_handed_over_and_each_expert_is_closed_for_seconds() {
+    let outcomes =
+        [(1, true), (2, true), (1, false), (2, false)].map(|(seed, holds)| hand_over_a_group(seed, holds));
+    assert!(outcomes.iter().all(|&(closed, open)| closed <= seconds(20) && open >= 0.75), "{outcomes:?}");
 }
