@@ -21,7 +21,7 @@ use super::stagnation::Stagnation;
 use crate::config::Layout;
 use crate::limits::COPIES_MIN;
 use crate::state_machine::{Command, CouncilState, Owner, PartRecord};
-use crate::wire::{LinkTest, Role};
+use crate::wire::{LinkTest, Role, SHARE_MAX};
 
 /// Parts are rebalanced once no newcomer has arrived for this long...
 const ARRIVALS_QUIET: Duration = Duration::from_secs(2);
@@ -35,7 +35,7 @@ const STRAGGLERS_ONE_IN: usize = 10;
 const INTAKE_MAX: usize = 32;
 /// A part is taken from an owner that has started no part in this time. A full-size fetch takes 5 to 25 s.
 const OWNER_PATIENCE: Duration = Duration::from_secs(45);
-/// A handover that has not ended in this time is planned afresh.
+/// A handover is planned afresh if none of its group has moved in this time.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(120);
 /// The experts that a host is to fetch at once, from all its councils. It is what transfers get of a busy link of 10
 /// Mbps within `OWNER_PATIENCE`.
@@ -49,6 +49,8 @@ const SHARD_SHARE_SHUNNED: f32 = 1e-6;
 const SHARE_AVOIDED: f32 = 1e-9;
 /// The same, for a host that has too little processor to answer calls.
 const SHARE_STARVED: f32 = 1e-6;
+/// A host whose share is above this is at worst slow, whatever multiple of the usual capacity it has.
+const SHARE_SOUND: f32 = SHARE_STARVED * SHARE_MAX;
 
 pub struct OwnerPlanner {
     layout: Layout,
@@ -58,6 +60,8 @@ pub struct OwnerPlanner {
     handovers: BTreeMap<PartId, Wait<Option<PeerId>>>,
     /// Parts whose owners have not yet said that they run.
     starting: BTreeMap<PartId, Wait<()>>,
+    /// How much of the time for which their overload is borne has passed, for hosts of large experts.
+    overloads: BTreeMap<PeerId, f32>,
     past: PastOwners,
     stagnation: Stagnation,
     last_spread: Duration,
@@ -116,6 +120,7 @@ impl OwnerPlanner {
             shard_weights: ShardWeights::default(),
             handovers: BTreeMap::new(),
             starting: BTreeMap::new(),
+            overloads: BTreeMap::new(),
             past: PastOwners::default(),
             stagnation: Stagnation::default(),
             last_spread: Duration::ZERO,
@@ -167,9 +172,16 @@ impl OwnerPlanner {
     /// Notes which parts run, and forgets handovers that are over or hopeless.
     pub fn observe(&mut self, council_state: &CouncilState, members: &MemberTable) {
         let now = members.now;
-        self.handovers.retain(|part, Wait { epoch, since, on: heir }| {
-            let current = council_state.records.get(part).is_some_and(|record| record.epoch == *epoch);
-            current && heir.is_none_or(|heir| members.stays(heir)) && now - *since < HANDOVER_PATIENCE
+        let has_moved = |part: &PartId, wait: &mut Wait<_>| {
+            council_state.records.get(part).is_none_or(|record| record.epoch != wait.epoch)
+        };
+        let moved = self.handovers.extract_if(.., has_moved);
+        let under_way = BTreeSet::from_iter(moved.map(|(part, _)| self.layout.group_of(part)));
+        self.handovers.retain(|&part, Wait { since, on: heir, .. }| {
+            if under_way.contains(&self.layout.group_of(part)) {
+                *since = now;
+            }
+            heir.is_none_or(|heir| members.stays(heir)) && now - *since < HANDOVER_PATIENCE
         });
         let mut progressing = Vec::new();
         for (&part, record) in &council_state.records {
@@ -294,7 +306,8 @@ impl OwnerPlanner {
             self.unplaced = unplaced;
         }
         if spreading && grants.is_empty() {
-            self.last_spread = members.now;
+            let elapsed = members.now - std::mem::replace(&mut self.last_spread, members.now);
+            self.weigh_overloads(council_state, members, &hosts, elapsed);
             let are_whole = self.reunite(council_state, members, &mut hosts);
             self.even = self.spread(council_state, members, &mut hosts) && are_whole && placed && calm;
         }
@@ -333,6 +346,8 @@ impl OwnerPlanner {
             let is_urgent =
                 lot.is_shard || (needs_repair(part, record, members) && hosts.all.len() >= COPIES_MIN);
             let host = with_its_group(None).or_else(|| hosts.choose_heir(lot, |_| true));
+            let host =
+                host.filter(|peer| lot.holders.contains(peer)).or_else(|| self.stopgap(lot, hosts)).or(host);
             host.or_else(|| (is_urgent && lot.count == 1).then(|| hosts.displace(lot.is_shard))?)
         };
         match need {
@@ -341,7 +356,10 @@ impl OwnerPlanner {
             Need::Ended(owner) if has_room(&owner) && !(lot.is_shard && members.is_shunned(owner)) => {
                 Some(owner)
             }
-            Need::Ended(_) => self.heir(part).filter(has_room).or_else(place),
+            Need::Ended(_) => {
+                let is_ready = |heir: &PeerId| !self.layout.has_large_experts() || lot.holders.contains(heir);
+                self.heir(part).filter(has_room).filter(is_ready).or_else(place)
+            }
             Need::Withheld(_) => hosts.choose_heir(lot, |peer| !members.is_shunned(peer)),
             Need::Stagnant(owner) | Need::HeldUp(owner) => {
                 with_its_group(Some(owner)).or_else(|| hosts.choose_heir(lot, |peer| peer != owner))
@@ -350,6 +368,15 @@ impl OwnerPlanner {
                 .or_else(|| hosts.choose(lot, |peer| peer != owner && lot.holders.contains(&peer)))
                 .or_else(|| hosts.choose(lot, |peer| peer != owner)),
         }
+    }
+
+    /// A holder that can run a group's large experts at once, though it may be too slow to keep them. Anyone else would fetch for minutes,
+    /// whereas they learn on while this one hands them over.
+    fn stopgap(&self, lot: &Lot, hosts: &HostTable) -> Option<PeerId> {
+        let is_sound =
+            |peer| hosts.all.iter().any(|host| host.peer == peer && host.shares_to_keep[0] > SHARE_SOUND);
+        (self.layout.has_large_experts() && self.layout.group_size(lot.first) > 1).then_some(())?;
+        hosts.choose_heir(lot, |peer| lot.holders.contains(&peer) && is_sound(peer))
     }
 
     /// Where the part is, or is being handed to.

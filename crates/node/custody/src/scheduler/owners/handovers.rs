@@ -10,7 +10,7 @@ use super::{OwnerPlanner, Wait, copies, needs_repair};
 use crate::limits::MEMBER_DOUBTED;
 use crate::scheduler::lot::{Lot, Part};
 use crate::scheduler::members::MemberTable;
-use crate::scheduler::placement::{HostTable, lottery_number};
+use crate::scheduler::placement::{HostTable, expert_mb, lottery_number};
 use crate::state_machine::{CouncilState, PartRecord};
 
 /// The share of a council's parts that may be out of service for handovers at once. A guess.
@@ -21,7 +21,46 @@ const MOVING_MIN: usize = 4;
 /// 1% of the slowest planned downlink.
 const MOVE_FOR_SPEED_EVERY: Duration = Duration::from_secs(10);
 
+/// What an overload must last for each MB that would move, so that it has cost about as much as the move. It is 16 minutes for a group
+/// of `loom`, in which most members that crashed are back.
+const OVERLOAD_BORNE_PER_MB: Duration = Duration::from_secs(20);
+
 impl OwnerPlanner {
+    /// Times the hosts that have too many large experts. One with time to spare costs the run next to nothing, since no step waits for
+    /// it. One at which calls queue bears a whole group for only as long as one expert.
+    pub(super) fn weigh_overloads(
+        &mut self,
+        council_state: &CouncilState,
+        members: &MemberTable,
+        hosts: &HostTable,
+        elapsed: Duration,
+    ) {
+        if !self.layout.has_large_experts() {
+            return;
+        }
+        let (before, size) = (std::mem::take(&mut self.overloads), self.layout.councils.group_size);
+        for ((group, owner), parts) in self.movable(council_state, members) {
+            if self.layout.is_shard(group) || !hosts.is_overloaded(owner, &Lot::of(self.layout, &parts)) {
+                continue;
+            }
+            let is_full = members.live(owner).is_some_and(|report| report.capacity.is_full);
+            let mb = expert_mb(self.layout) * if is_full { 1.0 } else { size as f32 };
+            let passed = elapsed.div_duration_f32(OVERLOAD_BORNE_PER_MB.mul_f32(mb));
+            self.overloads.insert(owner, before.get(&owner).unwrap_or(&0.0) + passed);
+        }
+    }
+
+    /// Whether a move of large parts that have learned would gain more than it costs.
+    fn is_worth_moving(&self, from: PeerId, lot: &Lot, hosts: &HostTable) -> bool {
+        let may_wait = !lot.is_shard && hosts.reason_to_give_up(from, false) == "uneven";
+        hosts.is_overloaded(from, lot)
+            && (!may_wait || self.overloads.get(&from).is_some_and(|&borne| borne >= 1.0))
+    }
+
+    fn moving_in(&self, group: PartId) -> impl Iterator<Item = &Wait<Option<PeerId>>> {
+        self.handovers.range(group..PartId(group.0 + self.layout.group_size(group))).map(|(_, wait)| wait)
+    }
+
     /// The parts that their owners could hand over now, by group and by owner.
     fn movable<'a>(
         &self,
@@ -70,9 +109,7 @@ impl OwnerPlanner {
         }
         let (pieces, before) = (Vec::from_iter(self.movable(council_state, members)), self.handovers.len());
         for pieces in pieces.chunk_by(|one, next| one.0.0 == next.0.0) {
-            let group = pieces[0].0.0;
-            let moving = self.handovers.range(group..PartId(group.0 + self.layout.group_size(group)));
-            let heir = moving.filter_map(|(_, wait)| wait.on).next();
+            let heir = self.moving_in(pieces[0].0.0).find_map(|wait| wait.on);
             if pieces.len() == 1 && heir.is_none() {
                 continue;
             }
@@ -111,7 +148,10 @@ impl OwnerPlanner {
     ) -> bool {
         let mut movable = BTreeMap::<(PeerId, bool), Vec<Vec<Part<'_>>>>::new();
         for ((group, owner), parts) in self.movable(council_state, members) {
-            movable.entry((owner, self.layout.is_shard(group))).or_default().push(parts);
+            // Experts that have arrived wait for the rest of their group.
+            if self.moving_in(group).all(|wait| wait.on != Some(owner)) {
+                movable.entry((owner, self.layout.is_shard(group))).or_default().push(parts);
+            }
         }
         // The lot with the lowest epoch is last in each list, and moves first. So no part is taken out of service
         // twice running. Ties go by chance. By number, a newcomer would get whole layers, and biases can steer rows away
@@ -150,7 +190,7 @@ impl OwnerPlanner {
                 let lot = &Lot::of(self.layout, parts);
                 let has_learned =
                     saved(parts) > 0 || members.live(from).is_some_and(|report| report.has_unsaved);
-                if self.layout.has_large_experts() && has_learned && !hosts.is_overloaded(from, lot) {
+                if self.layout.has_large_experts() && has_learned && !self.is_worth_moving(from, lot, hosts) {
                     return None;
                 }
                 let heir = hosts.choose_successor(lot, from, |peer| peer != from && next_for(peer).is_some());

@@ -110,6 +110,17 @@ impl Loom {
         self.parts(false).values().map(|all| u32::from(all.iter().sum::<u16>()) / SIZE).collect()
     }
 
+    /// Calls queue at the members that have over two groups, for just over a minute.
+    fn overwhelm_hosts_of_three(&mut self) {
+        let groups = self.groups();
+        self.members
+            .values_mut()
+            .zip(groups)
+            .for_each(|(report, groups)| report.capacity.is_full = groups > 2);
+        self.run(MINUTE + Duration::from_secs(4));
+        self.members.values_mut().for_each(|report| report.capacity.is_full = false);
+    }
+
     /// How many members have no group, one, two and more.
     fn census(&self) -> [usize; 4] {
         [0, 1, 2, 3].map(|count| self.groups().iter().filter(|&&groups| groups.min(3) == count).count())
@@ -134,7 +145,7 @@ fn ten_councils_that_decide_at_once_give_nobody_three_groups_and_shards_go_to_th
         let mut loom = Loom::of(200, seed);
         // With the third seed one council has too few members, and learns only now who has two groups already.
         loom.councils.iter_mut().for_each(Harness::save_all);
-        loom.run(Duration::from_secs(4));
+        loom.overwhelm_hosts_of_three();
         assert!(loom.councils.iter().all(Harness::are_groups_whole));
         let census = loom.census();
         assert!(census[0] <= 10 && census[3] == 0, "{census:?}");
@@ -169,7 +180,13 @@ fn when_a_tenth_crash_groups_go_whole_to_their_holders_and_little_moves_when_the
         "{orphans} orphans, {moves} moves, {fetches} fetches"
     );
 
-    loom.run(A_WHILE);
+    loom.run(2 * MINUTE);
+    assert_eq!(
+        loom.moves_and_fetches().0 - before,
+        orphans,
+        "groups moved from hosts that had time to spare"
+    );
+    loom.overwhelm_hosts_of_three();
     assert_eq!(loom.census()[3], 0, "{:?}", loom.census());
     loom.members = all;
     loom.run(2 * A_WHILE);
@@ -298,4 +315,37 @@ fn no_expert_waits_for_a_fetch_though_no_holder_has_all_of_its_group() {
     assert_eq!(harness.moves_and_fetches(), (SIZE, 0));
     harness.run(A_WHILE);
     assert!(harness.are_groups_whole() && harness.moves() == SIZE + 1);
+}
+
+#[test]
+fn a_host_with_time_to_spare_keeps_an_inherited_group_for_a_quarter_of_an_hour() {
+    let mut harness = Harness::with_groups(8, 8, |_| {});
+    harness.save_all();
+    let heir = harness.owner_of(0);
+    harness.assign(SIZE..3 * SIZE, heir);
+    let before = harness.moves();
+    harness.run(15 * MINUTE);
+    assert_eq!(harness.moves(), before);
+    harness.run(2 * MINUTE);
+    assert!(harness.owned(heir).len() as u32 <= 2 * SIZE && harness.are_groups_whole());
+}
+
+#[test]
+fn a_group_fails_over_to_a_holder_though_all_of_them_are_late_and_then_moves_on() {
+    let mut harness = Harness::with_groups(12, 12, |_| {});
+    harness.save_all();
+    let (owner, holders) =
+        (harness.owner_of(0), harness.council_state.records[&PartId(0)].holders().to_vec());
+    for holder in &holders {
+        let standing = harness.scheduler.members.all.get_mut(holder).unwrap().standing.as_mut().unwrap();
+        standing.shares.experts_max = Some(SIZE);
+    }
+    harness.reports.remove(&owner);
+    while harness.moves() == 0 {
+        harness.run(TICK);
+    }
+    assert_eq!(harness.moves_and_fetches(), (SIZE, 0));
+    harness.run(A_WHILE);
+    assert!(harness.are_groups_whole());
+    assert!(holders.iter().all(|&holder| harness.owned(holder).len() as u32 <= SIZE));
 }
