@@ -1,0 +1,1 @@
+# Handovers that keep learning
