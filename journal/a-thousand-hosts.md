@@ -27,7 +27,9 @@ One trainer behind a router, with `loom`'s grid, 256 hosts and 256 other members
 | before | 11; 25; 160 | 440 |
 | **top keys only, and 64 hosts a second** | 95; **256**; 256 | **282** |
 
-We changed both at once. The stalls of the first row are the keys', since 20 a second would have met all in 13 s.
+With 1,024 hosts among 2,048 members it met all in 25 s, and then heard from **1,056**.
+
+We changed both at once. The stalls in the first row are the keys', since 20 a second would have met all in 13 s.
 
 A newcomer that begins to watch only then needs about 30 s, since it looks up eight keys at a time from nothing. We left that, because its copy of the trunk takes longer.
 

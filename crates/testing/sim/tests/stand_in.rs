@@ -76,11 +76,11 @@ fn it_replays_exactly_with_every_promise_judged_and_every_byte_accounted_for() {
 
 #[test]
 fn slow_experts_limit_the_full_size_rate_and_the_refusals_say_so() {
-    // A token has four visits, so it takes a host 8 ms, and 32 hosts can take 4,000 a second.
+    // A token has four visits, so it takes a host 8 ms, and 32 hosts of two cores can take 8,000 a second.
     let outcome = run(0.001);
     let Figures { useful_tokens_per_s: rate, refusals, .. } = figures(&outcome);
-    assert!((1000.0..4000.0).contains(rate), "{rate}");
-    assert!(figures(&run(1e-5)).useful_tokens_per_s > 4000.0);
+    assert!((2000.0..8000.0).contains(rate), "{rate}");
+    assert!(figures(&run(1e-5)).useful_tokens_per_s > 8000.0);
     let for_arithmetic = refusals["host_processor"] + refusals.get("host_message_too_large").unwrap_or(&0);
     assert!(2 * for_arithmetic > refusals.values().sum(), "{refusals:?}");
 }
