@@ -107,7 +107,7 @@ impl CopyHolder {
     }
 
     pub async fn answer_fetch(&self, from: PeerId, request: FetchCheckpoint) -> Option<Bytes> {
-        if let Some(delta) = self.outbox.lock().take(request.part, request.digest) {
+        if let Some(delta) = self.outbox.lock().get(request.part, request.digest) {
             return Some(delta);
         }
         let member = self.context.directory.net.member_behind(from);

@@ -1,5 +1,5 @@
-//! A holder's place in the chain of a large save (`owner/delivery.rs`): it fetches the delta from the holder before it, and
-//! keeps that for the next. It also fetches the base from another holder, if it lacks that.
+//! A holder's place in the chain of a large save (`owner/delivery.rs`): it fetches the delta from the first holder,
+//! or keeps it for those after. It also fetches the base from another holder, if it lacks that.
 //!
 //! The owner names both by their digests. So whoever passes on other bytes wastes a transfer and nothing more, and no bytes
 //! are held against an owner but its own.
@@ -48,7 +48,7 @@ impl Drop for Room<'_> {
     }
 }
 
-/// The deltas that the next holders have yet to fetch, oldest first.
+/// The last deltas that were kept for other holders to fetch, oldest first.
 #[derive(Default)]
 pub struct Outbox(VecDeque<(PartId, Digest, Bytes)>);
 
@@ -61,9 +61,8 @@ impl Outbox {
         }
     }
 
-    pub fn take(&mut self, part: PartId, digest: Digest) -> Option<Bytes> {
-        let place = self.0.iter().position(|one| (one.0, one.1) == (part, digest))?;
-        self.0.remove(place).map(|(.., delta)| delta)
+    pub fn get(&self, part: PartId, digest: Digest) -> Option<Bytes> {
+        self.0.iter().find(|one| (one.0, one.1) == (part, digest)).map(|(.., delta)| delta.clone())
     }
 }
 

@@ -6,7 +6,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::PartOwner;
 use super::draft::Draft;
-use super::due::{SaveJob, SizeClass};
+use super::due::{Lane, SaveJob};
 use super::ignored_save::IgnoredSave;
 use super::roll_call::{RECEIPTS_BELIEVED, Shortfall};
 use crate::checkpoint_store::ATTEMPT_KEPT_MIN;
@@ -33,7 +33,7 @@ impl PartOwner {
     pub(super) async fn commit(
         &self,
         council: u16,
-        size: SizeClass,
+        lane: Lane,
         jobs: &[SaveJob],
         drafts: &mut [Draft],
         released: Vec<(PartId, Version)>,
@@ -52,7 +52,7 @@ impl PartOwner {
             .map(|draft| draft.taken)
             .find(|&taken| self.world().since(taken) >= ATTEMPT_KEPT_MIN);
         let mut proven = long_ago.unwrap_or(self.world().now());
-        self.council(council).ignored_saves[size as usize].begin_save();
+        self.council(council).ignored_saves.entry(lane).or_default().begin_save();
         while jobs.iter().any(|job| self.owns(job.part, job.epoch_start))
             && directory.generation(council) == generation
         {
@@ -82,7 +82,7 @@ impl PartOwner {
             // The owner's patience outlasts the last minute of a doubt.
             let is_excused = believed + CREDIT_MAX < claimed || lacks_peers || shortfall.is_some();
             let polling = leader.filter(|_| self.membership(council).is_working() && !is_excused);
-            let complaint = self.council(council).ignored_saves[size as usize].note_attempt(
+            let complaint = self.council(council).ignored_saves.entry(lane).or_default().note_attempt(
                 self.world().now(),
                 council,
                 polling,
@@ -102,8 +102,9 @@ impl PartOwner {
                 // That is true too when the parts have only been taken away.
                 if drafts.iter().any(|draft| self.owns(draft.part(), draft.version())) {
                     let state = &mut *self.council(council);
-                    state.ignored_saves.iter_mut().for_each(IgnoredSave::forget_earlier);
-                    (state.ignored_saves[size as usize], state.wasted_work) = Default::default();
+                    state.ignored_saves.values_mut().for_each(IgnoredSave::forget_earlier);
+                    state.ignored_saves.remove(&lane);
+                    state.wasted_work = Default::default();
                 }
                 return CommitOutcome::Decided { released };
             }

@@ -1,7 +1,7 @@
 //! Who is sent what and when, while a batch is [replicated](super::replicate). Nothing here does I/O.
 //!
 //! Each transfer goes from `Waiting` to `Sent`, and ends as `Signed` or `Failed`. A large delta travels along a **chain**:
-//! the owner sends it to one holder, and once that has signed, has the next fetch it from there. So only a holder that has
+//! the owner sends it to one holder, and once that has signed, has the others fetch it from there. So only a holder that has
 //! just checked the delta is asked to pass it on, and the owner hears from each holder itself. Any other bundle goes to all
 //! its holders at once.
 
@@ -35,7 +35,8 @@ struct Transfer {
 enum State {
     Waiting,
     Sent(Instant),
-    Signed,
+    /// After so long.
+    Signed(Duration),
     Failed,
 }
 
@@ -60,12 +61,11 @@ impl Delivery {
         Self { owner, patience, transfers: Vec::new() }
     }
 
-    pub fn add(&mut self, mut bundles: Vec<Bundle>, drafts: &[Draft]) {
-        let owner = self.owner;
-        let place = |(peer, places): &Bundle| place_in_chain(owner, *peer, &drafts[places[0]]);
-        bundles.sort_by_key(place);
-        for bundle in bundles {
-            let (is_link, (peer, places)) = (place(&bundle).is_some(), bundle);
+    /// Chains begin with the `first`, if it is in them.
+    pub fn add(&mut self, mut bundles: Vec<Bundle>, drafts: &[Draft], first: Option<PeerId>) {
+        bundles.sort_by_key(|&(peer, _)| Some(peer) != first);
+        for (peer, places) in bundles {
+            let is_link = links(self.owner, &drafts[places[0]]).contains(&peer);
             self.transfers.push(Transfer {
                 peer,
                 places,
@@ -111,32 +111,45 @@ impl Delivery {
         // Holders often fail together, and finding that out one by one would take long.
         let is_broken =
             self.transfers.iter().any(|one| one.places == *places && dropped_out.contains(&one.peer));
-        let mut source = None;
         for earlier in self.transfers[..number].iter().filter(is_in_chain) {
-            source = match earlier.state {
+            match earlier.state {
                 State::Waiting => return None,
-                State::Sent(sent) if now < sent + self.patience && !is_broken => return None,
-                // Either it or its source is slow, and there is no telling which.
-                State::Sent(_) => None,
-                State::Signed => earlier.hop.is_passed_on.then_some(earlier.peer),
-                State::Failed => source,
-            };
+                State::Sent(sent) if earlier.hop.is_passed_on && now < sent + self.patience && !is_broken => {
+                    return None;
+                }
+                State::Signed(_) if earlier.hop.is_passed_on => {
+                    return Some(Hop { source: Some(earlier.peer), is_passed_on: false });
+                }
+                _ => {}
+            }
         }
-        Some(Hop {
-            source,
-            is_passed_on: self.transfers[number + 1..].iter().any(|later| is_in_chain(&later)),
-        })
+        let is_passed_on = self.transfers[number + 1..].iter().any(|later| is_in_chain(&later));
+        Some(Hop { source: None, is_passed_on })
     }
 
-    pub fn end(&mut self, number: usize, has_signed: bool) {
-        self.transfers[number].state = if has_signed { State::Signed } else { State::Failed };
+    pub fn end(&mut self, number: usize, has_signed: bool, now: Instant) {
+        let state = &mut self.transfers[number].state;
+        *state = match *state {
+            State::Sent(sent) if has_signed => State::Signed(now - sent),
+            _ => State::Failed,
+        };
+    }
+
+    /// How long `source` took to pass a delta on. The quicker of its receivers counts, since the other may be slow itself.
+    pub fn passing_time(&self, source: PeerId, now: Instant) -> Option<Duration> {
+        let took = |transfer: &Transfer| match transfer.state {
+            State::Sent(sent) => Some(now - sent),
+            State::Signed(took) => Some(took),
+            State::Waiting | State::Failed => None,
+        };
+        self.transfers.iter().filter(|transfer| transfer.hop.source == Some(source)).filter_map(took).min()
     }
 
     /// The peers that have been sent something, and whether each has signed for all of that.
     pub fn outcomes(&self) -> BTreeMap<PeerId, bool> {
         let mut outcomes = BTreeMap::new();
         for Transfer { peer, state, .. } in self.transfers.iter().filter(|one| one.state != State::Waiting) {
-            *outcomes.entry(*peer).or_insert(true) &= *state == State::Signed;
+            *outcomes.entry(*peer).or_insert(true) &= matches!(state, State::Signed(_));
         }
         outcomes
     }
@@ -146,16 +159,14 @@ impl Delivery {
         self.transfers.iter().filter(|one| !dropped_out.contains(&one.peer)).any(|one| match one.state {
             State::Waiting => one.peer != self.owner,
             State::Sent(_) => true,
-            State::Signed | State::Failed => false,
+            State::Signed(_) | State::Failed => false,
         })
     }
 }
 
-/// Each chain begins with another holder, so that they all receive at once and pass on equal shares. One that lacks the base
-/// has no place, since it takes longest and should begin first.
-fn place_in_chain(owner: PeerId, peer: PeerId, draft: &Draft) -> Option<usize> {
-    let links =
-        || draft.asked.iter().filter(|&&holder| holder != owner && draft.extra_bytes_for(holder) == 0);
-    let place = links().position(|&holder| holder == peer).filter(|_| draft.relayed.is_some())?;
-    Some((place + draft.turn()) % links().count())
+/// The holders in the draft's chain. One that lacks the base is not, since it takes longest and should begin first.
+pub fn links(owner: PeerId, draft: &Draft) -> Vec<PeerId> {
+    let is_link =
+        |&holder: &PeerId| draft.relayed.is_some() && holder != owner && draft.extra_bytes_for(holder) == 0;
+    draft.asked.iter().copied().filter(is_link).collect()
 }

@@ -1,14 +1,14 @@
 //! Step 2 of a [save](super::save): which parts to save now.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId, Version};
-use parking_lot::Mutex;
 
 use super::draft::{Draft, SaveCost};
-use super::interval::{FIXED_COST, round_of_turns, save_interval, shortest};
+use super::interval::{Cost, FIXED_COST, round_of_turns, save_interval, shortest};
 use super::part::{OwnedPart, PartPhase};
 use super::setback::Hindrance;
 use super::{CouncilParts, PartOwner};
@@ -27,9 +27,12 @@ const CHECKPOINT_PER_DELTA: usize = 3;
 const PRESSING_REPAIRS_MAX: u32 = 3;
 /// The most parts in a batch that have been refused again and again. Each has a call of its own to every holder.
 const OFTEN_REFUSED_MAX: usize = 32;
+/// A third of a queue's large parts may be on their way at once, within these bounds. A save can then take a third of a round
+/// before it delays the next. With more they would only share the same links, and each arrive later.
+const LARGE_BATCHES_AT_ONCE: RangeInclusive<usize> = 4..=10;
 
 /// Checkpoints that are too large to share a bundle are saved apart, so that the others don't wait for them.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SizeClass {
     Small,
     Large,
@@ -39,10 +42,19 @@ impl SizeClass {
     pub const ALL: [Self; 2] = [Self::Small, Self::Large];
 }
 
-/// Saves the parts of one size, one batch at a time, so that an owner always knows which of a part's checkpoints is saved.
+/// The place of a batch among those that are under way. Small parts have one, and each large part travels by itself in one
+/// of several, so that it waits for no other part's holders.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lane {
+    pub size: SizeClass,
+    number: usize,
+}
+
+/// Saves the parts of one size. A part is in one batch at a time, so that an owner always knows which of its checkpoints is saved.
 #[derive(Default)]
 pub struct SaveQueue {
-    is_busy: bool,
+    /// The batches that are under way, by the numbers of their lanes.
+    under_way: BTreeMap<usize, Vec<SaveJob>>,
     /// When any of its parts first had something to save. No save resets it: the age in [`save_interval`] runs from
     /// here.
     learning_since: Option<Instant>,
@@ -51,14 +63,19 @@ pub struct SaveQueue {
     took: Duration,
     /// The large part whose turn that was.
     last_turn: Option<PartId>,
-    /// Its batch has pressing repairs, which are still being sent.
+    /// Its batch has pressing repairs of small parts, which are still being sent.
     is_repairing: bool,
 }
 
 /// One part's share of a batch.
+#[derive(Clone, Copy)]
 pub struct SaveJob {
     pub part: PartId,
     pub epoch_start: Version,
+    /// Its turn had come. The next may come before this job has ended.
+    had_turn: bool,
+    /// What its last delta took.
+    sent_bytes: Option<usize>,
     /// The part is to be frozen, saved and given back to the council.
     pub is_handover: bool,
     /// Its next owner, who gets a copy.
@@ -107,13 +124,13 @@ impl SaveQueue {
         }
     }
 
-    /// Large parts take turns at even times, so that their bytes leave at a steady rate. Those whose turns come while a batch
-    /// is under way make the next.
+    /// Large parts take turns at even times, so that their bytes leave at a steady rate. Those whose turns come while all lanes
+    /// are taken go next, oldest first.
     fn take_turns(
         &mut self,
         parts: &mut [(PartId, &mut OwnedPart)],
         now: Instant,
-        cost: Duration,
+        cost: Cost,
         partners: &BTreeSet<PeerId>,
     ) {
         let has_work = parts.iter().any(|(_, owned)| owned.needs_save());
@@ -127,7 +144,7 @@ impl SaveQueue {
         for _ in (0..turns).filter(|_| has_work) {
             // New partners are chosen so that the copies don't fail together, and only a save takes the copies there.
             let has_new_partners = parts.iter().any(|(_, owned)| owned.has_new_partners(partners));
-            let due = last_due + if has_new_partners { shortest(cost) } else { round } / turns;
+            let due = last_due + if has_new_partners { shortest(cost.all) } else { round } / turns;
             if now < due {
                 break;
             }
@@ -221,6 +238,8 @@ impl OwnedPart {
         is_due.then_some(SaveJob {
             part,
             epoch_start: self.epoch_start,
+            had_turn: self.is_due,
+            sent_bytes: self.cost.map(|cost| cost.sent_bytes),
             is_handover,
             heir,
             is_repair,
@@ -232,18 +251,18 @@ impl OwnedPart {
 }
 
 impl PartOwner {
-    /// The parts of this size that are due, unless a batch is under way. [`Self::end_batch`] must follow.
+    /// The parts of this size that are due, unless no lane is free. [`Self::end_batch`] must follow.
     pub(super) fn begin_batch(
         &self,
         council: u16,
         size: SizeClass,
         is_leaving: bool,
-    ) -> Option<Vec<SaveJob>> {
+    ) -> Option<(Lane, Vec<SaveJob>)> {
         if self.council(council).parts.keys().all(|&part| self.size_of(part) != size) {
             return None;
         }
         let (context, now) = (&self.context, self.world().now());
-        let workload = (self.cost_of_saving(size), self.load());
+        let (cost, load) = (self.cost_of_saving(size), self.load());
         let is_link_slow = context.link.lock().is_slow();
         let partners = self.membership(council).partners();
         let sought = BTreeSet::from_iter(partners.iter().copied().take(COPIES - 1));
@@ -252,15 +271,20 @@ impl PartOwner {
 
         let CouncilParts { parts, queues, .. } = &mut *self.council(council);
         let queue = &mut queues[size as usize];
-        if queue.is_busy {
-            return None;
-        }
         let parts = parts.iter_mut().map(|(&part, owned)| (part, owned));
         let mut parts: Vec<_> = parts.filter(|&(part, _)| self.size_of(part) == size).collect();
+        let lanes = match size {
+            SizeClass::Large if !is_link_slow => {
+                (parts.len() / 3).clamp(*LARGE_BATCHES_AT_ONCE.start(), *LARGE_BATCHES_AT_ONCE.end())
+            }
+            _ => 1,
+        };
+        let number = (0..lanes).find(|number| !queue.under_way.contains_key(number));
+        let lane = Lane { size, number: number.filter(|_| queue.under_way.len() < lanes)? };
         if size == SizeClass::Large && !is_leaving {
-            queue.take_turns(&mut parts, now, workload.0, &sought);
+            queue.take_turns(&mut parts, now, cost, &sought);
         } else {
-            queue.mark_due(&mut parts, now, workload, is_leaving);
+            queue.mark_due(&mut parts, now, (cost.all, load), is_leaving);
         }
 
         // One that leaves is soon switched off, so it is the whole handover that must be short.
@@ -273,9 +297,23 @@ impl PartOwner {
             parts.sort_by_key(|(_, owned)| owned.unsaved_since);
         }
         let mut jobs = Vec::from_iter(parts.iter().filter_map(job));
-        // Repairs have the link to themselves, but for handovers.
+        let under_way = || queue.under_way.values().flatten();
+        // Handovers go one batch at a time, since their parts stand still.
+        jobs.retain(|(job, ..)| {
+            under_way().all(|other| other.part != job.part && !(other.is_handover && job.is_handover))
+        });
+        // Repairs have the link to themselves, but for handovers, and for one lane of deltas that cost less than they do.
         if is_repairing || (can_save && parts.iter().any(|(_, owned)| owned.is_pressing())) {
-            jobs.retain(|(job, ..)| job.is_urgent || job.is_handover);
+            let (urgent, others) = under_way().partition::<Vec<&SaveJob>, _>(|job| job.is_urgent);
+            let (keeps_lane, is_last) =
+                (lanes > 1 && !is_repairing && others.is_empty(), urgent.len() + 1 >= lanes);
+            let is_cheap = |job: &SaveJob| job.sent_bytes.is_some_and(|bytes| self.is_cheap(job.part, bytes));
+            let is_new_works_turn =
+                keeps_lane && is_last && jobs.iter().any(|(job, ..)| !job.is_urgent && is_cheap(job));
+            jobs.retain(|(job, ..)| match is_new_works_turn {
+                true => !job.is_urgent && is_cheap(job),
+                false => job.is_urgent || job.is_handover,
+            });
         }
         // A link that has collapsed gets rid of its parts first. Parts that have failed come last, and take turns.
         jobs.sort_by_key(|(job, is_pressing, setback)| {
@@ -303,6 +341,10 @@ impl PartOwner {
         // A part that is handed over learns nothing until its batch has ended, so that batch is small.
         let is_handover_first = jobs.first()?.is_handover;
         jobs.retain(|job| is_handover_first || is_leaving || !job.is_handover);
+        if size == SizeClass::Large {
+            let first = jobs[0].part;
+            jobs.retain(|job| job.part == first || (is_handover_first && job.is_handover));
+        }
         let bytes_max = match is_handover_first && !is_leaving {
             // Parts that have learned nothing here have nothing to send.
             true if queue.learning_since.is_none() => usize::MAX,
@@ -315,16 +357,8 @@ impl PartOwner {
         jobs.retain(|job| {
             let had_room =
                 bytes < bytes_max || (job.is_handover && moving == Some(context.layout.group_of(job.part)));
-            let owned = parts.iter().find(|(part, _)| *part == job.part).map(|(_, owned)| owned);
-            let needs_no_base = owned.is_some_and(|owned| owned.is_saved_on(&sought));
-            let whole_bytes = context.config.checkpoint_bytes_of(job.part);
-            bytes += match owned.and_then(|owned| owned.cost).filter(|_| job.is_handover && is_link_slow) {
-                Some(cost) => cost.sent_bytes,
-                // That makes a dozen full-size experts. A batch's round trips take about 8 s whatever its size, so with fewer a
-                // host of many would fall behind.
-                None if size == SizeClass::Large && needs_no_base && !job.is_handover => whole_bytes / 2,
-                None => whole_bytes,
-            };
+            let delta_bytes = job.sent_bytes.filter(|_| job.is_handover && is_link_slow);
+            bytes += delta_bytes.unwrap_or(context.config.checkpoint_bytes_of(job.part));
             had_room
         });
         // A holder with room for a few takes the first that come, so those must not always be the same.
@@ -335,25 +369,50 @@ impl PartOwner {
                 owned(job).filter(|_| !job.is_urgent && !job.is_handover)?.unsaved_since
             });
         }
-        for (_, owned) in parts
-            .iter_mut()
-            .filter(|(part, owned)| owned.is_short() && jobs.iter().any(|job| job.part == *part))
-        {
-            queue.is_repairing |= owned.is_pressing();
-            owned.repairs_begun = owned.repairs_begun.saturating_add(1);
+        for (_, owned) in parts.iter_mut().filter(|(part, _)| jobs.iter().any(|job| job.part == *part)) {
+            queue.is_repairing |= size == SizeClass::Small && owned.is_pressing();
+            owned.repairs_begun = owned.repairs_begun.saturating_add(owned.is_short().into());
+            owned.is_due = false;
         }
-        queue.is_busy = true;
-        Some(jobs)
+        queue.under_way.insert(lane.number, jobs.clone());
+        Some((lane, jobs))
+    }
+
+    /// The batches of large parts that share this node's link.
+    pub(super) fn large_batches_under_way(&self) -> usize {
+        self.councils
+            .iter()
+            .map(|council| council.lock().queues[SizeClass::Large as usize].under_way.len())
+            .sum()
+    }
+
+    /// The bytes of the large parts that are short of copies, and are not among these drafts.
+    pub(super) fn large_bytes_to_repair(&self, council: u16, drafts: &[Draft]) -> usize {
+        let is_waiting = |&(&part, owned): &(&PartId, &OwnedPart)| {
+            self.size_of(part) == SizeClass::Large
+                && owned.is_short()
+                && drafts.iter().all(|draft| draft.part() != part)
+        };
+        let parts = &self.council(council).parts;
+        parts.iter().filter(is_waiting).map(|(&part, _)| self.context.config.checkpoint_bytes_of(part)).sum()
+    }
+
+    /// Whether a delta of so many bytes goes on during repairs, each of which takes a whole checkpoint.
+    pub(super) fn is_cheap(&self, part: PartId, delta_bytes: usize) -> bool {
+        self.size_of(part) == SizeClass::Large
+            && 2 * delta_bytes < self.context.config.checkpoint_bytes_of(part)
     }
 
     fn is_repairing(&self) -> bool {
         self.councils.iter().any(|council| council.lock().queues.iter().any(|queue| queue.is_repairing))
     }
 
-    /// Whether a pressing repair, of a part that is not among these drafts, waits for the link or shares it.
-    pub(super) fn is_repair_waiting(&self, council: u16, drafts: &[Draft]) -> bool {
+    /// Whether a pressing repair, of a part that is not among these drafts, waits for the link or shares it. Small parts wait for no large one.
+    pub(super) fn is_repair_waiting(&self, council: u16, size: SizeClass, drafts: &[Draft]) -> bool {
         let is_waiting = |(&part, owned): (&PartId, &OwnedPart)| {
-            owned.is_pressing() && drafts.iter().all(|draft| draft.part() != part)
+            self.size_of(part) <= size
+                && owned.is_pressing()
+                && drafts.iter().all(|draft| draft.part() != part)
         };
         self.is_repairing() || self.council(council).parts.iter().any(is_waiting)
     }
@@ -368,24 +427,28 @@ impl PartOwner {
     pub(super) fn end_batch(
         &self,
         council: u16,
-        size: SizeClass,
+        lane: Lane,
         jobs: &[SaveJob],
         still_due: &[PartId],
         repeated: Option<Instant>,
     ) {
         let mut was_due = false;
-        for job in jobs.iter().filter(|job| !still_due.contains(&job.part)) {
+        for job in jobs {
             self.with_part(job.part, job.epoch_start, |owned| {
-                was_due |= std::mem::take(&mut owned.is_due) && owned.setback.is_none();
-                (owned.setback, owned.offered_to) = (None, job.heir);
+                if still_due.contains(&job.part) {
+                    owned.is_due |= job.had_turn;
+                } else {
+                    was_due |= job.had_turn && owned.setback.is_none();
+                    (owned.setback, owned.offered_to) = (None, job.heir);
+                }
             });
         }
-        let queue = &mut self.council(council).queues[size as usize];
-        queue.is_busy = false;
+        let queue = &mut self.council(council).queues[lane.size as usize];
+        queue.under_way.remove(&lane.number);
         if let Some(last_due) = queue.last_due.filter(|_| was_due) {
             queue.took = self.world().since(last_due);
         }
-        if repeated.is_some() {
+        if repeated.is_some() && lane.size == SizeClass::Small {
             queue.last_due = queue.last_due.min(repeated);
         }
     }
@@ -399,7 +462,7 @@ impl PartOwner {
     }
 
     /// How long one save of all this node's parts of a size keeps its link and its processor busy.
-    fn cost_of_saving(&self, size: SizeClass) -> Duration {
+    fn cost_of_saving(&self, size: SizeClass) -> Cost {
         let (config, layout) = (&self.context.config, self.context.layout);
         let uplink_bytes_per_s = self.context.directory.net.uplink_bytes_per_s().max(1) as f64;
         let of_part = |(&part, owned): (&PartId, &OwnedPart)| {
@@ -412,12 +475,17 @@ impl PartOwner {
             let SaveCost { sent_bytes, work } =
                 owned.cost.unwrap_or(SaveCost { sent_bytes: guess, work: Duration::ZERO });
             let copies = layout.copies_wanted(part) as u32;
-            Duration::from_secs_f64(sent_bytes as f64 / uplink_bytes_per_s) * (copies - 1) + work * copies
+            let upload = Duration::from_secs_f64(sent_bytes as f64 / uplink_bytes_per_s);
+            Cost { all: upload * (copies - 1) + work * copies, own: upload + work }
         };
-        let of_council = |council: &Mutex<CouncilParts>| {
-            let parts = &council.lock().parts;
-            parts.iter().filter(|&(&part, _)| self.size_of(part) == size).map(of_part).sum::<Duration>()
-        };
-        FIXED_COST + self.councils.iter().map(of_council).sum()
+        let mut cost = Cost { all: FIXED_COST, own: FIXED_COST };
+        for council in &self.councils {
+            for one in
+                council.lock().parts.iter().filter(|&(&part, _)| self.size_of(part) == size).map(of_part)
+            {
+                cost = Cost { all: cost.all + one.all, own: cost.own + one.own };
+            }
+        }
+        cost
     }
 }

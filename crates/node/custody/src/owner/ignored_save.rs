@@ -49,7 +49,7 @@ impl IgnoredSave {
         self.0.iter_mut().for_each(|wait| wait.present = None);
     }
 
-    /// The leader has recorded one of this owner's saves. One of the other size that it still keeps waiting stays counted.
+    /// The leader has recorded one of this owner's saves. One in another lane that it still keeps waiting stays counted.
     pub fn forget_earlier(&mut self) {
         self.0.iter_mut().for_each(|wait| wait.earlier = Duration::ZERO);
     }

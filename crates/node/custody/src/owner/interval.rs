@@ -12,7 +12,7 @@ const NEGLIGIBLE_SHARE: RangeInclusive<f32> = 0.01..=0.03;
 const UNSAVED_AGE_AIM: Duration = Duration::from_secs(85);
 /// Saves take no more than this share of a node's time, unless they would then come less often than a round.
 const SHARE_USUAL: f32 = 0.1;
-/// This leaves the rest of the aim for two batches, a part's own and the one before. It is the same for a host of one expert and for a host
+/// This leaves the rest of the aim for the save itself. It is the same for a host of one expert and for a host
 /// of forty, since each expert has as much to lose (journal/steady-saves.md).
 const ROUND: Duration = Duration::from_secs(60);
 /// The rest is for serving the parts, without which there would be nothing to save.
@@ -20,26 +20,35 @@ const SHARE_MAX: f32 = 0.5;
 /// A save takes 2 to 3 s: a round trip to the holders, and two to commit.
 const INTERVAL_MIN: Duration = Duration::from_secs(2);
 
+/// How long one save of all of a node's parts of a size keeps links and processors busy, if they are like its own.
+#[derive(Clone, Copy)]
+pub(super) struct Cost {
+    /// For all the copies.
+    pub all: Duration,
+    /// For the one that the owner sends, if holders pass it on.
+    pub own: Duration,
+}
+
 /// The time from the start of one save to the start of the next. A save keeps the link and the processor busy for `cost`,
 /// the parts have been learning here for `age`, the last save `took` this long to commit, and serving takes `load`.
 pub(super) fn save_interval(cost: Duration, age: Duration, took: Duration, load: f32) -> Duration {
     let negligible = cost.div_f32(load.max(*NEGLIGIBLE_SHARE.start()).min(*NEGLIGIBLE_SHARE.end()));
-    let aim = UNSAVED_AGE_AIM.saturating_sub(took).max(affordable(cost));
+    let aim = UNSAVED_AGE_AIM.saturating_sub(took).max(usual(cost)).max(shortest(cost));
     young(cost, age).min(negligible).min(aim).max(INTERVAL_MIN)
 }
 
 /// The time in which each of a node's large parts has its turn. They are saved one after another from the start, so it is
 /// never shorter than the node can afford for good.
-pub(super) fn round_of_turns(cost: Duration, age: Duration) -> Duration {
-    young(cost, age).min(ROUND).max(affordable(cost))
+pub(super) fn round_of_turns(cost: Cost, age: Duration) -> Duration {
+    young(cost.all, age).min(ROUND).max(usual(cost.all)).max(shortest(cost.own))
 }
 
 fn young(cost: Duration, age: Duration) -> Duration {
     Duration::from_secs_f64(2.0 * (cost.as_secs_f64() * age.as_secs_f64()).sqrt())
 }
 
-fn affordable(cost: Duration) -> Duration {
-    cost.div_f32(SHARE_USUAL).min(ROUND).max(shortest(cost))
+fn usual(cost: Duration) -> Duration {
+    cost.div_f32(SHARE_USUAL).min(ROUND)
 }
 
 /// At this interval, saves take their largest share of the time.
@@ -92,9 +101,10 @@ mod tests {
     #[test]
     fn large_parts_come_to_be_saved_equally_often_however_many_a_host_has() {
         let rounds_s = |cost_s| {
-            let round = |age_s| round_of_turns(Duration::from_secs(cost_s), Duration::from_secs(age_s));
+            let cost = Cost { all: Duration::from_secs(cost_s), own: Duration::from_secs(cost_s) / 3 };
+            let round = |age_s| round_of_turns(cost, Duration::from_secs(age_s));
             [0, 100, 3600].map(|age_s| round(age_s).as_secs_f64().round() as u64)
         };
-        assert_eq!([1, 20, 50].map(rounds_s), [[10, 20, 60], [60, 60, 60], [100, 100, 100]]);
+        assert_eq!([1, 20, 150].map(rounds_s), [[10, 20, 60], [60, 60, 60], [100, 100, 100]]);
     }
 }

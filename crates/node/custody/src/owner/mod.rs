@@ -17,6 +17,7 @@ mod replicate;
 mod roll_call;
 mod save;
 mod setback;
+mod sources;
 mod start;
 mod wasted_work;
 
@@ -35,11 +36,12 @@ use crate::limits::FETCH_BYTES_AT_ONCE;
 use crate::membership::{CouncilMembership, Memberships};
 use challenges::FailedChallenges;
 use departure::Departure;
-use due::{SaveQueue, SizeClass};
+use due::{Lane, SaveQueue, SizeClass};
 use ignored_save::IgnoredSave;
 use lease::Lease;
 use part::OwnedPart;
 use replicate::FailedTransfers;
+use sources::Sources;
 use wasted_work::WastedWork;
 
 pub struct PartOwner {
@@ -65,9 +67,10 @@ struct CouncilParts {
     /// One for each [`SizeClass`].
     queues: [SaveQueue; SizeClass::ALL.len()],
     failed_transfers: FailedTransfers,
+    sources: Sources,
     /// The leader's rank, for how long it has polled this node, and when that was last added to.
     led: Option<((u32, u64), Duration, Instant)>,
-    ignored_saves: [IgnoredSave; SizeClass::ALL.len()],
+    ignored_saves: BTreeMap<Lane, IgnoredSave>,
     ignored_starts: IgnoredSave,
     wasted_work: WastedWork,
     /// When each of these parts was last given back with steps that could not be saved.

@@ -42,7 +42,7 @@ pub struct OwnedPart {
     pub last_serial: u32,
     /// The last attempt that the council has been asked to record.
     pub submitted: Option<Submission>,
-    /// What the last save in this epoch cost.
+    /// What the last attempt to save in this epoch cost.
     pub cost: Option<SaveCost>,
     /// When it first stepped after its last save.
     pub unsaved_since: Option<Instant>,

@@ -10,11 +10,11 @@ use futures::stream::FuturesUnordered;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{Fingerprint, PeerId};
 
-use super::PartOwner;
-use super::delivery::{Bundle, Delivery, Hop};
+use super::delivery::{Bundle, Delivery, Hop, links};
 use super::draft::Draft;
 use super::due::SizeClass;
 use super::setback::Hindrance;
+use super::{CouncilParts, PartOwner};
 use crate::PartState;
 use crate::checkpoint::{Checkpoint, Copies, hashing};
 use crate::limits::{BUNDLE_BYTES_MAX, CALL_TIME, COPIES, COPIES_MIN, TRANSFER_BYTES_PER_S_MIN};
@@ -29,7 +29,7 @@ const MARKS_MAX: u8 = 2;
 const STRAGGLER_WAIT: Duration = Duration::from_millis(2500);
 /// How often a save that is under way looks whether its holders still answer: a round trip.
 const HOLDERS_CHECKED_EVERY: Duration = Duration::from_secs(1);
-/// An ordinary batch that has not got its copies in this time is broken off if a repair is waiting.
+/// An ordinary batch that has not got its copies in this time is broken off if a repair is waiting, unless it is cheap.
 const GIVES_WAY_AFTER: Duration = Duration::from_secs(5);
 /// Repairs that take this long for each further copy make only three.
 const SPARING_FROM: Duration = Duration::from_secs(3);
@@ -72,7 +72,11 @@ impl PartOwner {
         candidates.retain(|peer| !passed_over.contains(peer));
         // Where one more copy of each takes long, every part gets its third before any gets a fourth.
         let resent = drafts.iter().filter(|draft| draft.is_resent && draft.is_urgent);
-        let resent_bytes: usize = resent.map(|draft| draft.copy.checkpoint.bytes.len()).sum();
+        let size = drafts.first().map_or(SizeClass::Small, |draft| self.size_of(draft.part()));
+        let is_large = size == SizeClass::Large;
+        let is_cheap = drafts.iter().all(|draft| self.is_cheap(draft.part(), draft.payload().len()));
+        let resent_bytes = resent.map(|draft| draft.copy.checkpoint.bytes.len()).sum::<usize>()
+            + if is_large { self.large_bytes_to_repair(council, drafts) } else { 0 };
         let is_sparing =
             resent_bytes as u64 > context.directory.net.uplink_bytes_per_s() * SPARING_FROM.as_secs();
         // A collapsed link hands over by deltas alone, if those make three copies. The heir makes the rest. Its shards are
@@ -91,28 +95,34 @@ impl PartOwner {
                 false => context.layout.copies_wanted(draft.part()),
             }
         });
-        // A part is alone in its batch if the uplink keeps up. The owner then sends it sooner than another holder would.
+        // Every wait allows for the other batches on the same links.
+        let sharing = if is_large { self.large_batches_under_way().max(1) } else { 1 };
+        // A part is alone on its way if the uplink keeps up. The owner then sends it sooner than another holder would.
         // A holder that is nearly full takes the first that come, and along chains the oldest might never be first.
-        let may_relay = (drafts.len() > 1 && drafts.iter().all(|draft| draft.refusals == 0)) || was_slow;
-        let patience = self.form_chains(drafts, may_relay).await;
+        let may_relay =
+            (drafts.len() * sharing > 1 && drafts.iter().all(|draft| draft.refusals == 0)) || was_slow;
+        let patience = self.form_chains(drafts, may_relay, sharing).await;
+        let chain = drafts.first().map(|draft| links(context.id(), draft)).filter(|chain| chain.len() > 1);
+        let first = chain.and_then(|chain| self.council(council).sources.choose(&chain));
         let bases = bundles
             .iter()
             .flat_map(|(peer, places)| places.iter().map(|&place| drafts[place].extra_bytes_for(*peer)));
-        let upload_bytes = bundles.iter().map(|(_, places)| bytes_of(drafts, places)).chain(bases).sum();
+        let upload_bytes =
+            bundles.iter().map(|(_, places)| bytes_of(drafts, places)).chain(bases).sum::<usize>();
         // Each attempt begins again from nothing, so a link or a disk that is too slow for one would otherwise never save.
         let misses = drafts.iter().map(|draft| draft.misses).max().unwrap_or(0);
-        let usual_timeout = transfer_time(upload_bytes);
+        let usual_timeout = transfer_time(sharing * upload_bytes);
         let (began, timeout) = (world.now(), usual_timeout * (1 << misses.min(DOUBLINGS_MAX)));
         let (mut deadline, mut has_enough) = (began + timeout, false);
         let (mut sending, mut refusers) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut delivery, mut dropped_out) = (Delivery::new(context.id(), patience), Vec::new());
-        delivery.add(bundles, drafts);
+        delivery.add(bundles, drafts, first);
         loop {
             for begun in delivery.begin(drafts, &dropped_out, world.now()) {
                 let (peer, bundle) = (begun.peer, Vec::from_iter(begun.places.iter().map(|&at| &drafts[at])));
                 let relay = self.relay(peer, bundle[0], begun.hop, &candidates).filter(|_| may_relay);
-                let base_bytes = drafts.iter().map(|draft| draft.extra_bytes_for(peer)).sum();
-                let times = [patience + at_least_rate(base_bytes), timeout];
+                let base_bytes = drafts.iter().map(|draft| draft.extra_bytes_for(peer)).sum::<usize>();
+                let times = [patience + at_least_rate(sharing * base_bytes), timeout];
                 let requests = self.requests(peer, bundle);
                 sending.push(async move { (begun, self.send(peer, requests, relay, times).await) });
             }
@@ -126,7 +136,7 @@ impl PartOwner {
                             vouchers.push(voucher.clone());
                         }
                     }
-                    delivery.end(begun.number, true);
+                    delivery.end(begun.number, true, world.now());
                 }
                 // It has refused, or the call has failed.
                 Some(Some((begun, Err(why)))) => {
@@ -134,7 +144,7 @@ impl PartOwner {
                         drafts[place].is_refused |= why == Hindrance::Refused;
                     }
                     refusers.insert(begun.peer);
-                    delivery.end(begun.number, false);
+                    delivery.end(begun.number, false, world.now());
                 }
                 // Nobody has answered lately, so it is time to look for holders that have fallen silent.
                 None if world.now() < deadline => {}
@@ -146,12 +156,14 @@ impl PartOwner {
                 return false;
             }
             let is_long = !has_enough && world.since(began) >= GIVES_WAY_AFTER;
-            if may_give_way && is_long && self.is_repair_waiting(council, drafts) {
+            if may_give_way && !is_cheap && is_long && self.is_repair_waiting(council, size, drafts) {
                 return true;
             }
             if !has_enough && drafts.iter().all(|draft| draft.holders.len() >= COPIES_MIN) {
-                (deadline, has_enough) =
-                    (world.now() + straggler_wait(context.id(), drafts, world.since(began), patience), true);
+                (deadline, has_enough) = (
+                    world.now() + straggler_wait(context.id(), drafts, world.since(began), patience, sharing),
+                    true,
+                );
             }
             let has_dropped_out =
                 |peer: &PeerId| refusers.contains(peer) || context.directory.net.is_silent(*peer);
@@ -173,9 +185,22 @@ impl PartOwner {
                     COPIES_MIN + draft.asked.iter().filter(was_asked_in_vain).count()
                 },
             );
-            delivery.add(for_spares, drafts);
+            delivery.add(for_spares, drafts, None);
         }
-        let FailedTransfers(failures) = &mut self.council(council).failed_transfers;
+        let CouncilParts { failed_transfers: FailedTransfers(failures), sources, .. } =
+            &mut *self.council(council);
+        if let Some((source, took)) =
+            first.and_then(|first| Some((first, delivery.passing_time(first, world.now())?)))
+        {
+            sources.note(source, took);
+        }
+        for draft in drafts.iter().filter(|_| is_large) {
+            let bases = draft.asked.iter().filter(|&&peer| draft.extra_bytes_for(peer) > 0).count();
+            let (part, bytes, took_s) =
+                (draft.part().0, draft.payload().len(), world.since(began).as_secs_f32());
+            let (asked, signed) = (draft.asked.len(), draft.holders.len());
+            tracing::debug!(part, bytes, took_s, sharing, asked, signed, bases, "a large save was sent");
+        }
         for (peer, has_signed) in delivery.outcomes() {
             let marks = failures.remove(&peer).map_or(0, |(marks, _)| marks);
             if !has_signed {
@@ -189,7 +214,7 @@ impl PartOwner {
     }
 
     /// Names the deltas that are to travel along chains. Returns how long a holder in a chain is waited for.
-    async fn form_chains(&self, drafts: &mut [Draft], may_relay: bool) -> Duration {
+    async fn form_chains(&self, drafts: &mut [Draft], may_relay: bool, sharing: usize) -> Duration {
         let mut relayed_bytes = 0;
         for draft in drafts {
             let (part, label, bytes) = (draft.part(), draft.copy.checkpoint.label, draft.payload().clone());
@@ -204,7 +229,7 @@ impl PartOwner {
         }
         let uplink_bytes_per_s = self.context.directory.net.uplink_bytes_per_s().max(1) as f64;
         let bytes_per_s = (UPLINK_SHARE_MIN * uplink_bytes_per_s).min(scaled(TRANSFER_BYTES_PER_S_MIN));
-        CALL_TIME + Duration::from_secs_f64(relayed_bytes as f64 / bytes_per_s)
+        CALL_TIME + Duration::from_secs_f64((sharing * relayed_bytes) as f64 / bytes_per_s)
     }
 
     /// Whether holders may be left to fetch the draft's bytes, or its base, from each other. After an attempt that reached too
@@ -376,7 +401,13 @@ fn at_least_rate(bytes: usize) -> Duration {
 /// How long a save whose first three copies `took` this long waits for the rest. A new holder is also given time to
 /// receive the bases, unless one of those three had to as well. Otherwise it would always be too late, and would never come to
 /// have one. The last of a chain has time to ask its source in vain, and then to be sent the delta.
-fn straggler_wait(owner: PeerId, drafts: &[Draft], took: Duration, patience: Duration) -> Duration {
+fn straggler_wait(
+    owner: PeerId,
+    drafts: &[Draft],
+    took: Duration,
+    patience: Duration,
+    sharing: usize,
+) -> Duration {
     let (mut base_bytes, mut in_chain) = (0, Duration::ZERO);
     for draft in drafts {
         let awaited = draft.asked.iter().filter(|&&peer| peer != owner && !draft.holders.contains(&peer));
@@ -388,7 +419,7 @@ fn straggler_wait(owner: PeerId, drafts: &[Draft], took: Duration, patience: Dur
             in_chain = 2 * patience;
         }
     }
-    STRAGGLER_WAIT + took / 2 + in_chain + at_least_rate(base_bytes)
+    STRAGGLER_WAIT + took / 2 + in_chain + at_least_rate(sharing * base_bytes)
 }
 
 /// Chooses more peers for each draft, until the `wanted` number have been asked: its heir first, and then the

@@ -12,7 +12,7 @@ use hivemesh_ids::{PartId, Version};
 
 use super::commit::CommitOutcome;
 use super::draft::Draft;
-use super::due::{SaveJob, SizeClass};
+use super::due::{Lane, SaveJob, SizeClass};
 use super::part::{PartPhase, SavedCheckpoint};
 use super::setback::Hindrance;
 use super::{CouncilParts, PartOwner};
@@ -33,14 +33,14 @@ impl PartOwner {
         self.refresh(council);
         self.time_confirmations(council);
         for size in SizeClass::ALL {
-            // 2. Wait until a save is worth its cost (`due.rs`, `interval.rs`). One batch of each size runs at a time.
-            if let Some(jobs) = self.begin_batch(council, size, is_leaving) {
-                self.world().spawn(self.clone().save(council, size, jobs, is_leaving));
+            // 2. Wait until a save is worth its cost (`due.rs`, `interval.rs`). Each batch has a lane to itself.
+            while let Some((lane, jobs)) = self.begin_batch(council, size, is_leaving) {
+                self.world().spawn(self.clone().save(council, lane, jobs, is_leaving));
             }
         }
     }
 
-    async fn save(self: Arc<Self>, council: u16, size: SizeClass, jobs: Vec<SaveJob>, is_leaving: bool) {
+    async fn save(self: Arc<Self>, council: u16, lane: Lane, jobs: Vec<SaveJob>, is_leaving: bool) {
         // 3. Take a checkpoint of each part, and work out its delta from the last save (`draft.rs`).
         let (mut drafts, mut failed) = (Vec::new(), BTreeMap::new());
         for job in &jobs {
@@ -52,7 +52,7 @@ impl PartOwner {
         // 4. Send them to holders (`replicate.rs`). Each checks them, syncs them and signs a receipt (`holder/store.rs`).
         let may_give_way = jobs.iter().all(|job| !job.is_urgent && !job.is_handover);
         let gave_way = self.replicate(council, &mut drafts, may_give_way, &[]).await;
-        self.note_sent(council, size);
+        self.note_sent(council, lane.size);
         for draft in &drafts {
             let is_refused = draft.is_refused && !draft.is_resent && !draft.can_be_committed();
             self.with_part(draft.part(), draft.version(), |owned| owned.was_newest_refused = is_refused);
@@ -87,7 +87,7 @@ impl PartOwner {
         let is_handover = !released.is_empty();
         if !(drafts.is_empty() && released.is_empty())
             && let CommitOutcome::Decided { released } =
-                self.commit(council, size, &jobs, &mut drafts, released).await
+                self.commit(council, lane, &jobs, &mut drafts, released).await
         {
             // 6. The next delta starts from this save, and holders drop the one before when they are sent it.
             drafts.iter().for_each(|draft| self.note_saved(draft));
@@ -96,10 +96,10 @@ impl PartOwner {
             }
         }
         if is_handover {
-            self.council(council).ignored_saves[size as usize].end_handover();
+            self.council(council).ignored_saves.entry(lane).or_default().end_handover();
         }
         let repeated = drafts.iter().filter(|draft| draft.is_behind).map(|draft| draft.taken).min();
-        self.end_batch(council, size, &jobs, &still_due, repeated);
+        self.end_batch(council, lane, &jobs, &still_due, repeated);
     }
 
     /// Brings the parts' leases up to date, and notes when each first has something to save.
@@ -140,6 +140,7 @@ impl PartOwner {
         self.with_part(draft.part(), draft.version(), |owned| {
             let is_last_attempt = draft.copy.serial - owned.saved_serial >= ATTEMPTS_MAX;
             if !draft.is_resent {
+                owned.cost = Some(draft.cost);
                 owned.to_repeat = is_last_attempt.then(|| Box::new(draft));
             }
         });

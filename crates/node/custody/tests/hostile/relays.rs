@@ -141,10 +141,9 @@ fn a_holder_that_passes_no_delta_on_costs_no_copy() {
     costs_no_copy(std::future::pending);
 }
 
-/// The batch gives way to the repair of all the other parts. See `journal/a-chain-of-holders.md`.
+/// They don't wait for the repair of all the other parts.
 #[test]
-#[should_panic(expected = "until the batch is saved")]
-fn known_bug_a_batch_that_travels_along_chains_turns_to_a_spare_when_two_of_its_holders_die() {
+fn saves_that_travel_along_chains_turn_to_a_spare_when_two_of_their_holders_die() {
     run(38, async |bed| {
         let (swarm, mut holders) = saved_once(bed).await;
         holders.sort_by_key(|&holder| holder == swarm.voters()[0]);
@@ -153,9 +152,8 @@ fn known_bug_a_batch_that_travels_along_chains_turns_to_a_spare_when_two_of_its_
             swarm.life(OWNER).host.checkpointed.lock().clear();
             swarm.wait(1).await;
             let taken = swarm.life(OWNER).host.checkpointed.lock().clone();
-            batch = Vec::from_iter(
-                experts().filter(|part| taken.contains(part)).map(|part| (part, swarm.saved(part))),
-            );
+            batch.retain(|&(part, saved)| swarm.saved(part) == saved);
+            batch.extend(experts().filter(|part| taken.contains(part)).map(|part| (part, swarm.saved(part))));
         }
         swarm.kill(&holders[..2]);
         let are_saved = |swarm: &Swarm| batch.iter().all(|&(part, saved)| swarm.saved(part) > saved);

@@ -53,6 +53,8 @@ impl CallLayer {
                     {
                         transport.link.down_used.count_as_transfer(with_headers(*filled - before));
                     }
+                } else if exchange.method.is_some_and(|method| method.purpose.can_be_late()) {
+                    transport.link.down.count_patient(with_headers(*filled - before));
                 }
                 outcome
             }

@@ -33,7 +33,7 @@ const UNARRIVED_SHARE_FORGIVEN: f64 = 0.03;
 /// Calls come in bursts, so grants leave them this much more than they have just taken.
 const CALLS_HEADROOM: f64 = 1.25;
 /// A lower grant takes a round trip to act, which is too late for the next burst. So between bursts, grants leave calls
-/// this many times their mean rate (journal/the-wire.md).
+/// this many times their mean rate (journal/the-wire.md). What is steady and can be late, as the trunk's exchange, counts once.
 const CALLS_MEAN_HEADROOM: f64 = 2.0;
 /// A node whose calls take less of its link than this is taken to be in a swarm that isn't training.
 const CALLS_SHARE_NEGLIGIBLE: f64 = 0.1;
@@ -79,9 +79,10 @@ pub struct Downlink {
     emptied: VecDeque<(Instant, u64)>,
     read_bytes: u64,
     second: Second,
-    /// Moving averages in bytes a second: of peers' requests, and of all that keeps to no grant.
+    /// Moving averages in bytes a second: of peers' requests, of all that keeps to no grant, and of what of that can be late.
     requests_rate: f64,
     calls_rate: f64,
+    patient_rate: f64,
     acknowledging: AffectedConnections,
     late: AffectedConnections,
     /// A moving average, over acknowledgements, and when it was last high.
@@ -94,6 +95,7 @@ pub struct Downlink {
 struct Second {
     bytes: usize,
     granted_bytes: usize,
+    patient_bytes: usize,
     /// The bytes of peers' requests.
     request_bytes: usize,
     /// The same, by what has come and not by what their headers claim.
@@ -125,6 +127,7 @@ impl Downlink {
             second: Second::default(),
             requests_rate: 0.0,
             calls_rate: 0.0,
+            patient_rate: 0.0,
             acknowledging: AffectedConnections::default(),
             late: AffectedConnections::default(),
             late_share: 0.0,
@@ -172,6 +175,11 @@ impl Downlink {
     pub fn count_granted(&mut self, bytes: usize) {
         self.granted[0] += bytes;
         self.second.granted_bytes += bytes;
+    }
+
+    /// Says that `bytes` of what just arrived keep to no grant, but can be late.
+    pub fn count_patient(&mut self, bytes: usize) {
+        self.second.patient_bytes += bytes;
     }
 
     pub fn acked(&mut self, now: Instant, connection: ConnectionNumber, queued: Duration) {
@@ -243,8 +251,10 @@ impl Downlink {
         self.second.granting = true;
         let others = self.arrived.iter().sum::<usize>().saturating_sub(self.granted.iter().sum());
         let others_rate = others as f64 / (SLOT * SLOTS as u32).as_secs_f64();
-        let mean_rate = if self.has_calls() { self.calls_rate } else { 0.0 };
-        let left = self.rate() - f64::max(CALLS_HEADROOM * others_rate, CALLS_MEAN_HEADROOM * mean_rate);
+        let pressed_rate = (self.calls_rate - self.patient_rate).max(0.0);
+        let for_bursts = self.calls_rate + (CALLS_MEAN_HEADROOM - 1.0) * pressed_rate;
+        let left = self.rate()
+            - f64::max(CALLS_HEADROOM * others_rate, if self.has_calls() { for_bursts } else { 0.0 });
         left.max(self.rate() * TRANSFER_SHARE) / senders.max(1) as f64
     }
 
@@ -257,6 +267,7 @@ impl Downlink {
         let Second {
             bytes,
             granted_bytes,
+            patient_bytes,
             request_bytes,
             arrived_request_bytes,
             best_rate,
@@ -269,6 +280,7 @@ impl Downlink {
             self.unarrived_bytes.saturating_sub((self.rate() * UNARRIVED_SHARE_FORGIVEN) as usize);
         self.requests_rate += REQUESTS_EWMA_WEIGHT * (arrived_request_bytes as f64 - self.requests_rate);
         self.calls_rate += CALLS_EWMA_WEIGHT * (bytes.saturating_sub(granted_bytes) as f64 - self.calls_rate);
+        self.patient_rate += CALLS_EWMA_WEIGHT * (patient_bytes as f64 - self.patient_rate);
         let has_grown = self.estimate.rate() > self.last_estimate * STARTUP_GROWTH;
         self.last_estimate = self.estimate.rate();
         self.rising_ticks = match has_grown {
