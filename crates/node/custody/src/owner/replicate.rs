@@ -202,12 +202,12 @@ impl PartOwner {
             tracing::debug!(part, bytes, took_s, sharing, asked, signed, bases, "a large save was sent");
         }
         for (peer, has_signed) in delivery.outcomes() {
-            let marks = failures.remove(&peer).map_or(0, |(marks, _)| marks);
+            let (marks, last) = failures.remove(&peer).unzip();
+            // Saves that were on their way together have met one mishap.
+            let new = if has_enough { u8::from(last <= Some(began)) } else { MARKS_MAX };
             if !has_signed {
-                failures.insert(
-                    peer,
-                    (marks.saturating_add(if has_enough { 1 } else { MARKS_MAX }), world.now()),
-                );
+                let marked = last.filter(|_| new == 0).unwrap_or(world.now());
+                failures.insert(peer, (marks.unwrap_or(0).saturating_add(new), marked));
             }
         }
         false
