@@ -1,7 +1,6 @@
 //! Step 2 of a [save](super::save): which parts to save now.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::stand_in::scaled;
@@ -27,9 +26,9 @@ const CHECKPOINT_PER_DELTA: usize = 3;
 const PRESSING_REPAIRS_MAX: u32 = 3;
 /// The most parts in a batch that have been refused again and again. Each has a call of its own to every holder.
 const OFTEN_REFUSED_MAX: usize = 32;
-/// A third of a queue's large parts may be on their way at once, within these bounds. A save can then take a third of a round
+/// A third of a queue's large parts may be on their way at once, up to this many. A save can then take a third of a round
 /// before it delays the next. With more they would only share the same links, and each arrive later.
-const LARGE_BATCHES_AT_ONCE: RangeInclusive<usize> = 4..=10;
+const LANES_MAX: usize = 10;
 
 /// Checkpoints that are too large to share a bundle are saved apart, so that the others don't wait for them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -274,9 +273,7 @@ impl PartOwner {
         let parts = parts.iter_mut().map(|(&part, owned)| (part, owned));
         let mut parts: Vec<_> = parts.filter(|&(part, _)| self.size_of(part) == size).collect();
         let lanes = match size {
-            SizeClass::Large if !is_link_slow => {
-                (parts.len() / 3).clamp(*LARGE_BATCHES_AT_ONCE.start(), *LARGE_BATCHES_AT_ONCE.end())
-            }
+            SizeClass::Large if !is_link_slow => parts.len().div_ceil(3).min(LANES_MAX),
             _ => 1,
         };
         let number = (0..lanes).find(|number| !queue.under_way.contains_key(number));
