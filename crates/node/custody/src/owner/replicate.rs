@@ -75,6 +75,12 @@ impl PartOwner {
         let size = drafts.first().map_or(SizeClass::Small, |draft| self.size_of(draft.part()));
         let is_large = size == SizeClass::Large;
         let is_cheap = drafts.iter().all(|draft| self.is_cheap(draft.part(), draft.payload().len()));
+        let must_give_way =
+            |drafts: &[Draft]| may_give_way && !is_cheap && self.is_repair_waiting(council, size, drafts);
+        // It was let past the repairs because its last delta was cheap.
+        if is_large && must_give_way(drafts) {
+            return true;
+        }
         let resent_bytes = resent.map(|draft| draft.copy.checkpoint.bytes.len()).sum::<usize>()
             + if is_large { self.large_bytes_to_repair(council, drafts) } else { 0 };
         let is_sparing =
@@ -156,7 +162,7 @@ impl PartOwner {
                 return false;
             }
             let is_long = !has_enough && world.since(began) >= GIVES_WAY_AFTER;
-            if may_give_way && !is_cheap && is_long && self.is_repair_waiting(council, size, drafts) {
+            if is_long && must_give_way(drafts) {
                 return true;
             }
             if !has_enough && drafts.iter().all(|draft| draft.holders.len() >= COPIES_MIN) {
