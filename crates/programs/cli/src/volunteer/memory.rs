@@ -18,6 +18,9 @@ const CUTS_MAX: i32 = 5;
 /// The allocator usually keeps freed memory for a second, which is in no plan and can be as much as what is in use.
 /// Above each of these shares it does so only for that many milliseconds (journal/bug-unreserved-memory.md).
 const KEEPING_MS: [(f64, u16); 2] = [(0.8, 0), (0.5, 25)];
+/// Keeping nothing halves `loom`'s speed, and spares only about 50 MB. So that is not done while this much is left
+/// (journal/a-cheaper-token.md).
+const AMPLE_BYTES: f64 = 300e6;
 
 pub fn used_bytes() -> u64 {
     memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64)
@@ -68,7 +71,9 @@ impl MemoryGuard {
     }
 
     pub fn keeping_ms(&self) -> Option<u16> {
-        KEEPING_MS.iter().find(|(share, _)| self.peak_share > *share).map(|&(_, ms)| ms)
+        let is_ample = (1.0 - self.peak_share) * self.limit_bytes as f64 > AMPLE_BYTES;
+        let applies = |&(share, ms): &(f64, u16)| self.peak_share > share && (ms > 0 || !is_ample);
+        KEEPING_MS.into_iter().find(applies).map(|(_, ms)| ms)
     }
 
     pub fn must_rest(&self) -> bool {
@@ -118,6 +123,16 @@ mod tests {
             used_bytes() > before + 50_000_000
         });
         assert_eq!(is_kept, [true, false]);
+    }
+
+    #[test]
+    fn under_a_large_limit_freed_memory_is_kept_briefly_until_little_is_left() {
+        let mut guard = MemoryGuard::new(Instant::now(), 4_000_000_000);
+        let keeping_ms = [3_500_000_000, 3_750_000_000].map(|used| {
+            guard.check_usage(Instant::now(), used, 4_000_000_000);
+            guard.keeping_ms()
+        });
+        assert_eq!(keeping_ms, [Some(25), Some(0)]);
     }
 
     #[test]
