@@ -53,12 +53,17 @@ impl GradientFactors {
             || self.packed.x.len() >= packed::ROWS_BUFFERED * spec.expert_width
     }
 
-    /// Adds the buffered rows to `gradient`, and empties the buffer.
-    pub fn add_to(&mut self, gradient: &mut [f32], spec: &ModelSpec) {
+    /// Adds the buffered rows to `gradient`, and empties the buffer. An empty gradient is zero.
+    pub fn add_to(&mut self, gradient: &mut Vec<f32>, spec: &ModelSpec) {
         let (width, hidden) = (spec.expert_width, spec.stored_hidden());
+        if self.x.is_empty() && self.packed.x.is_empty() {
+            return;
+        } else if gradient.is_empty() {
+            *gradient = vec![0.0; 2 * width * hidden];
+        }
         let [x, dy, active, d_hidden] =
             [&mut self.x, &mut self.dy, &mut self.active, &mut self.d_hidden].map(std::mem::take);
-        let (d_input, d_output) = gradient.split_at_mut(gradient.len() / 2);
+        let (d_input, d_output) = gradient.split_at_mut(width * hidden);
         self.packed.add_to(d_input, d_output, width, hidden);
         if !x.is_empty() {
             Precision::Half.add_product(d_input, 1.0, view(&d_hidden, hidden).transpose(), view(&x, width));

@@ -15,7 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::architecture::layout::{Block, Weight};
-use crate::kernels::matrix::{add_scaled, blend, dot, root_mean_square, scale, update_ema};
+use crate::kernels::matrix::{add_scaled, blend, dot, flush_denormal, root_mean_square, scale, update_ema};
 use crate::kernels::simd::with_simd;
 use crate::optimizer::hyperparameters::{Hyperparameters, NESTEROV_WEIGHT, Tuning, WEIGHT_DECAY};
 use crate::optimizer::muon::orthogonalize;
@@ -124,8 +124,8 @@ impl Optimizer {
         Sensitivity::new(preconditioner, block.rows.len(), second_moments.as_deref())
     }
 
-    /// `gradient` is a mean over `rows`.
-    pub fn step(&mut self, gradient: &[f32], rows: f32, timing: StepTiming, age: &mut Age) {
+    /// `gradient` is a sum over `rows`.
+    pub fn step(&mut self, mut gradient: Vec<f32>, rows: f32, timing: StepTiming, age: &mut Age) {
         self.staleness += 0.2 * (clamp_or_zero(timing.staleness, 32.0) - self.staleness);
         // The share of a turnaround that this step stands for.
         let step_share = self.staleness.max(1.0).recip();
@@ -164,7 +164,7 @@ impl Optimizer {
             let decays = matrix.block.columns > 1 || matches!(matrix.block.weight, Weight::HeadBias);
             let kept = if decays { 1.0 - lr_factor * WEIGHT_DECAY } else { 1.0 };
             let (direction, factor) =
-                matrix.direction(&gradient[range.clone()], ema_rates, &self.hyper.tuning);
+                matrix.direction(&mut gradient[range.clone()], rows, ema_rates, &self.hyper.tuning);
             blend(&mut self.master[range.clone()], kept, -learning_rate * factor, &direction);
             if let Some(velocity) = &mut self.velocity {
                 let (velocity, rate) = (&mut velocity[range.clone()], -(-step_share).exp_m1());
@@ -202,38 +202,39 @@ impl MatrixState {
 
     /// Preconditions the momentum, normalizes it by Muon or Adam, and preconditions it again. That is steepest
     /// descent in the whitened inputs, so the learning rate bounds the change in the matrix's output.
-    /// Also returns a factor that the direction still lacks.
-    fn direction(&mut self, gradient: &[f32], ema_rates: EmaRates, tuning: &Tuning) -> (Vec<f32>, f32) {
-        // A few thousand numbers at a time stay in the cache between these passes.
-        let mut update = Vec::with_capacity(gradient.len());
+    /// Also returns a factor that the direction still lacks. It works in the memory of the `gradient`, a sum over `rows`.
+    fn direction<'a>(
+        &mut self,
+        gradient: &'a mut [f32],
+        rows: f32,
+        ema_rates: EmaRates,
+        tuning: &Tuning,
+    ) -> (Cow<'a, [f32]>, f32) {
+        self.preconditioner.update(gradient, ema_rates.second_moment);
+        let for_adam = self.second_moments.as_mut().map(|second_moments| (second_moments, gradient.to_vec()));
+        let (update, per_row) = (gradient, rows.recip());
         with_simd(
             #[inline(always)]
             || {
-                for (momentum, gradient) in self.momentum.chunks_mut(2048).zip(gradient.chunks(2048)) {
-                    let start = update.len();
-                    update_ema(momentum, ema_rates.momentum, gradient);
-                    update.extend_from_slice(momentum);
-                    update_ema(&mut update[start..], NESTEROV_WEIGHT, gradient);
+                for (momentum, update) in self.momentum.iter_mut().zip(&mut *update) {
+                    let mean = per_row * *update;
+                    *momentum = flush_denormal(*momentum + ema_rates.momentum * (mean - *momentum));
+                    *update = flush_denormal(*momentum + NESTEROV_WEIGHT * (mean - *momentum));
                 }
             },
         );
-        self.preconditioner.update(gradient, ema_rates.second_moment);
-        let whitening = self.preconditioner.apply(&mut update);
-        let factor = match &mut self.second_moments {
-            None => orthogonalize(&mut update, self.block.columns),
-            Some(second_moments) => {
-                let mut gradient = gradient.to_vec();
-                _ = self.preconditioner.apply(&mut gradient);
-                [&mut update, &mut gradient].into_iter().for_each(|rows| scale(rows, whitening));
-                row_wise_adam(&mut update, second_moments, &gradient, ema_rates.second_moment, tuning);
-                if !tuning.whitens_after_adam {
-                    return (update, 1.0);
-                }
-                1.0
-            }
+        let whitening = self.preconditioner.apply(update);
+        let Some((second_moments, mut gradient)) = for_adam else {
+            let (update, factor) =
+                orthogonalize(update, self.block.columns, |rows| self.preconditioner.apply(rows));
+            return (update.into(), factor);
         };
-        let factor = factor * self.preconditioner.apply(&mut update);
-        (update, factor)
+        _ = self.preconditioner.apply(&mut gradient);
+        scale(&mut gradient, whitening * per_row);
+        scale(update, whitening);
+        row_wise_adam(update, second_moments, &gradient, ema_rates.second_moment, tuning);
+        let factor = if tuning.whitens_after_adam { self.preconditioner.apply(update) } else { 1.0 };
+        (Cow::Borrowed(update), factor)
     }
 }
 
@@ -273,7 +274,7 @@ fn weights_that_move_steadily_arrive_where_they_were_expected() {
     let timing = StepTiming { elapsed: Duration::ZERO, planned: None, rate_scale: 0.1, staleness: 4.0 };
     let mut age = Age::default();
     let mut after = |turnarounds: usize| {
-        (0..4 * turnarounds).for_each(|_| optimizer.step(&gradient, 1e6, timing, &mut age));
+        (0..4 * turnarounds).for_each(|_| optimizer.step(gradient.clone(), 1e6, timing, &mut age));
         [0.0, 4.0].map(|lead| optimizer.ahead(lead).into_owned())
     };
     let ([mut then, mut expected], [now, _]) = (after(30), after(4));
@@ -296,7 +297,7 @@ fn the_steady_recipe_moves_no_row_of_the_head_further_than_its_learning_rate() {
             let noise = |at: usize| ((at + 31 * step) as f32).powi(2).sin();
             moved = optimizer.master().to_vec();
             optimizer.step(
-                &Vec::from_iter((0..block.len()).map(|at| 1.0 + 0.2 * noise(at))),
+                Vec::from_iter((0..block.len()).map(|at| 1.0 + 0.2 * noise(at))),
                 1e6,
                 timing,
                 &mut age,

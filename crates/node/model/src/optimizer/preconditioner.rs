@@ -17,13 +17,17 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::architecture::layout::{Block, Weight};
-use crate::kernels::matrix::{add_scaled, dot, scale, view};
+use crate::kernels::matrix::{add_scaled, scale, sum_of_squares, view};
 use crate::kernels::product::Precision::Half;
 
 /// The directions that get a variance of their own. At full size, 24 and 64 were worse.
 const RANK: usize = 160;
 /// Experts learned no worse with 48, and their steps are most of the optimizers' time (journal/eight-bit-products.md).
 const EXPERT_RANK: usize = 64;
+
+/// An update costs as much as whitening, and more for a shard. So gradients are passed over until the next would have this
+/// weight in the EMA, which then still averages dozens of them (journal/a-cheaper-token.md).
+const EMA_RATE_MIN: f32 = 0.045;
 
 /// Keeps a direction in place while no gradient has anything along it.
 const SHIFT: f32 = 1e-3;
@@ -36,6 +40,8 @@ pub(crate) struct Preconditioner {
     variances: Vec<f32>,
     /// Added to every variance.
     damping: f32,
+    /// The weight of the gradients that were passed over since the last update.
+    ema_rate_owed: f32,
 }
 
 impl Preconditioner {
@@ -51,7 +57,7 @@ impl Preconditioner {
     fn with_rank(columns: usize, rank: usize, damping: f32) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(0);
         let basis = Mat::from_fn(columns, rank, |_, _| rng.random_range(-1.0..1.0f32)).qr().compute_thin_Q();
-        Self { basis, variances: vec![0.0; rank], damping }
+        Self { basis, variances: vec![0.0; rank], damping, ema_rate_owed: 0.0 }
     }
 
     pub fn bytes(block: &Block) -> usize {
@@ -63,10 +69,15 @@ impl Preconditioner {
         (block.columns / 2).clamp(1, if is_expert { EXPERT_RANK } else { RANK })
     }
 
-    /// Updates the EMA with this gradient, by one subspace iteration.
+    /// Updates the EMA with this gradient, by one subspace iteration. Its scale doesn't matter.
     pub fn update(&mut self, gradient: &[f32], ema_rate: f32) {
+        let ema_rate = 1.0 - (1.0 - ema_rate) * (1.0 - std::mem::take(&mut self.ema_rate_owed));
+        if ema_rate < EMA_RATE_MIN {
+            self.ema_rate_owed = ema_rate;
+            return;
+        }
         let (columns, rank) = self.basis.shape();
-        let mean_variance = dot(gradient, gradient) / columns as f32;
+        let mean_variance = sum_of_squares(gradient) / columns as f32;
         if !mean_variance.is_normal() {
             return;
         }
@@ -156,6 +167,7 @@ fn orthonormalize(basis: &mut Mat<f32>) -> Vec<f32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::kernels::matrix::dot;
 
     #[test]
     fn columns_become_orthonormal_however_alike_they_are() {

@@ -57,7 +57,7 @@ pub struct TrainablePart {
     age: Age,
     /// The time that the steps since then have covered, if there were any.
     unpublished: Option<Duration>,
-    /// A sum over the rows or tokens since the last step.
+    /// A sum over the rows or tokens since the last step. It is empty until something is added, and the step uses it up.
     gradient: Vec<f32>,
     /// An expert's latest rows, which that sum still lacks.
     factors: GradientFactors,
@@ -93,7 +93,7 @@ impl TrainablePart {
             optimizer: Optimizer::new(hyper, spec.blocks(served.part), &weights),
             age: served.age,
             unpublished: None,
-            gradient: vec![0.0; weights.len()],
+            gradient: Vec::new(),
             factors: GradientFactors::default(),
             gradient_rows: 0.0,
             time_per_row: Duration::ZERO,
@@ -268,6 +268,7 @@ impl TrainablePart {
         let contribution = Contribution { norm: weight * size, tokens: weight * tokens, direction: gradient };
         let share = self.influence.weigh(member, contribution);
         if share.weight > 0.0 {
+            self.gradient.resize(self.served.weights.width(), 0.0);
             add_scaled(&mut self.gradient, believed * weight * share.weight, gradient);
             self.gradient_rows += believed * share.tokens;
         }
@@ -311,19 +312,19 @@ impl TrainablePart {
         self.factors.add_to(&mut self.gradient, &self.spec);
         self.influence.note_step();
         self.outliers.note_step();
-        let rows = std::mem::take(&mut self.gradient_rows);
+        let (mut gradient, rows) =
+            (std::mem::take(&mut self.gradient), std::mem::take(&mut self.gradient_rows));
+        // A member may have had allowance for norm and none for tokens. Kept, that would count at some later step.
         if rows == 0.0 {
-            // A member may have had allowance for norm and none for tokens. Kept, that would count at some later step.
-            return self.gradient.fill(0.0);
+            return;
         }
         match self.is_expert() {
             true => charge(Kernel::ExpertStep, 1.0),
             false => charge_shard(Kernel::ShardStep, 1.0, self.served.weights.width()),
         }
         self.time_per_row = timing.elapsed / (rows as u32).max(1);
-        scale(&mut self.gradient, rows.recip());
-        self.optimizer.step(&self.gradient, rows, timing, &mut self.age);
-        self.gradient.fill(0.0);
+        gradient.resize(self.served.weights.width(), 0.0);
+        self.optimizer.step(gradient, rows, timing, &mut self.age);
         *self.unpublished.get_or_insert_default() += timing.elapsed;
     }
 
@@ -366,7 +367,7 @@ impl TrainablePart {
             served: self.served.clone(),
             packed: std::mem::take(&mut self.packed),
             optimizer: Optimizer::new(self.hyper, Vec::new(), &[]),
-            gradient: vec![0.0; self.gradient.len()],
+            gradient: Vec::new(),
             factors: GradientFactors::default(),
             gradient_rows: 0.0,
             outliers: std::mem::take(&mut self.outliers),
@@ -559,6 +560,7 @@ mod tests {
         let (mut expert, rows) = (TrainablePart::initial(&spec, part), vec![0.5; 64 * spec.expert_width]);
         let good = expert.fingerprint();
         expert.backward(&rows, &rows);
+        expert.factors.add_to(&mut expert.gradient, &spec);
         expert.gradient[7] = f32::NAN;
         expert.step(timing);
         assert_eq!(spec.verify(part, &expert.checkpoint()), Ok(good));
