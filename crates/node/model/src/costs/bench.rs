@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::costs::kernel::{Costs, Kernel};
 use crate::kernels::matrix::{add_scaled, dot};
 use crate::{
-    Batch, Bits, Cpu, ErrorFeedback, ModelSpec, Pass, Quantized, Routes, RowGradients, StepTiming,
-    TrainablePart, Trunk,
+    Batch, Bits, Cpu, ErrorFeedback, ModelSpec, Pass, Quantized, Recipe, Routes, RowGradients, SizeMark,
+    StepTiming, TrainablePart, Trunk,
 };
 
 /// Calls go round this many experts, as a host's do, so that their weights come from memory and not from a cache.
@@ -22,7 +22,11 @@ const EXPERTS: u32 = 20;
 const ROWS: [usize; 7] = [1, 4, 8, 16, 32, 64, 256];
 /// Each size of call has at least this many rows at each expert, since gradients are added up so many at a time.
 const ROWS_EACH: usize = crate::architecture::expert::packed::ROWS_BUFFERED;
-const STEPS: usize = 3;
+/// So many experts step in turn, and their optimizers' state is more than a cache holds.
+const STEPPING_EXPERTS: usize = 3;
+/// The first steps touch the optimizer's pages, and update its preconditioner more often than later ones.
+const STEPS_WARMING: usize = 36;
+const STEPS_TIMED: usize = 6;
 /// Those of the pass that is compared with one in floats.
 const COMPARED_TOKENS: usize = 128;
 /// A trainer's pull brings a few deltas.
@@ -59,6 +63,9 @@ pub struct TokenCost {
     pub trunk: f64,
     pub experts: f64,
     pub optimizers: f64,
+    /// Compressing one push of every shard for each sequence.
+    #[serde(default)]
+    pub pushes: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,15 +85,16 @@ impl Bench {
     /// The processor time of a token of another model, taking it to be in proportion to the weights that it meets.
     pub fn cpu_ms_per_token_of(&self, spec: &ModelSpec) -> f64 {
         let ratio = |size: fn(&ModelSpec) -> usize| size(spec) as f64 / size(&self.costs.model) as f64;
-        let TokenCost { trunk, experts, optimizers } = self.ms_per_token;
-        trunk * ratio(ModelSpec::trunk_params)
+        let TokenCost { trunk, experts, optimizers, pushes } = self.ms_per_token;
+        (trunk + pushes) * ratio(ModelSpec::trunk_params)
             + experts * ratio(|spec| spec.visits_per_token() * spec.expert_params())
             + optimizers * ratio(ModelSpec::params)
     }
 
     /// `cpu_time` reads the processor time that has been used so far.
     pub fn run(spec: &ModelSpec, cpu_time: impl Fn() -> Duration) -> Self {
-        let (model, mut watch) = (Arc::new(spec.clone()), Stopwatch { cpu_time, laps: BTreeMap::new() });
+        let model = Arc::new(ModelSpec { recipe: Recipe::Steady, ..spec.clone() });
+        let mut watch = Stopwatch { cpu_time, laps: BTreeMap::new() };
         time_experts(&model, &mut watch);
         let shard_len = time_shard(&model, &mut watch);
         let gradients_s = time_trunk(spec, &mut watch).as_secs_f64();
@@ -130,15 +138,18 @@ impl Bench {
         let (spec, ms) =
             (&costs.model, |kernel, count| 1e3 * costs.seconds(kernel, count).unwrap_or(f64::NAN));
         let call = ms(Kernel::ExpertForward, USUAL_ROWS) + ms(Kernel::ExpertBackward, USUAL_ROWS);
-        let steps = f64::from(spec.experts()) * ms(Kernel::ExpertStep, 1.0)
-            + spec.trunk_params() as f64 / costs.shard_len as f64 * ms(Kernel::ShardStep, 1.0);
+        let shards = spec.trunk_params() as f64 / costs.shard_len as f64;
+        let steps =
+            f64::from(spec.experts()) * ms(Kernel::ExpertStep, 1.0) + shards * ms(Kernel::ShardStep, 1.0);
         let each = TokenCost {
             trunk: 1e3 * (stages_s(&costs) + gradients_s) / spec.context as f64,
             experts: spec.visits_per_token() as f64 * call / USUAL_ROWS,
             optimizers: steps / TOKENS_PER_OPTIMIZER_STEP,
+            // That kernel includes forming the gradient.
+            pushes: (shards * ms(Kernel::ShardCompress, 1.0) - 1e3 * gradients_s) / spec.context as f64,
         };
         let cpu = DeviceSpeed { kind: "cpu".into(), trunk_tokens_per_s: 1e3 / each.trunk, gradient_error };
-        let cpu_ms_per_token = each.trunk + each.experts + each.optimizers;
+        let cpu_ms_per_token = each.trunk + each.experts + each.optimizers + each.pushes;
         Self { cpu_ms_per_token, ms_per_token: each, devices: vec![cpu], costs }
     }
 }
@@ -205,20 +216,27 @@ fn time_experts(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Durati
             }
         }
     }
-    for (part, mut expert) in parts.zip(experts).take(STEPS) {
-        // The first steps touch the optimizer's pages, and bring its preconditioner near the gradients.
-        for _ in 0..STEPS {
-            expert.backward_batch([&noisy_call(&mut rng, ROWS_EACH)].into_iter());
-            expert.step(TIMING);
+    experts.truncate(STEPPING_EXPERTS);
+    let (mut bases, row) = (Vec::new(), noise(&mut rng, width));
+    for step in 0..STEPS_WARMING + STEPS_TIMED {
+        if step == STEPS_WARMING {
+            bases = Vec::from_iter(experts.iter().map(TrainablePart::checkpoint));
+            watch.laps.remove(&(Kernel::ExpertStep, 1));
         }
-        let base = expert.checkpoint();
-        expert.backward_batch([&noisy_call(&mut rng, ROWS_EACH)].into_iter());
-        // The next call packs the new weights.
-        let row = noise(&mut rng, width);
-        watch.time(Kernel::ExpertStep, 1, || {
-            expert.step(TIMING);
-            expert.forward_batch([(bits.output, &row[..])].into_iter())
-        });
+        for expert in &mut experts {
+            // So many rows are added to the gradient at once, which the calls' times already include.
+            let rows = if step < STEPS_WARMING { USUAL_ROWS as usize } else { ROWS_EACH };
+            expert.backward_batch([&noisy_call(&mut rng, rows)].into_iter());
+            watch.time(Kernel::ExpertStep, 1, || {
+                let mut apart = expert.split_off_optimizer();
+                apart.step(TIMING);
+                expert.rejoin(apart);
+                // The next call packs the new weights.
+                (SizeMark::of(expert), expert.forward_batch([(bits.output, &row[..])].into_iter()))
+            });
+        }
+    }
+    for ((part, expert), base) in parts.zip(experts).zip(bases) {
         let (base, new) = (Some(&base[..]), expert.checkpoint());
         let delta = watch.time(Kernel::SaveDiff, 1, || spec.diff(part, base, &new)).unwrap_or_default();
         _ = watch.time(Kernel::SavePatch, 1, || spec.patch(part, base, &delta));

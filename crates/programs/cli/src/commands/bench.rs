@@ -49,6 +49,7 @@ pub fn main(args: Args) -> Result<()> {
     println!("  {:5.1} ms for the trunk", each.trunk);
     println!("  {:5.1} ms for experts, at 8 rows a call", each.experts);
     println!("  {:5.1} ms for optimizers, which step once in a million tokens", each.optimizers);
+    println!("  {:5.1} ms for compressing the trunk's gradients", each.pushes);
     if let Some(share) = bench.costs.serial_share {
         println!("More cores shorten {:.0}% of the trunk's time.", 100.0 * (1.0 - share));
     }
