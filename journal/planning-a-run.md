@@ -15,7 +15,7 @@ and gave 43 tokens/s a member where [the `loom` with groups](the-loom-with-group
 ## The limits
 
 - **A member** makes what its link's narrower direction or its cores allow. The link first carries the deltas, its share of the saves and upkeep. Pushes take up to a fifth of it.
-  A card frees a member of its cores' limit. A model of a short context, such as `tiny`, is also held to two steps in flight.
+  A card leaves a member's cores only the experts' backward calls. Nobody makes over 2.4 times the median, as hosts see to. A model of a short context, such as `tiny`, is also held to two steps in flight.
 - **The hosts** are as many as the groups, and have the widest links. They do all of the experts' arithmetic, and move half of the rows.
 - **Caps** decide how many are online at a time, by bisection.
 
@@ -55,11 +55,12 @@ The hosts' processors do. `loom` has at most 1,024 groups, and their arithmetic 
 | --- | --- | --- |
 | as they are | 213,000 | processors |
 | six cores each | 426,000 | processors |
-| a quarter with cards | 704,000 | processors |
-| all with cards | 2,200,000 | links |
+| a quarter with cards | 237,000 | processors |
+| all with cards | 309,000 | processors |
 | four times the experts | 751,000 | processors |
 
-None of these has been run, and all share the guess that was twice too high at 1,000. The forecast takes hosts to have cards no more often than others, and a card to have no limit.
+None of these has been run, and all share the guess that was twice too high at 1,000. The forecast takes hosts to have cards no more often than others.
+We first took a member with a card to be held back only by its link, which gave 2.2 million for all with cards. But cards take no backward calls, and those are two thirds of a host's arithmetic.
 
 ## Which model
 

@@ -140,7 +140,9 @@ fn caps_shared_evenings_and_cards_change_the_forecast() {
     );
     assert!((6.0 * rate("--hours 4 --same-hours") / rate("") - 1.0).abs() < 1e-9);
     let slow = "--cores 0.2 --up-mbps 100";
-    assert!(rate("--cores 0.2 --up-mbps 100 --cards 50") > 2.0 * rate(slow));
+    assert!(rate("--cores 0.2 --up-mbps 100 --cards 60") > 2.0 * rate(slow));
+    // While most have none, a member with a card makes 2.4 times as much as they do.
+    assert!((rate("--cores 0.2 --up-mbps 100 --cards 25") / rate(slow) - 1.35).abs() < 1e-6);
     workspace.refuses("plan --volunteers 300 --days 30 --preset loom --monthly-gb 500", "within their caps");
 }
 

@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use hivemesh_model::{Bench, ModelSpec};
+use hivemesh_model::{Bench, Kernel, ModelSpec};
 
 /// The share of each limit that a swarm reaches where that limit is what binds.
 #[derive(Clone, Copy)]
@@ -40,6 +40,8 @@ const DELTA_BYTES_PER_WEIGHT_S: f64 = 0.5;
 const SAVE_BYTES_PER_WEIGHT_S: f64 = 0.0083;
 /// Training gets this share of a link, whatever deltas and saves would take.
 const TRAINING_SHARE_MIN: f64 = 0.1;
+/// Hosts allow no trainer more than so many times the median one's rate.
+const MEDIANS_MAX: f64 = 2.4;
 /// A trainer of so short a context has two steps of 3,072 tokens in flight at most, which take 4.5 s between homes.
 const SHORT_CONTEXT_MAX: usize = 512;
 const SMALL_STEPS_TOKENS_PER_S: f64 = 2.0 * 3072.0 / 4.5;
@@ -54,7 +56,7 @@ pub struct Volunteers {
     pub down_mbps: RangeInclusive<f64>,
     /// What each lends.
     pub cores: f64,
-    /// The share of them that have a graphics card, and so are held back only by their links.
+    /// The share of them that have a graphics card, which does all of their arithmetic but the experts' backward calls.
     pub card_share: f64,
 }
 
@@ -100,9 +102,10 @@ struct Swarm {
     push_bytes: f64,
     /// Deltas, saves and upkeep.
     steady_bytes_per_s: f64,
-    /// One core's time: all of it, and the hosts' part.
+    /// One core's time: all of it, the hosts' part, and the part of that which no card takes.
     token_s: f64,
     experts_s: f64,
+    backward_s: f64,
     /// The most tokens a second of one trainer.
     by_round_trips: f64,
 }
@@ -130,6 +133,9 @@ impl Swarm {
         let token_ms = bench.cpu_ms_per_token_of(spec);
         let trunk_ms =
             bench.ms_per_token.trunk * spec.trunk_params() as f64 / bench.costs.model.trunk_params() as f64;
+        let experts_s = (token_ms - trunk_ms) / 1e3;
+        let [forward, backward] = [Kernel::ExpertForward, Kernel::ExpertBackward]
+            .map(|kernel| bench.costs.seconds(kernel, visits / calls).unwrap_or(1.0));
         Self {
             online,
             hosts: online.min(spec.experts() / spec.groups().map_or(1, |groups| groups.size as u32)),
@@ -145,7 +151,8 @@ impl Swarm {
                 f64::INFINITY
             },
             token_s: token_ms / 1e3,
-            experts_s: (token_ms - trunk_ms) / 1e3,
+            experts_s,
+            backward_s: experts_s * backward / (forward + backward),
         }
     }
 
@@ -156,47 +163,73 @@ impl Swarm {
 
     /// The lower of two limits: that of all members, who share all the work, and that of the hosts, who alone do the experts'.
     fn forecast(&self, volunteers: &Volunteers, links: &[f64]) -> Forecast {
-        let (members, cores) = (f64::from(self.online), self.efficiency.processors * volunteers.cores);
-        let (cards, no_cards) = (volunteers.card_share, 1.0 - volunteers.card_share);
-        // The mean tokens a second of members with these links, and the share that their processors hold back.
-        let each = |links: &[f64], by_link: &dyn Fn(f64) -> f64, by_processor: f64| {
-            let rate = mean(links, |link| cards * by_link(link) + no_cards * by_link(link).min(by_processor));
-            (rate, no_cards * mean(links, |link| f64::from(by_processor < by_link(link))))
+        // Members with these links, without a card and with one, of whose cores a token takes so long.
+        let kinds = |links: &[f64], by_link: &dyn Fn(f64) -> f64, efficiency: f64, token_s: f64| {
+            let shares = [(1.0 - volunteers.card_share, token_s), (volunteers.card_share, self.backward_s)];
+            let kind = |link: f64, (share, token_s): (f64, f64)| {
+                let (by_link, by_processor) = (by_link(link), efficiency * volunteers.cores / token_s);
+                let (share, rate) = (share / links.len() as f64, by_link.min(by_processor));
+                Kind { share, link, rate, is_processor_bound: by_processor < by_link }
+            };
+            Vec::from_iter(links.iter().flat_map(|&link| shares.map(|share| kind(link, share))))
         };
         let by_link = |link| {
             let with_whole_pushes = self.spare(link) / (self.call_bytes + self.push_bytes);
             let with_smaller_pushes = (self.spare(link) - PUSHES_SHARE_MAX * link) / self.call_bytes;
             with_whole_pushes.max(with_smaller_pushes).min(self.by_round_trips)
         };
-        let (of_member, members_bound) = each(links, &by_link, cores / self.token_s);
-        let by_hosts_processor = self.efficiency.hosts * volunteers.cores / self.experts_s;
+        let mut all = kinds(links, &by_link, self.efficiency.processors, self.token_s);
+        let most = MEDIANS_MAX * median_rate(&mut all);
+        all.iter_mut().for_each(|kind| kind.rate = kind.rate.min(most));
         let widest = &links[..(links.len() * self.hosts as usize).div_ceil(self.online as usize)];
-        let (of_host, hosts_bound) =
-            each(widest, &|link| 2.0 * self.spare(link) / self.call_bytes, by_hosts_processor);
+        let hosts = kinds(
+            widest,
+            &|link| 2.0 * self.spare(link) / self.call_bytes,
+            self.efficiency.hosts,
+            self.experts_s,
+        );
 
-        let [by_members, by_hosts] = [members * of_member, f64::from(self.hosts) * of_host];
+        let by_members = f64::from(self.online) * mean(&all, |kind| kind.rate);
+        let by_hosts = f64::from(self.hosts) * mean(&hosts, |kind| kind.rate);
         let (useful_tokens_per_s, are_hosts_full) = (by_members.min(by_hosts), by_hosts < by_members);
-        let sent = |link: f64, rate: f64| {
+        let sent = |&Kind { link, rate, .. }: &Kind| {
             let rate = rate * useful_tokens_per_s / by_members;
             let steady = self.efficiency.links * link - self.spare(link);
             steady + rate * self.call_bytes + (rate * self.push_bytes).min(PUSHES_SHARE_MAX * link)
         };
-        let upload = mean(links, |link| {
-            cards * sent(link, by_link(link)) + no_cards * sent(link, by_link(link).min(cores / self.token_s))
-        });
+        let binding = if are_hosts_full { &hosts } else { &all };
         Forecast {
             online: self.online,
             hosts: self.hosts,
             useful_tokens_per_s,
-            upload_bytes_per_s: members * upload,
+            upload_bytes_per_s: f64::from(self.online) * mean(&all, sent),
             are_hosts_full,
-            processor_bound_share: if are_hosts_full { hosts_bound } else { members_bound },
+            processor_bound_share: mean(binding, |kind| f64::from(kind.is_processor_bound)),
         }
     }
 }
 
-fn mean(links: &[f64], of: impl Fn(f64) -> f64) -> f64 {
-    links.iter().map(|&link| of(link)).sum::<f64>() / links.len() as f64
+/// A share of the members, who are alike.
+struct Kind {
+    share: f64,
+    link: f64,
+    /// Each one's tokens a second.
+    rate: f64,
+    is_processor_bound: bool,
+}
+
+fn mean(kinds: &[Kind], of: impl Fn(&Kind) -> f64) -> f64 {
+    kinds.iter().map(|kind| kind.share * of(kind)).sum()
+}
+
+fn median_rate(kinds: &mut [Kind]) -> f64 {
+    kinds.sort_by(|one, other| one.rate.total_cmp(&other.rate));
+    let mut below = 0.0;
+    let median = kinds.iter().find(|kind| {
+        below += kind.share;
+        below >= 0.5
+    });
+    median.map_or(0.0, |kind| kind.rate)
 }
 
 /// An even sample of the volunteers' links, widest first. A node takes in as much as it sends, so the narrower direction counts.
