@@ -26,6 +26,9 @@ const WIRE_OVERHEAD: f64 = 1.13;
 /// On average this many steps for each core are computing, or waiting to (Little's law). More would only queue for the
 /// processor (journal/a-shorter-step.md).
 const STEPS_COMPUTING_PER_CORE: f64 = 0.3;
+/// The same on a graphics card, which nothing else of the node's waits for. It keeps one nine tenths busy
+/// (journal/a-fast-members-card.md).
+const STEPS_COMPUTING_ON_A_CARD: f64 = 3.0;
 /// One larger step is cheaper than many small ones in flight, so this many small ones overlap.
 const SMALL_STEPS_IN_FLIGHT: f64 = 2.0;
 /// A little over the worst planned round trip. It is also the guess at a round's time until one has been measured.
@@ -117,6 +120,7 @@ pub struct TrainerRate {
     delta_bytes_per_s: f64,
     cpu_time_per_token: Duration,
     clock_time_per_token: Duration,
+    is_on_card: bool,
     /// Forward, and backward.
     usual_rounds: [Option<Duration>; 2],
     /// How much of the time to the next step has passed, as of `counted_at`. At 1 the step is due.
@@ -167,6 +171,7 @@ impl TrainerRate {
                 .min(spec.trunk_params() as f64 / SPACING_MAX.as_secs_f64()),
             cpu_time_per_token: Duration::ZERO,
             clock_time_per_token: Duration::ZERO,
+            is_on_card: false,
             usual_rounds: [None; 2],
             progress: 1.0,
             counted_at: now,
@@ -244,6 +249,11 @@ impl TrainerRate {
         *usual = Some(usual.map_or(took, |usual| update_ema(usual, took)));
     }
 
+    /// Where the latest step's arithmetic runs.
+    pub fn note_hardware(&mut self, is_card: bool) {
+        self.is_on_card = is_card;
+    }
+
     pub fn note_finished(&mut self, cost: &StepCost) {
         for (mean, time) in
             [(&mut self.cpu_time_per_token, cost.cpu_time), (&mut self.clock_time_per_token, cost.clock_time)]
@@ -259,7 +269,10 @@ impl TrainerRate {
 /// What it decides.
 impl TrainerRate {
     pub fn plan(&self, resources: Resources) -> Plan {
-        let size = self.sizes.next(resources, self.cpu_time_per_token);
+        // A step on a card is sized as for a fast core, since it needs the memory for one until the card has taken it.
+        let size = self
+            .sizes
+            .next(resources, if self.is_on_card { Duration::ZERO } else { self.cpu_time_per_token });
         let (tokens, cores) = (size.tokens as f64, f64::from(resources.cores));
         let rarest = SPACING_MAX.as_secs_f64();
 
@@ -274,8 +287,12 @@ impl TrainerRate {
         let cpu_time = self.cpu_time_per_token * size.tokens as u32;
         // Under a cap, stages also wait for the cap, which the token bucket allows for.
         let computing = if cores < 1.0 { 0.0 } else { self.clock_time_per_token.as_secs_f64() * tokens };
-        let processor =
-            (cpu_time.as_secs_f64() / cores).max(computing / (STEPS_COMPUTING_PER_CORE * cores.max(2.0)));
+        let at_once = if self.is_on_card {
+            STEPS_COMPUTING_ON_A_CARD
+        } else {
+            STEPS_COMPUTING_PER_CORE * cores.max(2.0)
+        };
+        let processor = (cpu_time.as_secs_f64() / cores).max(computing / at_once);
 
         let rounds: Duration = self.usual_rounds.iter().map(|usual| usual.unwrap_or(ROUND_TIME)).sum();
         // A window, as in TCP: enough steps in flight to fill the link if no round had to queue. Longer rounds then lower the rate.

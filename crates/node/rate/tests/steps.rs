@@ -64,11 +64,25 @@ fn among_many_hosts_wide_rows_still_cross_the_slowest_link_within_a_calls_deadli
 }
 
 #[test]
-fn a_card_on_500_mbps_overlaps_enough_steps_to_take_its_share_of_the_link() {
+fn very_quick_arithmetic_on_500_mbps_overlaps_enough_steps_to_take_its_share_of_the_link() {
     let mut trainer = trainer(&ModelSpec::loom());
     (0..30).for_each(|_| trainer.note_finished(&cost(1024, Duration::from_millis(40))));
     let plan = trainer.plan(resources(500.0, 2.0, 200));
     assert_eq!((plan.sequences, plan.limit), (3, Limit::OwnLink));
+}
+
+#[test]
+fn a_card_keeps_three_steps_of_one_sequence_computing_whatever_the_cores() {
+    let mut trainer = trainer(&ModelSpec::loom_nemotron_h());
+    trainer.note_hardware(true);
+    let queued =
+        StepCost { clock_time: Duration::from_millis(1500), ..cost(1024, Duration::from_millis(50)) };
+    (0..30).for_each(|_| trainer.note_finished(&queued));
+    for cores in [2.0, 16.0] {
+        let plan = trainer.plan(resources(500.0, cores, 200));
+        assert_eq!((plan.sequences, plan.limit), (1, Limit::OwnProcessor));
+        assert!(plan.spacing.as_millis().abs_diff(500) < 5, "{plan:?}");
+    }
 }
 
 #[test]

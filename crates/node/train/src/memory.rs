@@ -53,6 +53,15 @@ impl TrainerMemory {
         Some(StepMemory { sequences, _reserved: (first, rest) })
     }
 
+    /// A card keeps the step's activations, which leaves only its rows here. The rest is then free for the next step.
+    pub fn shrink_for_card(&self, step: &mut StepMemory) {
+        let (bytes, spare) =
+            (step.sequences as u64 * self.footprint.rows, SPARE_EXPERTS * self.footprint.expert);
+        if let Some(rows) = self.memory.try_reserve(bytes, spare) {
+            step._reserved = (None, rows);
+        }
+    }
+
     /// Waits its turn for the sequence that is always provided for, which is more than a forward pass needs.
     pub async fn for_scoring(&self) -> Option<SemaphorePermit<'_>> {
         self.first_sequence.acquire().await.ok()
@@ -89,4 +98,24 @@ fn steps_leave_room_for_the_threads_of_many_cores() {
     };
     let left = [2.0, 8.0, 32.0].map(megabytes_left);
     assert!(left[0] < 5 && (48..53).contains(&left[1]) && (108..113).contains(&left[2]), "{left:?}");
+}
+
+#[test]
+fn the_usual_limit_has_room_for_twenty_steps_of_loom_on_a_card_beside_a_group_of_experts() {
+    let steps_in_flight = |is_on_card| {
+        let (spec, memory) = (ModelSpec::loom_nemotron_h(), Memory::default());
+        memory.set_limit(Some(4_000_000_000));
+        let _group = memory.try_reserve(16 * Footprint::of(&spec).expert, 0).unwrap();
+        let trainer = futures::FutureExt::now_or_never(TrainerMemory::reserve(&memory, &spec)).unwrap();
+        let begin = || {
+            let mut step = trainer.for_step(1, 3.0)?;
+            if is_on_card {
+                trainer.shrink_for_card(&mut step);
+            }
+            Some(step)
+        };
+        Vec::from_iter(std::iter::from_fn(begin)).len()
+    };
+    let steps = [false, true].map(steps_in_flight);
+    assert!(steps[0] <= 4 && (20..40).contains(&steps[1]), "{steps:?}");
 }

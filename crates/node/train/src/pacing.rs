@@ -74,7 +74,7 @@ impl Shared {
             if !self.running.load(Ordering::Relaxed) {
                 continue;
             }
-            let Some(memory) = exchange.memory.for_step(plan.sequences, world.cores()) else {
+            let Some(mut memory) = exchange.memory.for_step(plan.sequences, world.cores()) else {
                 world.sleep(IDLE_POLL).await;
                 continue;
             };
@@ -90,7 +90,7 @@ impl Shared {
             due = None;
             let (trainer, exchange) = (self.clone(), exchange.clone());
             world.spawn(async move {
-                step::run(&trainer, &exchange, Batch::new(tokens, length), &mut slot).await;
+                step::run(&trainer, &exchange, Batch::new(tokens, length), (&mut slot, &mut memory)).await;
                 trainer.status.lock().steps_in_flight -= 1;
                 drop((slot, memory));
             });

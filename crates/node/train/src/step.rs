@@ -14,6 +14,7 @@ use hivemesh_world::history::Op;
 use crate::Shared;
 use crate::accelerator::Hardware;
 use crate::calls::Calls;
+use crate::memory::StepMemory;
 use crate::saved_experts::Patience;
 use crate::slots::Slot;
 use crate::trunk::{ShardTickets, TrunkExchange};
@@ -43,7 +44,12 @@ struct Step<'a> {
     phase_began: Instant,
 }
 
-pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch, slot: &mut Slot) {
+pub async fn run(
+    trainer: &Arc<Shared>,
+    exchange: &Arc<TrunkExchange>,
+    batch: Batch,
+    (slot, memory): (&mut Slot, &mut StepMemory),
+) {
     let (step, tokens) = (Step::new(trainer, trainer.client.clone(), &batch), batch.tokens());
     let (pass, lease) = match &*trainer.accelerator.lock() {
         Some(accelerator) => accelerator.offer(exchange.begin(batch), trainer.client.spec(), tokens),
@@ -51,7 +57,9 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Ba
     };
     if lease.is_some() {
         slot.shrink_for_card();
+        exchange.memory.shrink_for_card(memory);
     }
+    trainer.rate.lock().note_hardware(lease.is_some());
     let hardware = Hardware::new(lease);
     hardware.until_failure(learn(Step { hardware: hardware.clone(), ..step }, exchange, pass, tokens)).await;
 }
