@@ -41,11 +41,12 @@ If the folder is a backup too, nothing in reach may know of an order. Each comma
 
 - An addition then takes the place of a missed one, since both put their text in the same place of the manifest. That text used to be dropped for good. Now each addition leaves an order
   that no later one replaces, and the next `mix` or `add-data` merges the manifests by their tokens (`an_addition_through_members_with_old_disks_drops_no_text`). Nodes keep its pieces meanwhile, but repair none.
-  That is half a fix. The text comes back with no weight (`known_bug_text_that_an_addition_has_missed_keeps_its_weight`). Mixes name sources by their places, so a change from the missed history can't be told from one that
-  meant the other text, and we would rather not train on what the organiser may have taken out. Every order about the mix would have to name its manifest. The cost is up to 5 s more for those commands if a manifest can't be had.
+  Mixes name sources by their places, so a change from the missed history can't always be told from one that meant the other text. The text used to come back with no weight for that reason. It now gets the least weight
+  that any standing change may have meant for it (`text_that_an_addition_has_missed_keeps_its_weight`, `text_that_was_missed_and_taken_out_again_stays_out`). That is its own unless somebody has reweighted that place.
+  It gets none once a whole mix has replaced the changes, as after a rollback or a new key. The cost is up to 5 s more for those commands if a manifest can't be had.
   `e6498021` gave the text its weight with no new format. Each change already has its author's weights, so it put 13 bits of an added source's hash into the end of that float, and the merge replayed each change on
   the text that it meant. The known bug's test passed. We took it out: it hid a name in stored numbers, compared floats for identity, and failed for one pair of texts in 8,192 and for all that earlier releases added.
-  The replay is right, and needs only a new form of `ChangeMix` that has the sources' hashes, with a new disk version.
+  An exact replay needs a new form of `ChangeMix` that has the sources' hashes, with a new disk version.
 - A new key voids a missed order, and no rule can prevent that. When its holder returns, it shows an order of the old key with an early stamp that the new key never saw.
   A thief can sign just the same after the replacement, and that one must be void.
 

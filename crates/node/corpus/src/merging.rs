@@ -4,9 +4,10 @@ use crate::Manifest;
 use crate::manifest::Chunks;
 
 impl Manifest {
-    /// Adds the sources whose tokens only the `other` has. Its own keep their places.
-    pub fn merge(&mut self, other: &Self) {
-        for source in &other.sources {
+    /// Adds the sources whose tokens only the `other` has. Its own keep their places. Returns the places that they have there.
+    pub fn merge(&mut self, other: &Self) -> Vec<usize> {
+        let mut added = Vec::new();
+        for (place, source) in other.sources.iter().enumerate() {
             let (mut source, listed) = (source.clone(), self.pieces.len());
             for volume in &mut source.volumes {
                 if let Chunks::Replicated(range) = &mut volume.chunks {
@@ -20,8 +21,10 @@ impl Manifest {
             } else {
                 self.sources.push(source);
                 self.piece_bytes = self.piece_bytes.max(other.piece_bytes);
+                added.push(place);
             }
         }
+        added
     }
 }
 
@@ -40,8 +43,7 @@ fn a_merge_is_the_manifest_that_adding_the_other_text_would_have_made() {
         manifest
     };
     let mut merged = of(&[1, 2]);
-    for other in [of(&[1]), of(&[1, 3, 2]), of(&[1, 3])] {
-        merged.merge(&other);
-    }
+    let added = [of(&[1]), of(&[1, 3, 2]), of(&[1, 3])].map(|other| merged.merge(&other));
+    assert_eq!(added, [vec![], vec![1], vec![]]);
     assert_eq!(merged, of(&[1, 2, 3]));
 }

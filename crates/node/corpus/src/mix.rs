@@ -31,6 +31,15 @@ impl MixChange {
             }),
         }
     }
+
+    /// The least weight that any of the `changes` may have meant for a source of a manifest that was missed. They name only its
+    /// place, which other text has had too, and what the organiser may have taken out must not be trained on.
+    pub fn least_for(missed: &Manifest, place: usize, changes: &[Self]) -> f64 {
+        let may_mean_it =
+            |change: &&Self| change.manifest_weights[place] == missed.sources[place].weight as f32;
+        let named = changes.iter().filter(may_mean_it).filter_map(|change| change.named[place]);
+        named.reduce(f32::min).map_or(0.0, f64::from)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

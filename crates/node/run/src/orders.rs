@@ -522,6 +522,11 @@ impl OrderSet {
         self.whole_mix().0.changed(&self.mix_changes())
     }
 
+    /// Every change that the mix has had, unless a whole mix has replaced some, as a rollback's does.
+    pub fn all_mix_changes(&self) -> Option<Vec<MixChange>> {
+        (!self.newest.contains_key(&Subject::Mix)).then(|| self.mix_changes())
+    }
+
     /// The last `Mix`, and its stamp.
     fn whole_mix(&self) -> (Mix, u64) {
         match self.newest.get(&Subject::Mix) {

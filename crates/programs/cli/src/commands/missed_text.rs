@@ -15,8 +15,8 @@ use crate::{files, words};
 /// One that doesn't come in this time is looked for again by the next command.
 pub(super) const MANIFEST_AWAITED: Duration = Duration::from_secs(5);
 
-/// Adds such text to the `current` manifest, and returns the one that stands then. It gets no weight, since a missed mix or
-/// rollback may have left it out.
+/// Adds such text to the `current` manifest, and returns the one that stands then. It comes as if it were added now, with
+/// the weight that was ordered for it. It gets none if a missed mix or rollback may have left it out.
 pub async fn take_back(
     guest: &Guest,
     folder: &OrganiserFolder,
@@ -27,7 +27,13 @@ pub async fn take_back(
     };
     let others = join_all(guest.orders(OrderSet::earlier_manifests).into_iter().rev().map(fetch)).await;
     let (mut merged, known) = (current.1.clone(), current.1.sources.len());
-    others.iter().flatten().for_each(|other| merged.merge(other));
+    let (changes, mut named) =
+        (guest.orders(OrderSet::all_mix_changes).unwrap_or_default(), vec![None; known]);
+    for other in others.iter().flatten() {
+        named.extend(
+            merged.merge(other).into_iter().map(|place| Some(MixChange::least_for(other, place, &changes))),
+        );
+    }
     let names = Vec::from_iter(merged.sources[known..].iter().map(|source| source.name.clone()));
     if names.is_empty() || !guest.meets_every_council_quorum().await {
         return Ok(current);
@@ -41,12 +47,10 @@ pub async fn take_back(
     };
     let corpus = folder.dir.join(CORPUS);
     files::replace(&corpus.join(&piece.path), &piece.bytes)?;
-    let named = Vec::from_iter((0..merged.sources.len()).map(|place| (place >= known).then_some(0.0)));
     let change = MixChange::new(&merged, &named, &guest.orders(OrderSet::mix_changes));
     order_addition(guest, folder, change, known, [current.0, piece.digest]).await?;
-    println!(
-        "An `add-data` had missed an earlier one. That text is back, with no weight until `order mix` gives it one: {names}."
-    );
+    println!("An `add-data` had missed an earlier one. That text is back: {names}.");
+    println!("With it, the mix is: {}.", words::mix(&guest.mix().describe(&merged)));
     if let Some(url) = guest.run.data.iter().flat_map(|data| &data.urls).next() {
         println!("Copy all that is in {} to {url}", corpus.display());
     }

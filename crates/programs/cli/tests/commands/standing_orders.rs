@@ -176,7 +176,7 @@ fn mix_after(missed: &str, stale: &str) -> String {
     let join = |name| workspace.join(name, &format!("{invite} --port 0 --host-only"));
     let nodes = vec![workspace.join("founder", "--key run --found --host-only"), join("v0"), join("v1")];
     copy_keys(&workspace, "backup");
-    workspace.run(&format!("order --key run {missed}"));
+    missed.split("; ").for_each(|order| _ = workspace.run(&format!("order --key run {order}")));
     workspace.run("order --key run rate 0.5");
     all_obey(&[join("v2")], 0.5);
 
@@ -211,12 +211,16 @@ fn an_addition_through_members_with_old_disks_drops_no_text() {
     assert!(mix.contains(" d ") && mix.contains(" e "), "the confirmed text was dropped: {mix}");
 }
 
-/// See `journal/bug-orders-through-stale-members.md`.
 #[test]
-#[should_panic(expected = "it is no longer trained on")]
-fn known_bug_text_that_an_addition_has_missed_keeps_its_weight() {
+fn text_that_an_addition_has_missed_keeps_its_weight() {
     let mix = mix_after("add-data d:1", "add-data e:1");
-    assert!(!mix.contains(" d 0.0%"), "it is no longer trained on: {mix}");
+    assert_eq!(mix, "#1 text 4.5%, #2 b 50.0%, #3 c 4.5%, #4 e 13.6%, #5 d 27.3%");
+}
+
+#[test]
+fn text_that_was_missed_and_taken_out_again_stays_out() {
+    let mix = mix_after("add-data d:1; mix d:0", "add-data e:1");
+    assert_eq!(mix, "#1 text 10.0%, #2 b 50.0%, #3 c 10.0%, #4 e 30.0%, #5 d 0.0%");
 }
 
 #[test]
