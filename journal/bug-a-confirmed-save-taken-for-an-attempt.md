@@ -36,3 +36,6 @@ To take back all would offer `order reclaim` the attempts of harmless blackouts.
 
 **The cost.** One more sync when a council falls idle. Such a witness must still keep its folder, since the mark may have been confirmed by disks that have all gone back.
 It was told so with no reason, while `status` listed nothing. Both now say what it keeps, and that `order discard` frees it.
+
+**Two ideas that we weighed, and didn't build.** Reclaiming forgotten saves with no order would abandon the saves that were confirmed since, which only the organiser may do. Keeping an `unconfirmed-` file
+until every witness has reported would stop saving on full disks for as long as one witness is away.

@@ -41,3 +41,16 @@ Of 24 such clients, 6 got an older version than the heir had given, and the rest
 
 We tried having a client ask the part's council, for up to 1.2 s, before its first call. No answer was then old. But that was only because all 24 timed out, and so did 8 of the 24 others, where one had.
 Finding and dialling a leader takes most of a call's 3 s, so we didn't keep it. Not tried: an owner could say that its lease is overdue, so that only its callers would wait.
+
+## An owner that stops when its lease has run out
+
+We tried two forms of that, each as one more condition on becoming a caretaker in `owner/lease.rs`.
+
+| an owner with no lease serves | a client that enters by the deposed owner | an owner whose council has no majority | two stories of owners that wake with no leader |
+| --- | --- | --- | --- |
+| while anybody answers it, as now | gets old answers | answers | pass |
+| never | gets none | **refuses** | **fail** |
+| while it has heard another member within 20 s | gets none | answers | **fail** |
+
+The last row's failures were not traced. A node counts nobody as heard for a while after a sleep, so they may be easy to mend. But that rule also stops the last running member from answering its clients,
+which [three seeds once showed](bugs-from-the-simulator.md) to break promise 5, and it does nothing for an owner that is cut off together with one other member. So we kept neither.

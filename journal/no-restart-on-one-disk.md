@@ -50,6 +50,7 @@ and a *dead* one, which no roll call would pass, so the council stayed at five a
 - The last member of a swarm can admit nobody until the other last voter returns, or the organiser steps in.
 - A lying leader can now shrink its council to two without a leaver's consent, where the other voter can stop it but not replace it.
 - A mistaken confirmation, given while the true council is out of reach, still starts a second history. If the founder is still its only voter when they meet, it rejoins the true one. Otherwise both stay, and are reported.
+  Asking the members that it remembers first would add nothing. It already waits for vetoes from its peers, and the disk that does the harm is from before it had any.
 
 ## Letting the last member admit newcomers
 
