@@ -9,12 +9,6 @@ pub(crate) fn view(values: &[f32], columns: usize) -> MatRef<'_, f32> {
     MatRef::from_row_major_slice(values, values.len() / columns, columns)
 }
 
-/// A buffer that is used again and again, as a matrix that is yet to be filled.
-pub(crate) fn resized(values: &mut Vec<f32>, rows: usize, columns: usize) -> MatMut<'_, f32> {
-    values.resize(rows * columns, 0.0);
-    MatMut::from_row_major_slice_mut(values, rows, columns)
-}
-
 pub(crate) fn matmul(left: MatRef<f32>, right: MatRef<f32>) -> Vec<f32> {
     let mut result = vec![0.0; left.nrows() * right.ncols()];
     let place = MatMut::from_row_major_slice_mut(&mut result, left.nrows(), right.ncols());

@@ -155,28 +155,6 @@ impl Precision {
     }
 }
 
-/// One side of several products, which is rounded once for all of them.
-pub(crate) enum Factor<'a> {
-    Floats(MatRef<'a, f32>),
-    Packed(Packed),
-}
-
-impl<'a> Factor<'a> {
-    pub fn new(matrix: MatRef<'a, f32>, side: Side, precision: Precision) -> Self {
-        let packed = precision.instruction_set().and_then(|_| Packed::new(matrix.into(), side, precision));
-        packed.map_or(Self::Floats(matrix), Self::Packed)
-    }
-
-    /// This is the left side, and both have one precision. `result` must be in row order.
-    pub fn multiply(&self, result: MatMut<f32>, accum: Accum, right: &Factor) {
-        match (self, right) {
-            (Self::Packed(left), Factor::Packed(right)) => left.multiply(result, accum, right, [0, 0]),
-            (Self::Floats(left), Factor::Floats(right)) => in_floats(result, accum, *left, *right, 1.0),
-            _ => panic!("the two sides of a product have one precision"),
-        }
-    }
-}
-
 fn in_floats(mut result: MatMut<f32>, accum: Accum, mut left: MatRef<f32>, right: MatRef<f32>, scale: f32) {
     let mut shares = Vec::new();
     while left.nrows() > FLOAT_ROWS && right.nrows() * right.ncols() >= ROUNDED_LEN_MIN {

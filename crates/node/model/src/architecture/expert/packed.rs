@@ -10,7 +10,7 @@ use faer::{Accum, MatMut};
 
 use super::{activate, activate_backward, row_scales, stored_matrices};
 use crate::codecs::quantized::{GROUP_SIZE, quantize_group};
-use crate::kernels::matrix::{resized, view};
+use crate::kernels::matrix::view;
 use crate::kernels::product::{BLOCK, Group, Operand, Packed, Precision, Side};
 use crate::kernels::simd::with_simd;
 use crate::{ModelSpec, Quantized};
@@ -134,4 +134,9 @@ fn blocks(hidden: usize) -> impl Iterator<Item = Range<usize>> {
 
 fn packed<'a>(matrix: impl Into<Operand<'a>>, side: Side) -> Packed {
     Packed::new(matrix.into(), side, Precision::Quarter).expect("this processor has packed the weights")
+}
+
+fn resized(values: &mut Vec<f32>, rows: usize, columns: usize) -> MatMut<'_, f32> {
+    values.resize(rows * columns, 0.0);
+    MatMut::from_row_major_slice_mut(values, rows, columns)
 }

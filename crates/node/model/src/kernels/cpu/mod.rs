@@ -108,8 +108,8 @@ impl Rows {
 
 impl Device for Cpu {
     type Tensor = Rows;
-    /// Attention's log-sum-exps. The backward passes recompute all else.
-    type Kept = Vec<f32>;
+    /// The backward passes recompute all that they need.
+    type Kept = ();
     type MambaState = MambaState;
     type Gradient = Gradient;
 
@@ -211,9 +211,8 @@ impl Device for Cpu {
         d_rows
     }
 
-    fn attention(&self, shape: Attention, inputs: &[Rows; 3]) -> (Rows, Vec<f32>) {
-        let (output, log_sums) = shape.forward(self.precision, inputs.each_ref().map(Rows::values));
-        (Rows::new(output, inputs[0].columns), log_sums)
+    fn attention(&self, shape: Attention, inputs: &[Rows; 3]) -> (Rows, ()) {
+        (Rows::new(shape.forward(inputs.each_ref().map(Rows::values)), inputs[0].columns), ())
     }
 
     fn attention_backward(
@@ -221,15 +220,14 @@ impl Device for Cpu {
         shape: Attention,
         inputs: &[Rows; 3],
         output: &Rows,
-        log_sums: Vec<f32>,
+        (): (),
         d_output: &Rows,
     ) -> [Rows; 3] {
-        let inputs = inputs.each_ref().map(Rows::values);
-        let gradients = shape.backward(self.precision, inputs, (&output.values, &log_sums), &d_output.values);
+        let gradients = shape.backward(inputs.each_ref().map(Rows::values), &output.values, &d_output.values);
         gradients.map(|gradient| Rows::new(gradient, output.columns))
     }
 
-    fn mamba(&self, mixer: Mixer, projected: &Rows, mut state: Option<&mut MambaState>) -> (Rows, Vec<f32>) {
+    fn mamba(&self, mixer: Mixer, projected: &Rows, mut state: Option<&mut MambaState>) -> (Rows, ()) {
         let (block, inner) =
             (MambaBlock::new(mixer.sizes, &mixer.vectors.values()), mixer.sizes.inner_width());
         let mut output = vec![0.0; projected.values.len() / projected.columns * inner];
@@ -241,16 +239,10 @@ impl Device for Cpu {
                     .copy_from_slice(&block.forward(sequence, state.unwrap_or(&mut MambaState::default()))),
             }
         }
-        (Rows::new(output, inner), Vec::new())
+        (Rows::new(output, inner), ())
     }
 
-    fn mamba_backward(
-        &self,
-        mixer: Mixer,
-        projected: &Rows,
-        _: Vec<f32>,
-        d_output: &Rows,
-    ) -> (Rows, Gradient) {
+    fn mamba_backward(&self, mixer: Mixer, projected: &Rows, (): (), d_output: &Rows) -> (Rows, Gradient) {
         let block = MambaBlock::new(mixer.sizes, &mixer.vectors.values());
         let (mut d_projected, mut d_vectors) =
             (vec![0.0; projected.values.len()], vec![0.0; mixer.sizes.vectors_len()]);
