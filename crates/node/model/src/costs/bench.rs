@@ -77,7 +77,8 @@ pub struct DeviceSpeed {
 }
 
 impl Bench {
-    /// What `hivemesh bench --json` printed on one quiet core of an AMD EPYC. Record it again when the arithmetic changes.
+    /// What `hivemesh bench --json` prints on one core of an AMD EPYC, as `docs/internals/hollow.md` says. Record it again
+    /// when the arithmetic changes.
     pub fn recorded() -> Self {
         serde_json::from_str(include_str!("recorded.json")).expect("a test reads it")
     }
