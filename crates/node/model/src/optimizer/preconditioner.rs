@@ -185,6 +185,23 @@ mod tests {
     }
 
     #[test]
+    fn gradients_that_are_passed_over_leave_their_weight_to_the_next() {
+        let [mut slow, mut quick] = [(); 2].map(|()| Preconditioner::new(2));
+        [&mut slow, &mut quick].into_iter().for_each(|each| each.update(&[0.0, 1.0], 1.0));
+        let along_first = |preconditioner: &Preconditioner| preconditioner.times_covariance(&[1.0, 0.0])[0];
+        for _ in 0..3 {
+            let before = along_first(&slow);
+            (0..2).for_each(|_| slow.update(&[3.0, 0.0], 0.02));
+            assert_eq!(along_first(&slow), before);
+            slow.update(&[3.0, 0.0], 0.02);
+            quick.update(&[3.0, 0.0], 1.0 - 0.98_f32.powi(3));
+            assert!(
+                along_first(&slow) > before + 0.05 && (along_first(&slow) - along_first(&quick)).abs() < 1e-4
+            );
+        }
+    }
+
+    #[test]
     fn what_all_rows_have_in_common_is_scaled_down_to_the_size_of_the_rest() {
         const COLUMNS: usize = 16;
         let (mut preconditioner, mut rng) = (Preconditioner::new(COLUMNS), ChaCha8Rng::seed_from_u64(1));

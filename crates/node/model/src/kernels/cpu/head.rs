@@ -179,3 +179,55 @@ fn a_sample_has_each_probability_on_average_and_their_sum_every_time() {
     }
     assert!(means.iter().zip(&probabilities).all(|(mean, exact)| (mean / exact - 1.0).abs() < 0.15));
 }
+
+#[test]
+fn the_loss_and_its_gradients_are_near_the_exact_ones_with_and_without_a_gate() {
+    use std::sync::Arc;
+
+    use crate::kernels::device::{Device, StoredMatrix, WeightGradient};
+    use crate::{Bits, Quantized};
+
+    let (tokens, width, vocab) = (TOKENS + 22, 128, VOCAB_MIN + 5);
+    let noise = |len, size: f32| Vec::from_iter((0..len).map(|at| size * (at as f64).powi(2).sin() as f32));
+    let stored = [(vocab * width, 0.3), (vocab, 2.0), (width, 0.1)]
+        .map(|(len, size)| [Arc::new(Quantized::new(&noise(len, size), len, Bits::Eight))]);
+    let [weights, bias, gate] = [(0, [vocab, width]), (1, [vocab, 1]), (2, [1, width])]
+        .map(|(index, shape)| StoredMatrix { shape, shards: &stored[index] });
+    let x = Rows::new(noise((tokens + 1) * width + 7, 1.0)[width + 7..].to_vec(), width);
+    let targets = Vec::from_iter(
+        (0..tokens).map(|at| if at % 9 == 0 { NOT_LEARNED } else { (at * 53 % vocab) as u32 }),
+    );
+    let exact = Cpu::default();
+    for bias_gate in [None, Some(gate)] {
+        let head = Head { weights, bias, bias_gate };
+        assert!(exact.learn_head(head, &x, &targets).is_none());
+        let Some(found) = Cpu::for_pass(true).learn_head(head, &x, &targets) else {
+            return assert!(
+                !cfg!(target_arch = "x86_64"),
+                "only a processor without integer products declines"
+            );
+        };
+        let scales = bias_gate.map_or(Rows::new(vec![1.0; tokens], 1), |gate| exact.linear(gate, &x));
+        let mut logits = exact.linear(weights, &x);
+        exact.add_linear(&mut logits, bias, &scales);
+        let (nats, d_logits) = exact.cross_entropy(logits, &targets);
+        let mut d_x = exact.input_gradient(weights, &d_logits);
+        if let Some(gate) = bias_gate {
+            exact.add(&mut d_x, &exact.input_gradient(gate, &exact.input_gradient(bias, &d_logits)));
+        }
+        assert!((found.nats / nats - 1.0).abs() < 1e-3, "{} against {nats}", found.nats);
+        for (mut found, expected) in [
+            (found.d_x.values().to_vec(), d_x.values().to_vec()),
+            (
+                [0..77, 77..vocab].map(|rows| found.d_weights.rows(rows)).concat(),
+                exact.weight_gradient(&x, &d_logits).rows(0..vocab),
+            ),
+            (found.d_bias.rows(0..vocab), exact.weight_gradient(&scales, &d_logits).rows(0..vocab)),
+        ] {
+            assert_eq!(found.len(), expected.len());
+            add_scaled(&mut found, -1.0, &expected);
+            let added_variance = dot(&found, &found) / dot(&expected, &expected);
+            assert!(added_variance < 1.0 / SAMPLES as f32, "{added_variance}");
+        }
+    }
+}
