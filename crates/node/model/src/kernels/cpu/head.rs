@@ -180,6 +180,8 @@ fn a_sample_has_each_probability_on_average_and_their_sum_every_time() {
     assert!(means.iter().zip(&probabilities).all(|(mean, exact)| (mean / exact - 1.0).abs() < 0.15));
 }
 
+/// Other processors have no integer products, and so don't sample.
+#[cfg(target_arch = "x86_64")]
 #[test]
 fn the_loss_and_its_gradients_are_near_the_exact_ones_with_and_without_a_gate() {
     use std::sync::Arc;
@@ -201,12 +203,7 @@ fn the_loss_and_its_gradients_are_near_the_exact_ones_with_and_without_a_gate() 
     for bias_gate in [None, Some(gate)] {
         let head = Head { weights, bias, bias_gate };
         assert!(exact.learn_head(head, &x, &targets).is_none());
-        let Some(found) = Cpu::for_pass(true).learn_head(head, &x, &targets) else {
-            return assert!(
-                !cfg!(target_arch = "x86_64"),
-                "only a processor without integer products declines"
-            );
-        };
+        let found = Cpu::for_pass(true).learn_head(head, &x, &targets).unwrap();
         let scales = bias_gate.map_or(Rows::new(vec![1.0; tokens], 1), |gate| exact.linear(gate, &x));
         let mut logits = exact.linear(weights, &x);
         exact.add_linear(&mut logits, bias, &scales);
