@@ -5,25 +5,10 @@ use std::{fmt, io};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use hivemesh_copies::checkpoint::Verifier;
+pub use hivemesh_copies::{allowance::Training, checkpoint::PartState};
 use hivemesh_ids::{Fingerprint, PartId, Version};
 use hivemesh_trust::OwnershipCertificate;
-use serde::{Deserialize, Serialize};
-
-/// Everything needed to carry on from one version of a part. Custody never looks inside `bytes`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PartState {
-    pub version: Version,
-    pub weights: Fingerprint,
-    pub bytes: Bytes,
-}
-
-/// What an owner says of the time between two of a part's saves. Holders check the rate, and the leader the time.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Training {
-    pub elapsed_s: u32,
-    /// The organiser's factor on the learning rate, or as much more as `allowance.rs` lets an owner claim.
-    pub rate_scale: f32,
-}
 
 /// Why a host would not take a part. The council then offers it to another node.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -127,6 +112,12 @@ pub trait PartHost: Send + Sync + 'static {
     /// A shard's traffic, relative to the other shards'.
     fn weight(&self, _shard: PartId) -> u32 {
         1
+    }
+}
+
+impl Verifier for dyn PartHost {
+    fn accepts(&self, part: PartId, state: &PartState) -> bool {
+        self.verify(part, state)
     }
 }
 

@@ -4,7 +4,7 @@
 //! `scheduler` decides who should own what and who should vote. None of the three does I/O: a `replica` drives them.
 //!
 //! **A node** is a `member`, which has three roles. As an `owner` it runs parts and saves them. As a `holder` it keeps other
-//! owners' checkpoints, in its `checkpoint_store`. And it has a `membership` of each council, with a replica if it votes there.
+//! owners' checkpoints, in the store of the crate `copies`. And it has a `membership` of each council, with a replica if it votes there.
 //!
 //! **Snapshots** are older states of the whole model. `snapshots` says what one is, the state machine has their catalog, a leader
 //! runs the `snapshot_planner`, and a holder the `snapshot_store`. `archive` reads saves and snapshots from outside the swarm.
@@ -15,18 +15,15 @@
 //! | --- | --- |
 //! | the crate's face | `custody`, `archive`, `offline` |
 //! | a node's roles | `member`, over `owner` and `holder`, over `membership`, over `replica`, over `context` |
-//! | disks and peers | `checkpoint_store`, `snapshot_store`, `directory`, `other_councils`, `retrieve` |
+//! | disks and peers | `snapshot_store`, `directory`, `other_councils`, `retrieve` |
 //! | decisions, with no I/O | `scheduler` and `snapshot_planner`, over `state_machine` |
 //! | messages | `wire` |
-//! | what they carry, with no I/O | `witness`, `consensus`, `snapshots`, `receipt`, `lineage`, `checkpoint` |
+//! | what they carry, with no I/O | `witness`, `consensus`, `snapshots` |
+//! | checkpoints, receipts and their files | the crate `copies` |
 //!
 //! To follow a save, read `owner/save.rs`, `holder/store.rs` and `replica/commit.rs`.
 
-mod allowance;
 mod archive;
-mod checkpoint;
-mod checkpoint_store;
-mod codec;
 mod config;
 mod consensus;
 mod context;
@@ -42,14 +39,12 @@ mod host;
 mod hostile;
 mod import;
 mod limits;
-mod lineage;
 mod member;
 mod membership;
 mod offline;
 mod other_councils;
 mod outage;
 mod owner;
-mod receipt;
 mod replica;
 mod retrieve;
 mod scheduler;
@@ -72,6 +67,7 @@ pub use config::{CustodyConfig, council_of};
 pub use custody::Custody;
 pub use errors::{RecoverError, StartError};
 pub use gathering::{Gathering, ROOM_SLACK};
+use hivemesh_copies::{allowance, checkpoint, checkpoint_store, codec, lineage, receipt};
 pub use host::{Import, InstallError, PartHost, PartState, Throughput, Training};
 pub use limits::{COPIES, COUNCILS_MAX};
 pub use member::LeftBehind;

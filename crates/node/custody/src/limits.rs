@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+pub use hivemesh_copies::limits::*;
+
 const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
@@ -13,8 +15,6 @@ const fn millis(count: u64) -> Duration {
 
 // Copies.
 
-/// A save counts once this many have synced it, which is the first promise.
-pub const COPIES_MIN: usize = 3;
 /// With 4,096 parts and a minute to repair, 3 copies are all lost every 12 days, and 4 every 15 years.
 pub const COPIES: usize = 4;
 /// Losing a shard stops everyone. A guess: two more than an expert.
@@ -82,9 +82,6 @@ pub const TRANSFER_BYTES_PER_S_MIN: f64 = 125_000.0;
 pub const SAVE_BATCH_BYTES_MAX: usize = 16 << 20;
 /// The most parts in one commit.
 pub const SAVE_BATCH_PARTS_MAX: usize = 256;
-/// A bundle's parts are listed in its file's name, which must stay short.
-pub const BUNDLE_PARTS_MAX: usize = 16;
-pub const BUNDLE_BYTES_MAX: usize = 1 << 20;
 /// Ten times a full-size expert's checkpoint.
 pub const CHECKPOINT_BYTES_MAX: usize = 32 << 20;
 /// A holder takes a checkpoint of up to twice the size that the run expects, and this much more.
@@ -103,11 +100,6 @@ pub const FETCH_BYTES_AT_ONCE: usize = 10_000_000;
 
 /// A holder that restarts or finds a bad copy audits at once. The regular audits only drop obsolete copies.
 pub const AUDIT_EVERY: Duration = seconds(30);
-/// A file that has lain this long is read again, to find corruption while other copies are good.
-pub const SCRUB_AFTER: Duration = seconds(30);
-pub const SCRUB_BYTES_PER_S: f64 = 200_000.0;
-/// An honest owner needs three: the saved copy, an attempt that failed, and the next.
-pub const COPIES_PER_SENDER_AND_PART_MAX: usize = 4;
 /// No training takes so many steps, and no epoch as many again.
 pub const STEP_BELIEVED_MAX: u64 = 1 << 52;
 

@@ -1,10 +1,11 @@
 //! The date, as most of this node's peers have it. No minority of calendars can move it.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+pub use hivemesh_copies::date::own_date_s;
 use hivemesh_world::World;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
@@ -78,11 +79,6 @@ pub async fn has_come(directory: &Directory, due_s: u64) -> bool {
     let due_s = due_s.saturating_sub(DATE_SLACK_S);
     due_s <= own_date_s(directory.world())
         || recent_date_s(directory).await.is_none_or(|date_s| due_s <= date_s)
-}
-
-/// In Unix seconds. It may be wrong by any amount.
-pub fn own_date_s(world: &World) -> u64 {
-    world.wall().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
 /// In Unix seconds. `None` if too few peers answer.

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use hivemesh_copies::copy::SaveStatus;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{Contact, Signature};
 use hivemesh_trust::{Chain, LeaderCertificate};
 use serde::{Deserialize, Serialize};
 
-use super::{Contents, Holdings, LastSave, PartCopy};
+use super::{Contents, Holdings};
 use crate::checkpoint::{Copies, Digest, Label};
 use crate::lineage::Lineage;
 use crate::receipt::Voucher;
@@ -38,47 +39,6 @@ pub struct AskSaveStatus {
     pub council: u16,
     pub generation: u32,
     pub parts: BTreeSet<PartId>,
-}
-
-/// What a council has on record for one part, as it tells a holder.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SaveStatus {
-    pub part: PartId,
-    /// The generation and epoch. A copy from a later one is of a history that the council has forgotten.
-    pub current: (u32, u32),
-    pub owner: Option<PeerId>,
-    pub saved: Option<Label>,
-    /// The number of the last save that was accepted in this epoch.
-    pub serial: u32,
-    pub lineage: Lineage,
-    /// The earlier generations that the council has gone on from by `order recover`, which is a restart like any other.
-    pub recovered: Vec<u32>,
-    /// The part has gone on without a save, which is not yet discarded.
-    pub has_lost: bool,
-    /// The last restart that passed over one of [`Audit::marks`]. What was made from a save before this version may have been
-    /// confirmed.
-    pub doubtful_restart: Option<Version>,
-    /// Whether the council lists the caller as a holder of the save.
-    pub listed: bool,
-    /// Whether enough peers have the save that copies of its ancestors may be dropped.
-    pub safe: bool,
-    /// Who has the save, if the caller is not listed.
-    pub holders: Vec<PeerId>,
-    /// The number of the last rollback that the part has been through.
-    pub rollback: u64,
-}
-
-impl SaveStatus {
-    /// Whether `sender` owns the part in the copy's epoch, and has told the truth about its last save and
-    /// claims no rollback that is yet to come.
-    pub fn confirms(&self, sender: PeerId, copy: &PartCopy) -> bool {
-        let Version { generation, epoch, .. } = copy.checkpoint.label.version;
-        self.part == copy.checkpoint.part
-            && (self.owner, self.current) == (Some(sender), (generation, epoch))
-            && copy.last_save == LastSave::of(self.saved, self.serial)
-            && copy.since >= self.lineage.since
-            && copy.checkpoint.label.rollback <= self.rollback
-    }
 }
 
 /// Owner to holder: show that you still have this copy.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+pub use hivemesh_copies::copy::{LastSave, PartCopy};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{Certificate, Contact, Signature, at_most};
 use hivemesh_trust::Endorsement;
@@ -76,39 +77,6 @@ impl CopyOffer {
             base: self.copy.base(),
             elapsed_s: self.training.map(|training| training.elapsed_s),
         }
-    }
-}
-
-/// A checkpoint as a holder is sent it and keeps it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PartCopy {
-    pub checkpoint: Checkpoint,
-    /// The number of this attempt to save, in its epoch.
-    pub serial: u32,
-    /// What the council has as saved, by the owner's word. A holder has a replica confirm it.
-    pub last_save: Option<LastSave>,
-    /// The part's [`Lineage::since`].
-    pub since: Version,
-}
-
-impl PartCopy {
-    /// The checkpoint from which its delta is made. `None` stands for the initial weights.
-    pub fn base(&self) -> Option<Digest> {
-        self.last_save.map(|save| save.digest)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LastSave {
-    pub digest: Digest,
-    pub version: Version,
-    /// Zero if it was made in an earlier epoch.
-    pub serial: u32,
-}
-
-impl LastSave {
-    pub fn of(saved: Option<Label>, serial: u32) -> Option<Self> {
-        saved.map(|Label { digest, version, .. }| Self { digest, version, serial })
     }
 }
 

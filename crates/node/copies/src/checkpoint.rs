@@ -7,12 +7,24 @@ use hivemesh_world::World;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode;
-use crate::{PartHost, PartState};
 
 /// The version of every imported part. No owner has epoch 0, and step 0 would mean the seed's weights.
 pub const IMPORTED: Version = Version { generation: 0, epoch: 0, step: 1 };
 /// Hashing this much takes about 0.2 ms, which the network's thread can spare.
 const HASH_INLINE_BYTES_MAX: usize = 256 << 10;
+
+/// Everything needed to carry on from one version of a part. Custody never looks inside `bytes`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PartState {
+    pub version: Version,
+    pub weights: Fingerprint,
+    pub bytes: Bytes,
+}
+
+/// Whoever can look inside a [`PartState`].
+pub trait Verifier {
+    fn accepts(&self, part: PartId, state: &PartState) -> bool;
+}
 
 /// A hash of a checkpoint's part, version, fingerprint, rollback and bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,8 +76,8 @@ impl Checkpoint {
     }
 
     /// Whether it matches its digest, and was not already damaged when it was hashed.
-    pub fn is_sound(&self, host: &dyn PartHost) -> bool {
-        self.is_intact() && host.verify(self.part, &self.clone().into_state())
+    pub fn is_sound(&self, verifier: &(impl Verifier + ?Sized)) -> bool {
+        self.is_intact() && verifier.accepts(self.part, &self.clone().into_state())
     }
 
     pub fn into_state(self) -> PartState {

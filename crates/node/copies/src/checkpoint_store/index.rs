@@ -9,8 +9,8 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use super::bundle::Bundle;
 use super::tombstones::Tombstones;
 use crate::checkpoint::{Checkpoint, Digest, Label};
+use crate::copy::{PartCopy, SaveStatus};
 use crate::receipt::Voucher;
-use crate::wire::{PartCopy, SaveStatus};
 
 /// A receipt promises its copy for at least this long, even if the disk is full and the save is not recorded.
 pub const ATTEMPT_KEPT_MIN: Duration = Duration::from_secs(30);
@@ -347,8 +347,11 @@ impl CopyIndex {
 #[test]
 fn a_copy_that_was_dropped_and_stored_again_is_reported_when_it_rots() {
     let (part, version) = (PartId(0), Version { generation: 0, epoch: 1, step: 5 });
-    let checkpoint =
-        Checkpoint::new(part, crate::PartState { version, weights: Default::default(), bytes: "".into() }, 0);
+    let checkpoint = Checkpoint::new(
+        part,
+        crate::checkpoint::PartState { version, weights: Default::default(), bytes: "".into() },
+        0,
+    );
     let label = checkpoint.label;
     let copies = vec![PartCopy { checkpoint, serial: 1, last_save: None, since: Version::default() }];
     let bundle = Bundle { sender: PeerId([1; 32]), copies, vouchers: Vec::new() };

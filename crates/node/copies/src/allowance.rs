@@ -5,7 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-use crate::Training;
+use serde::{Deserialize, Serialize};
+
 use crate::receipt::CREDIT_MAX;
 
 /// Holders believe a rate for this long after the organiser has lowered it. Owners claim it for half as long, since
@@ -15,6 +16,14 @@ const RATE_REMEMBERED: Duration = Duration::from_secs(600);
 /// grows with the cube of the time: to ten times in 11 minutes. It is more than a new leader believes at once.
 const PATIENT_AFTER_S: f32 = 300.0;
 const RATES_MAX: usize = 32;
+
+/// What an owner says of the time between two of a part's saves. Holders check the rate, and the leader the time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Training {
+    pub elapsed_s: u32,
+    /// The organiser's factor on the learning rate, or as much more as [`PastRates`] lets an owner claim.
+    pub rate_scale: f32,
+}
 
 /// The rates that the organiser has lately replaced, each with when that was. Each is higher than all after it.
 #[derive(Clone, Default)]

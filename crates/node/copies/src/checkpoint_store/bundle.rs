@@ -8,10 +8,10 @@ use hivemesh_world::Disk;
 use hivemesh_world::format::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::PartState;
+use crate::checkpoint::PartState;
 use crate::codec::encode;
+use crate::copy::PartCopy;
 use crate::receipt::Voucher;
-use crate::wire::PartCopy;
 
 pub const PREFIX: &str = "copies-";
 /// Each checkpoint has its own digest, and the eight bytes are a checksum of the sender and the vouchers.

@@ -23,11 +23,10 @@ use rand::Rng as _;
 pub use bundle::Bundle;
 pub use bundle::{is_checkpoint_file, read_checkpoint};
 
-use crate::IMPORTED;
-use crate::checkpoint::{Digest, Label, hashing};
-use crate::limits::{BUNDLE_BYTES_MAX, COPIES_PER_SENDER_AND_PART_MAX, SCRUB_AFTER, SCRUB_BYTES_PER_S, TICK};
+use crate::checkpoint::{Digest, IMPORTED, Label, hashing};
+use crate::copy::{PartCopy, SaveStatus};
+use crate::limits::{BUNDLE_BYTES_MAX, COPIES_PER_SENDER_AND_PART_MAX, SCRUB_AFTER, SCRUB_BYTES_PER_S};
 use crate::receipt::Voucher;
-use crate::wire::{PartCopy, SaveStatus};
 use index::CopyIndex;
 pub use index::{ATTEMPT_KEPT_MIN, ObsoleteCopy, StoreMark};
 pub use read_failures::{READ_RETRY, ReadFailures};
@@ -42,6 +41,8 @@ const SENDER_BYTES_MIN: u64 = 128 << 20;
 pub const DISK_BYTES_DEFAULT: u64 = 8 << 30;
 /// After a write has failed, a node offers to hold nothing for this long.
 const DISK_BACKOFF: Duration = Duration::from_secs(15);
+/// However small its files, the scrubber rests this long between two.
+const SCRUB_PAUSE_MIN: Duration = Duration::from_millis(250);
 
 pub struct CheckpointStore {
     world: World,
@@ -335,7 +336,7 @@ impl CheckpointStore {
             let pause = match oldest {
                 Some((name, bytes, verified)) if self.world.since(verified) >= SCRUB_AFTER => {
                     self.verify(&name).await;
-                    Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S).max(TICK)
+                    Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S).max(SCRUB_PAUSE_MIN)
                 }
                 _ => SCRUB_AFTER / 6,
             };

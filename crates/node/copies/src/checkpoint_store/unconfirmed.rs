@@ -11,8 +11,8 @@ use hivemesh_ids::{PartId, Version};
 
 use super::{Bundle, CheckpointStore, StoreState};
 use crate::checkpoint::hashing;
-use crate::directory::calendar::own_date_s;
-use crate::wire::{PartCopy, SaveStatus};
+use crate::copy::{PartCopy, SaveStatus};
+use crate::date::own_date_s;
 
 const PREFIX: &str = "unconfirmed-";
 
