@@ -28,6 +28,8 @@ Each fetch now counts for 1 MB at least, within a share for each owner, and a ho
 
 ## Left to do
 
+[Lanes](lanes-for-saves.md) have since mended the first of these, and shortened the chain to two hops.
+
 The stories of two dying holders and of a collapsing link have few parts, which are sent directly. With many parts both fail, and are `known_bug_` tests. Neither variant was run on the earlier code.
 
 - **Ordinary saves still wait for urgent repairs,** since an owner has one batch under way in each council. When two holders die, the batch gives way after 5 s, though finishing it would repair its parts too.

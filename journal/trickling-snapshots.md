@@ -27,3 +27,7 @@ It was not built. These are the parts of 4,096 that are lost if members vanish a
 
 For the same bytes the code loses a fifth as many at 30%, and about as many at 45%. Each repair would read four pieces to make one, and every challenge, export and census would have to know of pieces. That is worth it
 for the weekly and ordered snapshots at most.
+
+**Its arithmetic would be no obstacle.** `reed-solomon-simd` 3.1.0 made eight recovery pieces of a 3 MB checkpoint in 1 ms of one core, and rebuilt it from four of them in 3 to 4 ms. Those are the last three of five tries; the first took 16 and 12.
+**We still leave it out.** It gains nothing at 45%, and after 30% the parts that a snapshot lacks are about ten, each of which has its last save or another snapshot to go on from unless those are lost too. A repair would move
+four times the bytes that it restores, and a holder could no longer check its piece as a checkpoint, or serve as an heir.
