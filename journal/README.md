@@ -121,6 +121,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Cheap saves](cheap-saves.md): large experts are rounded only as finely as they are saved.
 - [Steady saves](steady-saves.md): large parts take turns, and the bytes that two minutes need.
 - [A chain of holders](a-chain-of-holders.md): the owner uploads a delta once.
+- [Lanes for saves](lanes-for-saves.md): each large part travels by itself, in what rows leave of a link.
 - [Trickling snapshots](trickling-snapshots.md): further copies come slowly, and an erasure code by arithmetic.
 - [Forgotten saves](forgotten-saves.md): telling a save that disks forgot from one that was never confirmed.
 - [Saves](saves.md): deltas, and a square-root rule for when.
