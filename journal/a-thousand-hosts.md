@@ -13,7 +13,7 @@ Among [4,000 real members](where-the-time-goes.md) half of the trainers had fini
    Among 200 that was hidden, since a host has several shards and so leads to other keys.
 4. **After 60 s a trainer complains of a shard that it lacks,** though it has never called the owner. Leaders then shun owners, which fits the moves. We left that rule, since hosts are now met long before.
 
-The last probe has the same causes. It starts 20 s before the end, so it had met 400 hosts at most. It then queued dials to all the others, which leave at 284 a second, and its questions to the councils waited among them.
+The last probe has the same causes. It starts 20 s before the end, so it had met 400 hosts at most, and was still reading keys eight at a time. It then queued lookups and dials for all the others, and its questions to the councils waited among them.
 **That is by reading.** We did not repeat the probe's 56% in a small test.
 
 ## Flows
@@ -31,7 +31,8 @@ With 1,024 hosts among 2,048 members it met all in 25 s, and then heard from **1
 
 We changed both at once. The stalls in the first row are the keys', since 20 a second would have met all in 13 s.
 
-A newcomer that begins to watch only then needs about 30 s, since it looks up eight keys at a time from nothing. We left that, because its copy of the trunk takes longer.
+Four newcomers that began to watch only later needed 18 to 30 s for the 256, since they looked for each key's servers themselves, eight keys at a time. A key's first read is now
+recursive, as any other first read is, and they need **10 s**.
 
 **1,200 flows are not assured.** Beside 1,024 hosts, a trainer has up to 102 servers of the DHT, 16 to 80 neighbours in the trees, and some dozens for its council, its text and the saves that it compares. Those fit only
 because many of them are hosts too. A host behind a router is also dialled through its relay, which takes a flow for the first minutes. A member with a small router should still [set a limit](flows.md).

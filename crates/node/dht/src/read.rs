@@ -44,12 +44,18 @@ impl DhtInner {
                 state.watchlist.take_due(&state.store, room, now)
             };
             for key in due {
-                reads.push(self.world.within(
-                    LOOKUP_TIMEOUT,
-                    self.read_once(key, self.read_from_servers(key, ReadPriority::Background)),
-                ));
+                reads.push(self.world.within(LOOKUP_TIMEOUT, self.read_once(key, self.read_watched(key))));
             }
             self.work_until(now + TICK, &mut reads).await;
+        }
+    }
+
+    /// A newcomer knows no key's servers, and finding each takes several handshakes in a row.
+    async fn read_watched(&self, key: Key) -> bool {
+        let is_first = self.state().watchlist.last_read(key).is_none();
+        match is_first {
+            true => self.read_cold(key, RECURSION_HEAD_START).await,
+            false => self.read_from_servers(key, ReadPriority::Background).await,
         }
     }
 

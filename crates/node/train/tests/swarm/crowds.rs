@@ -51,6 +51,11 @@ fn a_trainer_meets_sixty_hosts_a_second_and_then_needs_few_flows_beside_theirs()
         assert!(counts.windows(3).any(|counts| counts[2] >= counts[0] + 100));
         assert_eq!((counts[40], client.available_experts().len()), (hosts, 4096));
         assert!((hosts..=hosts + OTHER_FLOWS_MAX).contains(&met.len()));
+
+        let newcomers = &swarm.members[2 * hosts - 5..2 * hosts - 1];
+        newcomers.iter().for_each(|newcomer| newcomer.client.watch_all());
+        bed.sleep(seconds(10 + hosts as u64 / 50)).await;
+        assert_eq!(Vec::from_iter(newcomers.iter().map(|newcomer| newcomer.client.hosts())), [hosts; 4]);
     });
 }
 
