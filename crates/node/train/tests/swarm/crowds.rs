@@ -28,7 +28,7 @@ fn size(name: &str, usual: usize) -> usize {
 
 /// The grid is `loom`'s, and so are the DHT's keys. Half of the members host nothing, and serve the DHT all the same.
 #[test]
-fn a_trainer_meets_sixty_hosts_a_second_and_then_needs_few_flows_beside_theirs() {
+fn a_trainer_soon_meets_all_hosts_and_then_needs_few_flows_beside_theirs() {
     hivemesh_testbed::run(41, |bed| async move {
         let (spec, hosts) = (ModelSpec { grid: vec![16; 3], ..small_spec() }, size("HIVEMESH_HOSTS", 256));
         let swarm = Swarm::joining(&bed, spec.clone(), 2 * hosts, 16).await;
@@ -48,7 +48,8 @@ fn a_trainer_meets_sixty_hosts_a_second_and_then_needs_few_flows_beside_theirs()
             met.extend(client.net().peers().into_iter().filter(is_heard));
         }
         println!("hosts by the second: {:?}; and then {} flows", &counts[..60], met.len());
-        assert!(counts.windows(3).any(|counts| counts[2] >= counts[0] + 100));
+        // At 20 a second it couldn't, even if it knew of them all at once.
+        assert_eq!(counts[6 + hosts / 50], hosts);
         assert_eq!((counts[40], client.available_experts().len()), (hosts, 4096));
         assert!((hosts..=hosts + OTHER_FLOWS_MAX).contains(&met.len()));
 
