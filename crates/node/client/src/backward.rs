@@ -75,10 +75,8 @@ impl Client {
         Message { to, calls, .. }: Message<Gradient>,
         timing: Timing,
     ) -> Arrival<GradientAck<InputGradient>> {
-        // A deposed owner that hasn't heard yet would take these, and nothing that it learns is ever saved.
         let (void, calls): (Vec<_>, Vec<_>) = calls.into_iter().partition(|(_, Gradient { ticket, .. })| {
-            let owners = self.shared.owners.lock();
-            ticket.calls(self.spec().expert_width).any(|(_, one)| owners.is_deposed(one.part, one.version))
+            self.void_calls(ticket).0.count_ones() as usize == ticket.calls(self.spec().expert_width).count()
         });
         // Boxed because it is rare, and would make every call's task larger.
         let refused =
@@ -86,6 +84,14 @@ impl Client {
         let (refused, mut arrival) = join(refused, self.send_gradients(to, calls, timing)).await;
         arrival.extend(refused.into_iter().flatten());
         arrival
+    }
+
+    /// Those whose epochs are known to have ended. A deposed owner that hasn't heard yet would take them, and nothing that it
+    /// learns is ever saved. The rest of a group that is being handed over learns on.
+    fn void_calls(&self, ticket: &Ticket) -> Skipped {
+        let (owners, calls) = (self.shared.owners.lock(), ticket.calls(self.spec().expert_width).enumerate());
+        let void = calls.filter(|(_, (_, one))| owners.is_deposed(one.part, one.version));
+        Skipped(void.fold(0, |mask, (place, _)| mask | 1 << place))
     }
 
     /// A gradient that was sent before may have gone to the heir with its part, which only the old owner can tell.
@@ -139,9 +145,12 @@ impl Client {
         let reply_bytes = reply_bytes.sum();
         let describe = |(position, Gradient { ticket, payload })| {
             let Ticket { part, id, version, number, .. } = ticket;
-            let earlier = self.earlier(id);
+            let (earlier, void) = (self.earlier(id), self.void_calls(&ticket));
             self.note_sending(id, Earlier::Unanswered);
-            ((position, ticket, earlier), BackwardItem { part, version, ticket: number, gradient: payload })
+            (
+                (position, ticket, earlier),
+                BackwardItem { part, version, ticket: number, void, gradient: payload },
+            )
         };
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
         let request = Backward { reply_bits: self.bits.replies, items };

@@ -145,7 +145,7 @@ impl Host {
     }
 
     /// Promise 4: a ticket can be spent once, and only while its gradient is fresh enough for every one of its experts.
-    /// Those that have moved, or are frozen for a move, are skipped: a group can take minutes to hand over.
+    /// Those that have moved, or are frozen for a move, are skipped, since a group is handed over an expert at a time.
     fn spend_ticket(
         &self,
         experts: &mut LockedExperts,
@@ -154,7 +154,8 @@ impl Host {
         let (QueuedBackward { caller, item, calls, .. }, now) = (&visit, self.world.now());
         let (mut is_succeeding, mut skipped) = (false, Skipped::default());
         for (place, call) in calls.iter().enumerate() {
-            let expert = experts.get(&call.part).filter(|expert| expert.part.is_serving(now));
+            let expert =
+                experts.get(&call.part).filter(|expert| expert.part.is_serving(now) && !item.void.has(place));
             // One that has come back in a later epoch is skipped too.
             let Some(expert) = expert.filter(|expert| expert.state.version.same_epoch(call.version)) else {
                 skipped.0 |= 1 << place;

@@ -245,6 +245,8 @@ pub struct BackwardItem {
     /// The forward call's, so that a host can say `Stale` of a ticket that it no longer keeps.
     pub version: Version,
     pub ticket: u64,
+    /// The ticket's calls that must be skipped, because the caller has seen later epochs of their experts.
+    pub void: Skipped,
     pub gradient: Payload,
 }
 

@@ -75,13 +75,14 @@ impl Host {
         let admitted = self.admit(caller, Op::Backward, message.items.iter().map(|item| item.part), &costs);
         let tickets = Vec::from_iter(message.items.iter().map(|item| (item.part, item.version, item.ticket)));
         let host = &self;
-        let calls =
-            message.items.into_iter().map(|BackwardItem { part, version, ticket, gradient }| async move {
+        let calls = message.items.into_iter().map(
+            |BackwardItem { part, version, ticket, gradient, .. }| async move {
                 let Payload::Shard(gradient) = gradient else { return Err(Refusal::Invalid) };
                 let staleness =
                     host.take_push(caller, (part, version), Warrant::Ticket(ticket), gradient).await?;
                 Ok(Accepted { staleness, counted: 0, input_gradient: InputGradient::Push })
-            });
+            },
+        );
         let mut results = answer_all(admitted, calls).await;
         // After any other refusal a caller may run its batch again, which would then be learned twice.
         for (result, (part, version, ticket)) in results.iter_mut().zip(tickets) {

@@ -250,7 +250,13 @@ fn a_host_outlives_items_that_no_honest_caller_sends() {
         };
 
         let ForwardOutput { version, ticket, .. } = *output;
-        let items = vec![BackwardItem { part: EXPERT, version, ticket, gradient: Payload::Rows(no_rows) }];
+        let items = vec![BackwardItem {
+            part: EXPERT,
+            version,
+            ticket,
+            void: Default::default(),
+            gradient: Payload::Rows(no_rows),
+        }];
         caller.run(net.call(owner, &Backward { reply_bits: Bits::Full, items }, deadline())).await.unwrap();
         bed.sleep(seconds(5)).await;
         assert_eq!(

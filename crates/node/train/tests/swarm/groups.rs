@@ -161,6 +161,25 @@ fn a_ticket_is_spent_once_on_all_of_its_experts_that_still_learn_or_on_none() {
     });
 }
 
+/// The old owner has not heard of the heir, and would take the gradient for all three.
+#[test]
+fn a_gradient_reaches_those_of_its_experts_that_are_not_known_to_have_an_heir() {
+    hivemesh_testbed::run(2, |bed| async move {
+        let swarm = swarm(&bed).await;
+        let caller = &swarm.members[2];
+        let ticket = call(caller, visit(8)).await.unwrap().ticket;
+        swarm.members[1].own(PartId(9), epoch(2, 0), None).await;
+        while caller.client.host_numbers()[9] != caller.client.host_numbers()[4] {
+            bed.sleep(seconds(1)).await;
+        }
+        let call = vec![caller.client.gradient(&ticket, &rows(2)).unwrap()];
+        let ack = caller.run(async { caller.client.backward_quantized(call).all().await }).await.remove(0);
+        assert_eq!(ack.unwrap().input_gradient.skipped(), Skipped(0b010));
+        bed.sleep(seconds(30)).await;
+        assert_eq!(Vec::from_iter(ticket.calls(32).map(|(id, _)| swarm.times_applied(id))), [1, 0, 1]);
+    });
+}
+
 #[test]
 fn a_visit_that_a_host_cannot_answer_whole_is_refused_and_costs_only_the_expert_that_is_gone() {
     hivemesh_testbed::run(3, |bed| async move {
