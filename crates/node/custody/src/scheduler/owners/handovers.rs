@@ -39,6 +39,9 @@ impl OwnerPlanner {
             return;
         }
         let (before, size) = (std::mem::take(&mut self.overloads), self.layout.councils.group_size);
+        // A handover that is planned afresh has waited already.
+        let giving = self.handovers.keys().filter_map(|part| council_state.records.get(part)?.owner);
+        self.overloads.extend(giving.filter_map(|owner| Some((owner.peer, *before.get(&owner.peer)?))));
         for ((group, owner), parts) in self.movable(council_state, members) {
             if self.layout.is_shard(group) || !hosts.is_overloaded(owner, &Lot::of(self.layout, &parts)) {
                 continue;
