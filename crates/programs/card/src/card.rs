@@ -266,7 +266,10 @@ impl Accelerator for Card {
     }
 
     fn takes_rows(&self, rows: usize) -> bool {
-        self.experts().is_some_and(|experts| experts.takes_rows(rows))
+        // Only a job starts their process, and small experts' jobs are never offered.
+        let state = self.state.lock();
+        let open = state.open.as_ref().filter(|open| !open.gpu.session.is_paused());
+        open.and_then(Open::experts).is_some_and(|experts| experts.takes_rows(rows))
     }
 }
 

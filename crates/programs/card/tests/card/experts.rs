@@ -112,6 +112,17 @@ fn experts_wait_for_the_trunks_check_and_then_follow_their_changing_weights() {
 }
 
 #[test]
+fn asking_whether_it_takes_calls_starts_no_process_for_the_experts() {
+    let node = Node::new(HONEST, |_| ());
+    node.train_until(in_use);
+    assert!(!node.card.takes_rows(64));
+    std::thread::sleep(Duration::from_secs(1));
+    // The signal goes to the process that started last, and steps notice only the trunk's.
+    node.signal("KILL");
+    node.train_until(|status| *status == CardStatus::Failed(Failure::Crashed));
+}
+
+#[test]
 fn a_crash_costs_an_expert_nothing_and_the_card_comes_back() {
     let mut host = Host::on_card(HONEST);
     host.node.signal("KILL");
