@@ -64,6 +64,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Calls in 32 bits are exact](exact-calls.md): floats for callers who ask for them.
 - [The trunk on a graphics card](gpu.md): hand-written shaders, in a process that may crash.
 - [On a real card](on-a-real-card.md): right at the first try, and limited by the processor's share.
+- [A fast member's card](a-fast-members-card.md): dozens of steps wait on it, and hosts and the bound on influence set its rate.
 - [Starting the stock form](starting-the-stock-form.md): first weights that made up for a missing bias and positions.
 - [The stock architecture](stock-architecture.md): one transformer for two forms, and which is the default.
 - [Counting tokens](counting-tokens.md): a learning-rate schedule with no central counter.

@@ -2,7 +2,7 @@
 
 **Decision.** Every download can train on a card, through `wgpu` on Vulkan and shaders of our own, in 32-bit floats. The driver
 runs in a child process. [The guide](../docs/guides/graphics-cards.md) says how it behaves. We had no card for this work, and
-[timed it on one later](on-a-real-card.md). Every figure here is from Mesa's software driver, on a machine that had
+[timed it on one later](on-a-real-card.md). [Its use of memory, its checks and the experts' jobs have changed since](a-fast-members-card.md). Every figure here is from Mesa's software driver, on a machine that had
 two to three times more work than cores.
 
 The problem: a token cost 29 ms of processor, a quarter of it in the trunk, and [the first attempt](#the-first-attempt-with-burn) used
