@@ -19,7 +19,7 @@ The counters overstated the moves. A handover was planned afresh, and counted ag
 | Learn on through the last save, and drop those steps | Only argued. A handover must lose no step. |
 | **The heir is made a holder first, and then one expert is frozen at a time** | Built. It takes longer, and meanwhile rows go to two hosts. |
 
-The story has a group of `loom`'s size on links of 8 Mbps, which is what transfers got of a busy home link. Its figures are of two seeds, from before [the lanes](a-chain-of-holders.md).
+The story has a group of `loom`'s size on links of 8 Mbps, which is what transfers got of a busy home link. Its figures are of two seeds, from before [the lanes](lanes-for-saves.md).
 
 | the heir | an expert is closed for at most, s | the experts' time on the old host in which they learn | the handover takes, s |
 | --- | --- | --- | --- |
@@ -49,7 +49,7 @@ Two groups left slow hosts in that run. We have no figures for each host, so we 
 No step waits for an overloaded host, and trainers pass over the quarter that allow least. So such a host costs little until it loses rows, which has its own rule.
 An overload must now last 20 s for each MB that would move: 16 minutes for a group, or one minute while calls queue at the host. The rate is the one at which shares follow a measurement, and was not tuned.
 
-In the scheduler's test of 200 members, nothing moves in the two minutes after a tenth crash. In the stand-in for 400, two groups used to move within 5 s of a crash. An heir there was full, so a move still began after 80 s.
+In the scheduler's test of 200 members, nothing moves in the two minutes after a tenth crash. In the stand-in for 400, two groups used to move within 5 s of a crash. Two still moved, since their hosts were full, but after 80 and 225 s. Its worst host learned from 90% of its rows, where it had 84%, in one run each. The lanes came in between.
 
 ## The failover's tail
 
