@@ -100,6 +100,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Heirs are holders](heirs-are-holders.md): a failover moves no checkpoint.
 - [A group has one host](groups-have-one-host.md): how councils place groups without asking each other.
 - [Moves that help](moves-that-help.md): why experts moved in circles, and what made failover's tail.
+- [Handovers that keep learning](handovers-that-keep-learning.md): one expert at a time, and moves for balance only when they pay.
+- [Mass departures](mass-departures.md): a tide needs no order, and what one list of witnesses would give.
 - [Owners that are only cut off](healed-partitions.md): none is deposed unless an heir could take over.
 - [Deposing an owner, and confirming its heir](deposing-and-confirming.md): a roll call first, and no second mark.
 - [Ordinary absences](ordinary-absences.md): nights, mass departures and leaders on thin links.
