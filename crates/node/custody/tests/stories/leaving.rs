@@ -332,8 +332,8 @@ fn a_leaver_that_is_taken_for_dead_before_its_last_save_is_recorded_says_so() {
         let (owned, dropped) =
             (swarm.life(owner).custody.status().owned, swarm.history(part).steps_dropped());
 
-        // Its holders take the last step, but its leader hears nothing of that.
-        swarm.shun(&voters[..1], &[owner]);
+        // Its holders take the last step, but no voter hears of that. If two heard it, it would not be deposed.
+        swarm.shun(&voters, &[owner]);
         swarm.train(true);
         while swarm.served()[&part].0 == saved {
             swarm.bed.sleep(Duration::from_millis(10)).await;
@@ -342,7 +342,7 @@ fn a_leaver_that_is_taken_for_dead_before_its_last_save_is_recorded_says_so() {
         let replace_it = async {
             let has_heir = |swarm: &Swarm| swarm.served().get(&part).is_some_and(|one| one.1 != owner);
             swarm.until("the part has an heir", 30, has_heir).await;
-            swarm.shun(&voters[..1], &[]);
+            swarm.shun(&voters, &[]);
             let has_heard = |swarm: &Swarm| swarm.life(owner).custody.status().owned.is_empty();
             swarm.until("the leaver has heard of that", 30, has_heard).await;
         };

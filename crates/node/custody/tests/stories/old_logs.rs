@@ -18,7 +18,14 @@ fn no_download_is_of_an_unconfirmed_checkpoint_from_before_an_epoch_that_has_ser
             swarm.rest().await;
             swarm.shun(&[leader], &[owner]);
             swarm.train(true);
-            swarm.wait(6).await;
+            // Then no voter may hear it, or it would not be deposed.
+            let cut_off = async {
+                let has_copy =
+                    |swarm: &Swarm| swarm.history(part).has_unsaved_copy(swarm.life(owner).net.id());
+                crate::lone_founder::the_moment_that(&swarm, has_copy).await;
+                swarm.shun(&Vec::from_iter(swarm.voters().into_iter().filter(|&one| one != owner)), &[owner]);
+            };
+            futures::future::join(swarm.wait(6), cut_off).await;
             swarm.train(false);
             let has_heir = |swarm: &Swarm| swarm.served().get(&part).is_some_and(|&(_, node)| node != owner);
             swarm.until("an heir serves it", 60, has_heir).await;
