@@ -48,6 +48,10 @@ so the connections show the crowd in time. They also count members that don't tr
 
 We had first given pushes a fixed 35% of the downlink. Then a hollow run of 1,000 showed hosts whose links were full of other things, so pushes now get only what those leave.
 
+**The least was then 15% of the downlink, and that was too little among 200.** We had compared it with the mean trainer's pushes. But shares are equal, the wide trainers want twice the mean, and saves fill
+the rest of a link. Two real runs of 200 pushed 2.7 and 2.4 KB a token, where an earlier one had pushed 4.5. They had other changes too, but the arithmetic puts this limit at about 3.
+So the least is now 500 KB/s for each shard, which is about what the 4 MB had allowed. That has not been run.
+
 ## Limits
 
 - No run has measured the learning with this rule. The owners above had nothing else to do.

@@ -34,8 +34,9 @@ impl Host {
         let [up, down] = self.net.link_loads().map(|load| load.others);
         let members =
             BTreeSet::from_iter(self.net.peers().into_iter().map(|peer| self.net.member_behind(peer)));
+        let shards = self.parts.lock().keys().filter(|&&part| !self.spec.is_expert(part)).count();
         let downlink = self.net.downlink_bytes_per_s() as f64;
-        self.push_room.lock().review(downlink, down, members.len(), UPKEEP_INTERVAL);
+        self.push_room.lock().review(downlink, down, members.len(), shards, UPKEEP_INTERVAL);
         let used = HostUse {
             link: [up + sending.div_duration_f64(UPKEEP_INTERVAL), down],
             processor: computing.div_duration_f64(UPKEEP_INTERVAL).max(waiting),
