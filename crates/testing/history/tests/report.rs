@@ -130,6 +130,22 @@ impl Run {
 }
 
 #[test]
+fn a_node_that_restarts_keeps_the_first_step_of_its_first_life() {
+    // The second life's file is named by a time that has one digit more, and so is read first.
+    let run = Run::new(1.0);
+    let (second_life, meters) = (run.at(45.0).record.recorder(peer(0)).unwrap(), <[Meter; 6]>::default());
+    let lives = run.scribes.iter().map(|scribe| (scribe, 0.0)).chain([(&second_life, 60.0)]);
+    for ((scribe, began), meter) in lives.zip(&meters) {
+        for t in [began, began + 20.0] {
+            meter.count("tokens", "", 64);
+            run.at(t);
+            scribe.sample(&meter.readings(), None);
+        }
+    }
+    assert_eq!(run.conclude().0["time"]["milestones"]["first step"]["seconds: the last"], 20.0);
+}
+
+#[test]
 fn the_time_table_has_whatever_the_meters_had_by_window_and_by_link() {
     let run = Run::new(1.0);
     let meters: [Meter; 5] = Default::default();

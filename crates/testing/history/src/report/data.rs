@@ -271,7 +271,10 @@ impl RunData {
             let bin = (((from + until) / 2.0) as usize / BIN_S).min(self.binned.len() - 1);
             self.binned[bin].merge(&meter);
         }
-        node.first_step_s = node.first_step_s.or((meter.total("tokens") > 0).then_some(until));
+        // A node that has restarted has a file for each life, and those are not read in order of time.
+        if meter.total("tokens") > 0 && node.first_step_s.is_none_or(|first| until < first) {
+            node.first_step_s = Some(until);
+        }
         if node.member.role.is_volunteer() {
             // The first sample may begin before time 0, and the last end after the run.
             let middle = (from.max(0.0) + until.min(self.train_s)) / 2.0;
