@@ -5,7 +5,7 @@ use std::time::Duration;
 use hivemesh_custody::Throughput;
 use hivemesh_ids::PartId;
 use hivemesh_ids::stand_in::scaled;
-use hivemesh_protocol::trunk::is_sent_whole;
+use hivemesh_protocol::trunk::{is_sent_whole, trunk_bytes_per_s};
 
 use crate::Host;
 
@@ -19,8 +19,8 @@ const CALLS_PROCESSOR_SHARE: f64 = 0.65;
 const BYTES_PER_NUMBER: f64 = 0.8;
 /// A group's saves take about as much of a link as its rows, which are a quarter of single experts'.
 const WITH_A_GROUPS_SAVES: f64 = 2.0;
-/// What following the trunk takes of a trainer's link.
-const TRUNK_BYTES_PER_S: f64 = 300_000.0;
+/// How closely a small model's steps follow each other.
+const SMALL_STEPS_SPACING: Duration = Duration::from_millis(400);
 /// A step's rounds over the longest planned round trips, with its arithmetic.
 const STEP_S: f64 = 10.0;
 /// With groups a step has a quarter of the bytes, and a trainer keeps this many going: about 250 tokens/s of `loom`.
@@ -67,7 +67,8 @@ impl Host {
         let (with_saves, steps) =
             self.spec.groups().map_or((1.0, 1.0), |_| (WITH_A_GROUPS_SAVES, STEPS_WITH_GROUPS));
         Throughput {
-            training_bytes_per_s: (scaled(TRUNK_BYTES_PER_S) + steps * step_bytes / STEP_S) as u64,
+            training_bytes_per_s: (trunk_bytes_per_s(&self.spec, SMALL_STEPS_SPACING)
+                + steps * step_bytes / STEP_S) as u64,
             processor_bytes_per_s: (rows_per_s * row_bytes * with_saves * CALLS_PROCESSOR_SHARE) as u64,
             pressure: self.pressure(),
             dropped_share,

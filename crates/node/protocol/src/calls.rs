@@ -71,6 +71,8 @@ pub struct TrainerPace {
     pub made: f32,
     /// What it would make if hosts set no limit.
     pub wanted: f32,
+    /// It hosts a group of experts as well.
+    pub is_host: bool,
 }
 
 /// The most that a host lets any one trainer make.
@@ -80,6 +82,9 @@ pub struct Allowance {
     pub limit: HostLimit,
     /// What the fastest quarter of the trainers want, and at least four of them. It is zero where there are fewer.
     pub usual_tokens_per_s: f32,
+    /// How full the host would be if only the members that host no group trained, as fast as they want. It is zero where they
+    /// are too few to be left alone with the model.
+    pub filled_by_others: f32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,11 +1,12 @@
 //! What the trunk may take of a link, and how trainers lend each other its shards.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, Version};
-use hivemesh_model::Quantized;
 pub use hivemesh_model::is_sent_whole;
+use hivemesh_model::{ModelSpec, Quantized};
 use hivemesh_net::{Class, Purpose, Rpc};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,11 @@ use crate::provenance::ShardProof;
 /// much, so this must suit the slowest link: it is about a third of 10 Mbps (`journal/trees-for-the-trunk.md`).
 pub fn delta_bytes_per_s() -> f64 {
     scaled(450_000.0)
+}
+
+/// What the trunk takes of the downlink of a trainer whose steps are so far apart. A small one is fetched whole for each.
+pub fn trunk_bytes_per_s(spec: &ModelSpec, spacing: Duration) -> f64 {
+    delta_bytes_per_s().min(spec.trunk_params() as f64 / spacing.as_secs_f64())
 }
 
 /// Asks another trainer for its copy of a shard, when the owner is away or has too many to serve.

@@ -22,6 +22,9 @@ const TRAINERS_MAX: usize = 8192;
 const TRAINERS_FOR_MEDIAN_MIN: usize = 3;
 /// A trainer keeps to this share of the bound on its influence, since gradients come in bursts.
 const INFLUENCE_USED: f64 = 0.8;
+/// Hosts leave training to the others only if those are this share of the trainers. A hostile fifth of the members is then
+/// still under half of those who train, and doesn't set the median by which experts bound influence.
+const OTHERS_SHARE_MIN: f64 = 0.45;
 
 /// The shares that hosting asks for, without the node's own training. They are above 1 where it has to refuse work.
 #[derive(Clone, Copy, Debug, Default)]
@@ -77,12 +80,27 @@ impl HostRate {
         let link = f64::max(self.used.link[0] / LINK_AIMS[0], self.used.link[1] / LINK_AIMS[1]);
         let processor = self.used.processor / PROCESSOR_AIM;
         let limit = if link >= processor { HostLimit::Link } else { HostLimit::Processor };
-        let share = fair_share(&wanted, self.swarm_tokens_per_s / link.max(processor));
+        let room = self.swarm_tokens_per_s / link.max(processor);
+        let share = fair_share(&wanted, room);
         let bound = INFLUENCE_USED * influence_bound(&wanted);
         let (rate, limit) = if share < bound { (share, limit) } else { (bound, HostLimit::Influence) };
         let usual = wanted.iter().rev().nth((wanted.len() / 4).max(TRAINERS_FOR_MEDIAN_MIN));
         let usual_tokens_per_s = usual.copied().unwrap_or(0.0) as f32;
-        self.allowance = Some(Allowance { tokens_per_s: rate as f32, limit, usual_tokens_per_s });
+        let filled_by_others = (self.wanted_by_others() / room) as f32;
+        self.allowance =
+            Some(Allowance { tokens_per_s: rate as f32, limit, usual_tokens_per_s, filled_by_others });
+    }
+
+    /// By the trainers that host no group. Each counts as their median, which a few liars can't set.
+    fn wanted_by_others(&self) -> f64 {
+        let others = self.trainers.values().filter(|(pace, _)| !pace.is_host);
+        let mut wants = Vec::from_iter(others.map(|(pace, _)| f64::from(pace.wanted)));
+        let count = wants.len();
+        if count <= TRAINERS_FOR_MEDIAN_MIN || (count as f64) < OTHERS_SHARE_MIN * self.trainers.len() as f64
+        {
+            return 0.0;
+        }
+        count as f64 * *wants.select_nth_unstable_by((count - 1) / 2, f64::total_cmp).1
     }
 
     /// `None` while nobody trains.
@@ -125,7 +143,12 @@ mod tests {
         let (mut host, now) = (HostRate::default(), Instant::now());
         for member in 0..4 + idlers {
             let (made, wanted) = if member < 4 { (100.0, 1000.0) } else { (1e-9, 1e-9) };
-            host.note_pace(PeerId([member; 32]), TrainerPace { made, wanted }, member < 4, now);
+            host.note_pace(
+                PeerId([member; 32]),
+                TrainerPace { made, wanted, is_host: false },
+                member < 4,
+                now,
+            );
         }
         host.review(used, Duration::from_secs(1), now);
         host.allowance().map(|it| (it.tokens_per_s.round() as u32, it.limit)).unwrap()

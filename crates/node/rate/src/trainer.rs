@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use hivemesh_ids::PeerId;
 use hivemesh_model::ModelSpec;
 use hivemesh_protocol::calls::{Allowance, HostLimit, TrainerPace};
-use hivemesh_protocol::trunk::delta_bytes_per_s;
+use hivemesh_protocol::trunk::trunk_bytes_per_s;
 
 use crate::Worth;
 use crate::size::StepSizes;
@@ -116,6 +116,8 @@ pub struct TrainerRate {
     allowance: Option<Allowance>,
     /// The median of what hosts say of the other trainers.
     usual_tokens_per_s: f32,
+    /// How full the members that host nothing would make the hosts that set the rate.
+    filled_by_others: f32,
     /// What following the trunk takes, however rare the steps are.
     delta_bytes_per_s: f64,
     cpu_time_per_token: Duration,
@@ -128,6 +130,7 @@ pub struct TrainerRate {
     counted_at: Instant,
     last_step: Option<LastStep>,
     only_hosts: bool,
+    is_host: bool,
     /// How long steps have lately had to wait after they were due, for memory or the processor.
     usual_delay: Duration,
 }
@@ -166,9 +169,8 @@ impl TrainerRate {
             hosts: BTreeMap::new(),
             allowance: None,
             usual_tokens_per_s: 0.0,
-            // A small trunk costs less, since it can be fetched whole for each step.
-            delta_bytes_per_s: delta_bytes_per_s()
-                .min(spec.trunk_params() as f64 / SPACING_MAX.as_secs_f64()),
+            filled_by_others: 0.0,
+            delta_bytes_per_s: trunk_bytes_per_s(spec, SPACING_MAX),
             cpu_time_per_token: Duration::ZERO,
             clock_time_per_token: Duration::ZERO,
             is_on_card: false,
@@ -177,6 +179,7 @@ impl TrainerRate {
             counted_at: now,
             last_step: None,
             only_hosts: false,
+            is_host: false,
             usual_delay: Duration::ZERO,
         }
     }
@@ -215,6 +218,10 @@ impl TrainerRate {
         allowances.sort_by(|one, other| one.usual_tokens_per_s.total_cmp(&other.usual_tokens_per_s));
         let middle = allowances.get(allowances.len().saturating_sub(1) / 2);
         self.usual_tokens_per_s = middle.map_or(0.0, |it| it.usual_tokens_per_s);
+        allowances.sort_by(|one, other| one.filled_by_others.total_cmp(&other.filled_by_others));
+        // The same share of the hosts is passed over as for the rate. Those that are silent count as idle.
+        let fullest = allowances.iter().rev().nth((self.hosts.len() + 1) / PASSED_OVER_ONE_IN);
+        self.filled_by_others = fullest.map_or(0.0, |it| it.filled_by_others.max(0.0));
         allowances.sort_by(|one, other| one.tokens_per_s.total_cmp(&other.tokens_per_s));
         // Rounded so that among three, no one host sets the rate.
         self.allowance = allowances.get((self.hosts.len() + 1) / PASSED_OVER_ONE_IN).copied();
@@ -230,6 +237,11 @@ impl TrainerRate {
         self.tokens_sent *= 0.9;
         self.steps_begun += 1;
         self.hosts.retain(|_, called| self.steps_begun - *called <= HOST_REMEMBERED_STEPS);
+    }
+
+    /// Whether the member hosts a group of experts.
+    pub fn note_hosting(&mut self, is_host: bool) {
+        self.is_host = is_host;
     }
 
     /// Its steps no longer wait for anything, and what the node now sends is not theirs.
@@ -333,6 +345,7 @@ impl TrainerRate {
         TrainerPace {
             made: tokens / self.last_step.as_ref().map_or(plan.spacing, spacing).as_secs_f32(),
             wanted: self.wanted(plan) as f32,
+            is_host: self.is_host,
         }
     }
 
@@ -347,6 +360,7 @@ impl TrainerRate {
                 f64::INFINITY
             },
             of_usual: wanted / f64::from(self.usual_tokens_per_s),
+            need: if self.is_host { 1.0 / f64::from(self.filled_by_others).abs() } else { f64::INFINITY },
         }
     }
 

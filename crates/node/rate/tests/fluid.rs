@@ -98,6 +98,7 @@ impl Run {
                 tokens_per_s,
                 limit: HostLimit::Link,
                 usual_tokens_per_s: 1e30,
+                filled_by_others: 1e30,
             });
             member.allowed.push(lie.or(member.host.allowance()));
 
@@ -106,6 +107,7 @@ impl Run {
             if second == kind.from_s {
                 trainer.resume((index as f64 * 0.618).fract(), now);
             } else if second > kind.from_s {
+                trainer.note_hosting(kind.experts > 0.0);
                 trainer.review(resources, SECOND, |host| heard[usize::from(host.0[0])]);
                 let plan = trainer.plan(resources);
                 if member.role.review(trainer.worth(&plan), SECOND) {
@@ -207,7 +209,7 @@ fn a_fifth_of_the_hosts_cannot_set_the_rate_by_lying_or_by_being_slow() {
 #[test]
 fn a_trainer_that_lies_of_its_pace_hardly_changes_the_others() {
     for (made, wanted) in [(1e30, 1e30), (1e30, 1e-9), (1e-9, 1e30), (f32::NAN, -1.0)] {
-        let liar = Kind { false_pace: Some(TrainerPace { made, wanted }), ..trainer(50.0) };
+        let liar = Kind { false_pace: Some(TrainerPace { made, wanted, is_host: false }), ..trainer(50.0) };
         Run::new([hosts_and_trainers(100, 99), vec![liar]].concat(), 200).assert_full(0..100, 80);
     }
 }
@@ -235,6 +237,22 @@ fn where_most_members_have_nothing_to_spare_they_only_host_and_stay_so() {
     let run = Run::new([vec![member(12.0, 1.0, 0); 120], vec![member(30.0, 1.0, 0); 80]].concat(), 1000);
     assert_eq!(run.rate(0..120, 200..1000), 0.0);
     assert!(run.rate(120..200, 200..1000) > 80.0 * 90.0, "{}", run.rate(120..200, 200..1000));
+}
+
+#[test]
+fn hosts_stop_training_once_the_others_can_fill_them_and_the_swarm_is_no_slower() {
+    let run = Run::new([vec![member(30.0, 1.0, 0); 60], vec![trainer(50.0); 140]].concat(), 1000);
+    assert_eq!(run.rate(0..60, 200..1000), 0.0);
+    run.assert_full(0..60, 200);
+}
+
+#[test]
+fn hosts_go_on_training_where_the_others_are_slow_or_only_a_boastful_fifth() {
+    let boast = TrainerPace { made: 1.0, wanted: 1e30, is_host: false };
+    for (other, count) in [(trainer(10.0), 100), (Kind { false_pace: Some(boast), ..trainer(50.0) }, 25)] {
+        let run = Run::new([vec![member(50.0, 1.0, 0); 100], vec![other; count]].concat(), 400);
+        assert!((0..100).all(|host| run.rate(host..host + 1, 300..400) > 0.0), "beside {count}");
+    }
 }
 
 #[test]

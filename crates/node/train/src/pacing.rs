@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use hivemesh_ids::PartId;
 use hivemesh_model::Batch;
 use hivemesh_net::LinkLoad;
 use hivemesh_rate::{CpuBudget, Direction, Limit, Plan, Resources, Role};
@@ -115,6 +116,12 @@ impl Shared {
         Resources { link, cores: *self.cores.lock(), hosts: self.client.hosts() }
     }
 
+    fn hosts_a_group(&self) -> bool {
+        let (spec, me) = (self.client.spec(), self.client.net().id());
+        let is_mine = |first| self.client.owner(PartId(first)) == Some(me);
+        spec.groups().is_some_and(|groups| (0..spec.experts()).step_by(groups.size).any(is_mine))
+    }
+
     fn plan(&self) -> Plan {
         let resources = self.resources();
         self.rate.lock().plan(resources)
@@ -182,7 +189,8 @@ impl Shared {
                 client.set_pace(None);
                 continue;
             }
-            let (resources, mut rate) = (self.resources(), self.rate.lock());
+            let (resources, is_host, mut rate) = (self.resources(), self.hosts_a_group(), self.rate.lock());
+            rate.note_hosting(is_host);
             rate.review(resources, MEASURE_EVERY, |host| client.allowance(host));
             let plan = rate.plan(resources);
             only_hosts = role.review(rate.worth(&plan), MEASURE_EVERY);

@@ -8,8 +8,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// Several steps are in flight, since one alone would leave the link idle while it waits or computes.
 const STEPS_IN_FLIGHT_MAX: usize = 8;
 /// Bounds the steps in flight times one sequence's activations, which are its tokens times the model's layers and
-/// width. It allows four steps of the whole `loom`.
-const ACTIVATIONS_MAX: usize = 64 << 20;
+/// width. It allows six steps of the whole `loom`.
+const ACTIVATIONS_MAX: usize = 96 << 20;
 /// A graphics card keeps its steps' activations, within a limit of its own. So this many of them share a slot, as a fast
 /// link needs dozens.
 const CARD_STEPS_PER_SLOT: usize = 16;
