@@ -16,7 +16,7 @@ const RELAYED_SHARES: (f32, f32) = (0.4, 0.6);
 /// Such a member gets work only when the others have no room.
 const WEIGHT_MIN: f32 = 1e-3;
 
-/// The weight of each kind of member that is present.
+/// For each kind of member that is present, the share of the others that need relays to reach it.
 pub struct Directness(BTreeMap<Connectivity, f32>);
 
 impl Directness {
@@ -24,16 +24,24 @@ impl Directness {
         let mut counts = BTreeMap::<Connectivity, f32>::new();
         members.available().for_each(|(_, report)| *counts.entry(report.connectivity).or_default() += 1.0);
         let peers = (counts.values().sum::<f32>() - 1.0).max(1.0);
-        let weight = |kind: Connectivity| {
+        let relayed_share = |kind: Connectivity| {
+            // Every member may call a host, and those that find its router's table full come through relays.
+            if kind.flows_max.is_some_and(|flows| (flows as f32) < members.in_swarm) {
+                return 1.0;
+            }
             let relayed = counts.iter().filter(|&(&other, _)| kind.needs_relay_to(other));
             let relayed: f32 = relayed.map(|(&other, count)| count - f32::from(other == kind)).sum();
-            let (low, high) = RELAYED_SHARES;
-            ((high - relayed / peers) / (high - low)).clamp(WEIGHT_MIN, 1.0)
+            relayed / peers
         };
-        Self(counts.keys().map(|&kind| (kind, weight(kind))).collect())
+        Self(counts.keys().map(|&kind| (kind, relayed_share(kind))).collect())
+    }
+
+    pub fn relayed_share(&self, report: &MemberReport) -> f32 {
+        self.0.get(&report.connectivity).copied().unwrap_or(0.0)
     }
 
     pub fn weight(&self, report: &MemberReport) -> f32 {
-        self.0.get(&report.connectivity).copied().unwrap_or(1.0)
+        let (low, high) = RELAYED_SHARES;
+        ((high - self.relayed_share(report)) / (high - low)).clamp(WEIGHT_MIN, 1.0)
     }
 }

@@ -29,6 +29,8 @@ pub struct MemberTable {
     /// Those who are listed beyond the usual limit only because they say that they have copies, oldest first.
     claimants: VecDeque<PeerId>,
     pub shares_reviewed: Duration,
+    /// About how many members all councils had together, at that time.
+    pub in_swarm: f32,
     /// Named suspects. They are treated as leaving, so they lose their replicas and stop counting as holders. Their
     /// parts are reassigned at once.
     pub distrusted: BTreeSet<PeerId>,

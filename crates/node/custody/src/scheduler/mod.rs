@@ -34,6 +34,7 @@ mod stagnation;
 #[cfg(test)]
 #[path = "../../tests/unit/scheduler/mod.rs"]
 mod tests;
+mod trainers;
 mod voter_planner;
 mod voter_rank;
 mod witness_planner;

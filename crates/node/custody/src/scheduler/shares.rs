@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use super::members::MemberTable;
 use super::placement::expert_mb;
+use super::trainers::Trainers;
 use crate::config::Layout;
 use crate::state_machine::CouncilState;
-use crate::wire::{Capacity, MemberReport, Role, SHARE_MAX, Shares};
+use crate::wire::{Capacity, LinkTest, MemberReport, Role, SHARE_MAX, Shares};
 
 /// A difference within these factors is small: routing biases even it out. They span links of 10 to 50 Mbps.
 const ORDINARY: (f32, f32) = (0.25, 3.0);
@@ -66,6 +67,10 @@ struct Usual {
 }
 
 impl Usual {
+    fn share_of(&self, capacity: Capacity, role: Role) -> f32 {
+        capacity.bytes_per_s(role, self.layout.has_groups()) / self.bytes_per_s[role as usize]
+    }
+
     fn loss_allowed(&self, report: &MemberReport, leniency: f32) -> f32 {
         let is_only_far = f32::from(report.round_trip_ms) > self.round_trip_ms
             && !report.capacity.is_full
@@ -88,9 +93,13 @@ impl MemberTable {
     /// Brings the available members' shares up to date.
     pub fn review_shares(&mut self, layout: Layout, council_state: &CouncilState) {
         let elapsed = self.now - std::mem::replace(&mut self.shares_reviewed, self.now);
+        let served = sorted(self.available().map(|(_, report)| report.councils_served.max(1).into()));
+        let usually_served = served.get(served.len() / 2).copied().unwrap_or(1.0);
+        self.in_swarm = served.len() as f32 * f32::from(layout.councils()) / usually_served;
         let has_placed = council_state.records.values().any(|record| record.owner.is_some());
         let (usual, peers) =
             (self.usual(layout, has_placed), Vec::from_iter(self.available().map(|(peer, _)| peer)));
+        let trainers = Trainers::of(self, layout);
         let mut owned = vec![[0; 2]; peers.len()];
         for (&part, record) in &council_state.records {
             if let Some(place) = record.owner.and_then(|owner| peers.binary_search(&owner.peer).ok()) {
@@ -106,18 +115,19 @@ impl MemberTable {
                 && !(standing.shares.are_tested && has_placed)
             {
                 standing.shares.are_tested = true;
+                standing.shares.is_kept_for_training = trainers.include(report);
                 for role in Role::ALL {
-                    standing.shares.set(role, tested.bytes_per_s(role) / usual.bytes_per_s[role as usize]);
+                    standing.shares.set(role, usual.share_of(tested, role));
                 }
             }
+            let is_empty = owned == [0; 2] && report.experts_elsewhere == [0; 2];
+            // The last of a crowd aren't waited for. A group that went to one of them might have to move again at once.
+            let is_testing = report.capacity.link_test == LinkTest::UnderWay && !standing.shares.are_tested;
+            if is_testing && is_empty && layout.has_groups() {
+                standing.shares.set(Role::Experts, ORDINARY.0);
+            }
             for role in Role::ALL {
-                standing.follow(
-                    role,
-                    report,
-                    owned == [0; 2] && report.experts_elsewhere == [0; 2],
-                    &usual,
-                    elapsed,
-                );
+                standing.follow(role, report, is_empty, &usual, elapsed);
             }
             if self.now.as_millis().is_multiple_of(10_000) {
                 let (capacity, shares) = (report.capacity, standing.shares);
@@ -137,7 +147,7 @@ impl MemberTable {
         let steadiest = |capacity: Capacity| capacity.as_tested().filter(|_| !has_placed).unwrap_or(capacity);
         let capacities = || self.available().map(|(_, report)| steadiest(report.capacity));
         let bytes_per_s = Role::ALL.map(|role| {
-            let all = sorted(capacities().map(|capacity| capacity.bytes_per_s(role)));
+            let all = sorted(capacities().map(|capacity| capacity.bytes_per_s(role, layout.has_groups())));
             let at = |place: usize| all.get(place).copied().unwrap_or(1.0);
             // Where many are fast, the bound on a share would otherwise leave too much to the slow.
             at(all.len() / 2).max(at(all.len().saturating_sub(1) * 3 / 4) / (SHARE_MAX * TOLERATED.sqrt()))
@@ -208,7 +218,7 @@ impl Standing {
             _ if usual.is_known => f32::MAX,
             _ => share.max(1.0),
         };
-        let measured = (capacity.bytes_per_s(role) / usual.bytes_per_s[role as usize]).clamp(least, most);
+        let measured = usual.share_of(capacity, role).clamp(least, most);
         let (off, right) = (measured / share, measured.min(SHARE_MAX));
         let large_borne = usual.borne().max(DIP_BORNE);
         let borne = &mut self.borne[role as usize];

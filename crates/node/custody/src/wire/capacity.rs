@@ -13,6 +13,11 @@ const EXPERTS_SHARE_MIN: f32 = 0.55;
 const SHARDS_SHARE_MIN: f32 = 0.4;
 /// The factor on such a share. It then brings parts only if nobody else has room.
 const AS_LAST_RESORT: f32 = 1e-3;
+/// A member that is kept for training has this much of a usual share of experts. It gets its first group when hosts have two,
+/// and before they get a third.
+const SHARE_BESIDE_TRAINING: f32 = 0.48;
+/// A link under this many times what training needs is crowded. For `loom` that is 12 Mbps.
+const CROWDED_UNDER: f32 = 1.75;
 /// 4.4 Mbps. On a slower link even one expert's answers wait too long behind the member's own training. The pacer's
 /// estimate never falls this low on doubtful evidence, though the bursts' rate does.
 const SURELY_SLOW_BYTES_PER_S: f64 = 550_000.0;
@@ -88,7 +93,7 @@ impl Capacity {
     }
 
     /// What it has to spare for a role.
-    pub fn bytes_per_s(self, role: Role) -> f32 {
+    pub fn bytes_per_s(self, role: Role, has_groups: bool) -> f32 {
         let [up, down] = [self.up_bytes_per_s, self.down_bytes_per_s].map(|rate| rate as f32);
         // In a swarm of narrow links, training has to make do with less.
         let spare = |link: f32| (link - self.training_bytes_per_s as f32).max(link / 3.0);
@@ -97,12 +102,14 @@ impl Capacity {
             // Calls and their saves take about as much of either direction.
             Role::Experts => {
                 // Where training needs most of a link, its bursts make answers late, even if others lack the cores.
-                let is_crowded = self.link_bytes_per_s() / 2 < self.training_bytes_per_s;
+                let is_crowded = up.min(down) < CROWDED_UNDER * self.training_bytes_per_s as f32;
                 spare(up.min(down)).min(self.processor_bytes_per_s as f32)
                     / if is_crowded { 2.0 } else { 1.0 }
             }
             // A small shard's owner mostly sends, and a large one's mostly receives, since its deltas go down trees.
             Role::Shards => spare(up.min(down)),
+            // A large save's holders pass on two deltas for every three that they receive.
+            Role::Copies if has_groups => spare(down).min(1.5 * spare(up)),
             // Copies only arrive, so they go where the downlink is wider than calls can use.
             Role::Copies => (down - up.min(down) / 2.0).min(up / FETCHED_PER_STORED),
         };
@@ -121,7 +128,7 @@ impl Capacity {
     /// Whether it is known to have no more for the role. An estimate that has dipped stays low until the link is busy.
     pub fn is_upper_bound(self, role: Role) -> bool {
         let is_processor =
-            role == Role::Experts && self.bytes_per_s(role) >= self.processor_bytes_per_s as f32;
+            role == Role::Experts && self.bytes_per_s(role, false) >= self.processor_bytes_per_s as f32;
         self.is_busy || self.is_surely_slow() || is_processor
     }
 
@@ -137,12 +144,15 @@ pub struct Shares {
     steps: [i8; 3],
     /// They have been set from the test of its link.
     pub are_tested: bool,
+    /// Most of a usual member's cores are left to its training (`scheduler/trainers.rs`).
+    pub is_kept_for_training: bool,
     /// It is given more experts only if nobody else has room.
     pub experts_max: Option<u32>,
 }
 
 impl Shares {
-    pub const EVEN: Self = Self { steps: [0; 3], are_tested: false, experts_max: None };
+    pub const EVEN: Self =
+        Self { steps: [0; 3], are_tested: false, is_kept_for_training: false, experts_max: None };
 
     pub fn get(self, role: Role) -> f32 {
         (f32::from(self.steps[role as usize]) / 8.0).exp2().min(SHARE_MAX)
@@ -158,6 +168,10 @@ impl Shares {
 
     /// The share by which it is given experts, or shards.
     pub fn hosted(self, role: Role) -> f32 {
-        self.get(role) * if self.hosts(role) { 1.0 } else { AS_LAST_RESORT }
+        let mut share = self.get(role);
+        if role == Role::Experts && self.is_kept_for_training {
+            share -= (1.0 - SHARE_BESIDE_TRAINING) * share.min(1.0);
+        }
+        share * if self.hosts(role) { 1.0 } else { AS_LAST_RESORT }
     }
 }

@@ -21,8 +21,8 @@ pub struct FlowTable {
 }
 
 impl FlowTable {
-    pub fn is_limited(&self) -> bool {
-        self.limit.is_some()
+    pub fn limit(&self) -> Option<usize> {
+        self.limit
     }
 
     /// Returns whether the limit has changed.

@@ -7,6 +7,8 @@ pub struct Connectivity {
     /// `None` for a node without IPv4.
     pub ipv4: Option<NatKind>,
     pub has_ipv6: bool,
+    /// The most peers that its router can keep direct paths to, if the volunteer has set a limit.
+    pub flows_max: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,7 +21,7 @@ pub enum NatKind {
 
 impl Default for Connectivity {
     fn default() -> Self {
-        Self { ipv4: Some(NatKind::Ordinary), has_ipv6: false }
+        Self { ipv4: Some(NatKind::Ordinary), has_ipv6: false, flows_max: None }
     }
 }
 

@@ -152,6 +152,7 @@ impl NatTraversal {
         Connectivity {
             ipv4: (!transport.link.bridges.lacks_ipv4()).then_some(nat),
             has_ipv6: transport.peers.own().addresses().any(|own| own.is_ipv6() && is_public(own.ip())),
+            flows_max: transport.link.flows.limit().map(|flows| flows.try_into().unwrap_or(u32::MAX)),
         }
     }
 
@@ -212,7 +213,7 @@ impl NatTraversal {
     pub fn on_dial_back(&mut self, transport: &mut Transport, from: SocketAddr, nonce: [u8; 8]) {
         // A node with a limit on flows never counts as open, since each stranger would take an entry of its NAT's
         // table.
-        if !transport.link.flows.is_limited()
+        if transport.link.flows.limit().is_none()
             && self.families[family_of(from)].test.on_dial_back(nonce, transport.now)
         {
             self.maintain_relays(transport);
