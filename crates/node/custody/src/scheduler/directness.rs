@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use hivemesh_net::Connectivity;
+use hivemesh_net::{Connectivity, NatKind};
 
 use super::MemberReport;
 use super::members::MemberTable;
@@ -15,8 +15,11 @@ use super::members::MemberTable;
 const RELAYED_SHARES: (f32, f32) = (0.4, 0.6);
 /// Such a member gets work only when the others have no room.
 const WEIGHT_MIN: f32 = 1e-3;
+/// With groups, a member behind symmetric NAT only trains once it needs relays to this share of the others. Hosting takes
+/// little of a link there, so others can well take its part, and a relayed answer is often the last of its round.
+const SYMMETRIC_RELAYED_SHARE_MAX: f32 = 0.2;
 
-/// For each kind of member that is present, the share of the others that need relays to reach it.
+/// The weight of each kind of member that is present.
 pub struct Directness(BTreeMap<Connectivity, f32>);
 
 impl Directness {
@@ -24,24 +27,24 @@ impl Directness {
         let mut counts = BTreeMap::<Connectivity, f32>::new();
         members.available().for_each(|(_, report)| *counts.entry(report.connectivity).or_default() += 1.0);
         let peers = (counts.values().sum::<f32>() - 1.0).max(1.0);
-        let relayed_share = |kind: Connectivity| {
-            // Every member may call a host, and those that find its router's table full come through relays.
-            if kind.flows_max.is_some_and(|flows| (flows as f32) < members.in_swarm) {
-                return 1.0;
-            }
+        let weight = |kind: Connectivity| {
             let relayed = counts.iter().filter(|&(&other, _)| kind.needs_relay_to(other));
             let relayed: f32 = relayed.map(|(&other, count)| count - f32::from(other == kind)).sum();
-            relayed / peers
+            // Every member may call a host, and those that find its router's table full come through relays.
+            let lacks_flows = kind.flows_max.is_some_and(|flows| (flows as f32) < members.in_swarm);
+            let is_hard_to_reach = members.has_groups
+                && kind.ipv4 == Some(NatKind::Symmetric)
+                && relayed / peers > SYMMETRIC_RELAYED_SHARE_MAX;
+            if lacks_flows || is_hard_to_reach {
+                return WEIGHT_MIN;
+            }
+            let (low, high) = RELAYED_SHARES;
+            ((high - relayed / peers) / (high - low)).clamp(WEIGHT_MIN, 1.0)
         };
-        Self(counts.keys().map(|&kind| (kind, relayed_share(kind))).collect())
-    }
-
-    pub fn relayed_share(&self, report: &MemberReport) -> f32 {
-        self.0.get(&report.connectivity).copied().unwrap_or(0.0)
+        Self(counts.keys().map(|&kind| (kind, weight(kind))).collect())
     }
 
     pub fn weight(&self, report: &MemberReport) -> f32 {
-        let (low, high) = RELAYED_SHARES;
-        ((high - self.relayed_share(report)) / (high - low)).clamp(WEIGHT_MIN, 1.0)
+        self.0.get(&report.connectivity).copied().unwrap_or(1.0)
     }
 }

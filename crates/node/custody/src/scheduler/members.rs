@@ -31,6 +31,7 @@ pub struct MemberTable {
     pub shares_reviewed: Duration,
     /// About how many members all councils had together, at that time.
     pub in_swarm: f32,
+    pub has_groups: bool,
     /// Named suspects. They are treated as leaving, so they lose their replicas and stop counting as holders. Their
     /// parts are reassigned at once.
     pub distrusted: BTreeSet<PeerId>,

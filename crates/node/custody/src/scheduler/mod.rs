@@ -34,7 +34,6 @@ mod stagnation;
 #[cfg(test)]
 #[path = "../../tests/unit/scheduler/mod.rs"]
 mod tests;
-mod trainers;
 mod voter_planner;
 mod voter_rank;
 mod witness_planner;

@@ -27,8 +27,6 @@ const SOUGHT_SHARE_MIN: f32 = 0.1;
 /// Copies seek out members of another kind than their owner only if those are this share of all. Each of them then holds about 40%
 /// more than its share.
 const OUTSIDERS_SHARE_MIN: f32 = 0.25;
-/// The same for members that are kept for training, whose wide links have a larger share in any case.
-const TRAINERS_SHARE_MIN: f32 = 0.15;
 
 /// The members that can hold copies, in a fixed order, as in consistent hashing. An owner's copies go to those that
 /// follow it, so an arrival or a death mostly changes only its neighbours' partners.
@@ -48,19 +46,12 @@ enum Kind {
     Fast(bool),
     Open(bool),
     Block(u16),
-    /// Such a holder is the best heir of a group, since the others have two already.
-    KeptForTraining(bool),
 }
 
 impl Kind {
-    fn all_of(report: &MemberReport, is_kept_for_training: bool) -> [Self; 4] {
+    fn all_of(report: &MemberReport) -> [Self; 3] {
         let is_fast = report.capacity.link_bytes_per_s() > scaled(FAST_BYTES_PER_S) as u64;
-        [
-            Self::Fast(is_fast),
-            Self::Open(report.open),
-            Self::Block(report.block),
-            Self::KeptForTraining(is_kept_for_training),
-        ]
+        [Self::Fast(is_fast), Self::Open(report.open), Self::Block(report.block)]
     }
 }
 
@@ -69,7 +60,7 @@ struct RingMember {
     site: u16,
     capacity: f32,
     began_ms: i64,
-    kinds: [Kind; 4],
+    kinds: [Kind; 3],
     is_slow: bool,
     /// It holds large experts that it could not inherit.
     only_holds: bool,
@@ -91,7 +82,7 @@ impl Ring {
                 site: report.site,
                 capacity: shares.get(Role::Copies) * directness.max(RELAYED_WEIGHT_MIN),
                 began_ms: members.all[&peer].began_ms,
-                kinds: Kind::all_of(report, shares.is_kept_for_training),
+                kinds: Kind::all_of(report),
                 is_slow: shares.get(Role::Copies) < SOUGHT_SHARE_MIN,
                 is_tested: shares.are_tested,
                 only_holds: layout.has_large_experts() && !hosts,
@@ -139,14 +130,14 @@ impl Ring {
         let eligible = if apart.len() < COPIES - 1 { PARTNERS } else { apart.len().min(PARTNERS) };
         let mut partners: Vec<&RingMember> = apart.into_iter().chain(together).take(PARTNERS).collect();
         let eligible = eligible.min(partners.len());
-        self.bring_outsiders_forward(&mut partners[..eligible], Kind::all_of(report, false), began_ms);
+        self.bring_outsiders_forward(&mut partners[..eligible], Kind::all_of(report), began_ms);
         partners.into_iter().map(|member| member.peer).collect()
     }
 
     /// Orders the partners so that, for each of the owner's kinds and for the crowd that it started with, one copy is
     /// outside it. The crowd has the first claim on the second place, since in a handover
     /// the heir takes the third partner's copy.
-    fn bring_outsiders_forward(&self, partners: &mut [&RingMember], kinds: [Kind; 4], began_ms: i64) {
+    fn bring_outsiders_forward(&self, partners: &mut [&RingMember], kinds: [Kind; 3], began_ms: i64) {
         let within_ms = CROWD_WITHIN.as_millis() as i64;
         let crowd = began_ms.saturating_sub(within_ms)..began_ms.saturating_add(within_ms);
         let before = |end: i64| self.beginnings_ms.partition_point(|&began_ms| began_ms < end);
@@ -160,9 +151,7 @@ impl Ring {
                 Some(kind) => self.kinds.get(kind).copied().unwrap_or(0),
                 None => before(crowd.end) - before(crowd.start),
             };
-            let is_by_role = matches!(group, Some(Kind::KeptForTraining(_)));
-            let share_min = if is_by_role { TRAINERS_SHARE_MIN } else { OUTSIDERS_SHARE_MIN };
-            (self.len() - inside) as f32 >= self.len() as f32 * share_min
+            (self.len() - inside) as f32 >= self.len() as f32 * OUTSIDERS_SHARE_MIN
         };
         let mut groups = Vec::from_iter(kinds.map(Some).into_iter().chain([None]).filter(has_outsiders));
         for place in 1..partners.len().min(COPIES - 1) {

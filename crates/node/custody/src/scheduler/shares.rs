@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use super::members::MemberTable;
 use super::placement::expert_mb;
-use super::trainers::Trainers;
 use crate::config::Layout;
 use crate::state_machine::CouncilState;
 use crate::wire::{Capacity, LinkTest, MemberReport, Role, SHARE_MAX, Shares};
@@ -96,10 +95,10 @@ impl MemberTable {
         let served = sorted(self.available().map(|(_, report)| report.councils_served.max(1).into()));
         let usually_served = served.get(served.len() / 2).copied().unwrap_or(1.0);
         self.in_swarm = served.len() as f32 * f32::from(layout.councils()) / usually_served;
+        self.has_groups = layout.has_groups();
         let has_placed = council_state.records.values().any(|record| record.owner.is_some());
         let (usual, peers) =
             (self.usual(layout, has_placed), Vec::from_iter(self.available().map(|(peer, _)| peer)));
-        let trainers = Trainers::of(self, layout);
         let mut owned = vec![[0; 2]; peers.len()];
         for (&part, record) in &council_state.records {
             if let Some(place) = record.owner.and_then(|owner| peers.binary_search(&owner.peer).ok()) {
@@ -115,7 +114,6 @@ impl MemberTable {
                 && !(standing.shares.are_tested && has_placed)
             {
                 standing.shares.are_tested = true;
-                standing.shares.is_kept_for_training = trainers.include(report);
                 for role in Role::ALL {
                     standing.shares.set(role, usual.share_of(tested, role));
                 }

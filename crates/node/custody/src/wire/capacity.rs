@@ -13,9 +13,6 @@ const EXPERTS_SHARE_MIN: f32 = 0.55;
 const SHARDS_SHARE_MIN: f32 = 0.4;
 /// The factor on such a share. It then brings parts only if nobody else has room.
 const AS_LAST_RESORT: f32 = 1e-3;
-/// A member that is kept for training has this much of a usual share of experts. It gets its first group when hosts have two,
-/// and before they get a third.
-const SHARE_BESIDE_TRAINING: f32 = 0.48;
 /// A link under this many times what training needs is crowded. For `loom` that is 12 Mbps.
 const CROWDED_UNDER: f32 = 1.75;
 /// 4.4 Mbps. On a slower link even one expert's answers wait too long behind the member's own training. The pacer's
@@ -144,15 +141,12 @@ pub struct Shares {
     steps: [i8; 3],
     /// They have been set from the test of its link.
     pub are_tested: bool,
-    /// Most of a usual member's cores are left to its training (`scheduler/trainers.rs`).
-    pub is_kept_for_training: bool,
     /// It is given more experts only if nobody else has room.
     pub experts_max: Option<u32>,
 }
 
 impl Shares {
-    pub const EVEN: Self =
-        Self { steps: [0; 3], are_tested: false, is_kept_for_training: false, experts_max: None };
+    pub const EVEN: Self = Self { steps: [0; 3], are_tested: false, experts_max: None };
 
     pub fn get(self, role: Role) -> f32 {
         (f32::from(self.steps[role as usize]) / 8.0).exp2().min(SHARE_MAX)
@@ -168,10 +162,6 @@ impl Shares {
 
     /// The share by which it is given experts, or shards.
     pub fn hosted(self, role: Role) -> f32 {
-        let mut share = self.get(role);
-        if role == Role::Experts && self.is_kept_for_training {
-            share -= (1.0 - SHARE_BESIDE_TRAINING) * share.min(1.0);
-        }
-        share * if self.hosts(role) { 1.0 } else { AS_LAST_RESORT }
+        self.get(role) * if self.hosts(role) { 1.0 } else { AS_LAST_RESORT }
     }
 }

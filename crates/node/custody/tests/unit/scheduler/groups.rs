@@ -61,7 +61,7 @@ impl Loom {
         let (mut rng, layout) = (StdRng::seed_from_u64(seed), layout(256, 1124, 10));
         let member = |site| {
             let link = capacity(rng.random_range(10.0..50.0), rng.random_range(10.0..50.0), 7.2);
-            let capacity = Capacity { training_bytes_per_s: 870_000, dropped: Some(8), ..after_a_test(link) };
+            let capacity = Capacity { training_bytes_per_s: 480_000, dropped: Some(8), ..after_a_test(link) };
             let report = MemberReport { writable: true, has_room: true, open: true, ..Default::default() };
             (PeerId(rng.random()), MemberReport { site, capacity, councils_served: 4, ..report })
         };
@@ -121,14 +121,6 @@ impl Loom {
         self.members.values_mut().for_each(|report| report.capacity.is_full = false);
     }
 
-    /// Of the members whose narrower directions have so many Mbps.
-    fn mean_groups(&self, mbps: std::ops::Range<f32>) -> f32 {
-        let is_of_class = |report: &MemberReport| mbps.contains(&(report.capacity.link_bytes_per_s() as f32 / 125e3));
-        let theirs = self.members.values().zip(self.groups()).filter(|(report, _)| is_of_class(report));
-        let groups = Vec::from_iter(theirs.map(|(_, groups)| groups));
-        groups.iter().sum::<u32>() as f32 / groups.len() as f32
-    }
-
     /// How many members have no group, one, two and more.
     fn census(&self) -> [usize; 4] {
         [0, 1, 2, 3].map(|count| self.groups().iter().filter(|&&groups| groups.min(3) == count).count())
@@ -156,7 +148,8 @@ fn ten_councils_that_decide_at_once_give_nobody_three_groups_and_shards_go_to_th
         loom.overwhelm_hosts_of_three();
         assert!(loom.councils.iter().all(Harness::are_groups_whole));
         let census = loom.census();
-        eprintln!("{census:?} {:?} {:?}", loom.moves_and_fetches(), [(0.0, 12.0), (14.0, 26.0), (30.0, 50.0)].map(|(low, high)| loom.mean_groups(low..high)));
+        assert!(census[0] <= 10 && census[3] == 0, "{census:?}");
+        assert_eq!(loom.moves_and_fetches().0, u32::from(seed == 3));
         // Shards follow links too, so only wide ones are compared.
         let members = loom.members.values().zip(loom.groups()).zip(loom.parts(true).into_values());
         let wide =

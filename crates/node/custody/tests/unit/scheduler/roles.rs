@@ -1,5 +1,6 @@
 //! Who hosts, who holds and who only trains, in one of `loom`'s councils among 200 members.
 
+use hivemesh_net::{Connectivity, NatKind};
 use rand::rngs::StdRng;
 use rand::{Rng as _, SeedableRng as _};
 
@@ -164,4 +165,42 @@ fn a_tested_link_whose_estimate_dips_or_whose_bursts_seem_slow_keeps_its_share()
     assert!(
         [7, 8].iter().all(|&number| harness.scheduler.members.shares(peer(number)).get(Role::Experts) == 1.0)
     );
+}
+
+impl Harness {
+    /// Ten open members with like links place twenty groups, once the last three have been changed. Returns each one's groups.
+    fn groups_placed_with(edit: impl Fn(&mut MemberReport)) -> Vec<usize> {
+        let mut harness = Self::of(10, 320, 0);
+        let councils = hivemesh_ids::Councils { count: 1, group_size: 16 };
+        let layout = Layout { councils, expert_bytes: 3_000_000, ..harness.scheduler.layout };
+        harness = Self::laid_out(layout, 0, harness.reports);
+        harness.test_links(&[(30.0, 30.0); 10]);
+        harness.reports.values_mut().for_each(|report| report.connectivity.ipv4 = Some(NatKind::Open));
+        harness.reports.values_mut().skip(7).for_each(edit);
+        harness.run(2 * MINUTE);
+        assert_eq!(harness.totals(), [320, 0]);
+        Vec::from_iter(harness.counts(false).into_iter().map(|experts| experts / 16))
+    }
+}
+
+#[test]
+fn members_behind_symmetric_nat_host_no_group_unless_ipv6_reaches_them() {
+    for (has_ipv6, groups) in [(false, [0; 3]), (true, [2; 3])] {
+        let symmetric = Connectivity { ipv4: Some(NatKind::Symmetric), has_ipv6, flows_max: None };
+        assert_eq!(Harness::groups_placed_with(|report| report.connectivity = symmetric)[7..], groups);
+    }
+}
+
+#[test]
+fn a_member_hosts_only_if_its_router_has_a_flow_for_everybody() {
+    for (flows, groups) in [(9, [0; 3]), (1200, [2; 3])] {
+        let placed = Harness::groups_placed_with(|report| report.connectivity.flows_max = Some(flows));
+        assert_eq!(placed[7..], groups);
+    }
+}
+
+#[test]
+fn a_member_that_is_still_testing_its_link_is_given_no_group() {
+    let placed = Harness::groups_placed_with(|report| report.capacity.link_test = LinkTest::UnderWay);
+    assert_eq!(placed[7..], [0; 3]);
 }
