@@ -97,6 +97,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 - [Work follows capacity](work-follows-capacity.md): measured shares, in place of hosts that passed their experts round.
 - [Roles by capacity](roles-by-capacity.md): links are tested before the first placement, and the narrowest only train.
+- [Who hosts and who trains](who-hosts-and-who-trains.md): cores bind however the roles are divided, so groups stay evenly placed, and among thousands hosts stop training.
 - [Heirs are holders](heirs-are-holders.md): a failover moves no checkpoint.
 - [A group has one host](groups-have-one-host.md): how councils place groups without asking each other.
 - [Moves that help](moves-that-help.md): why experts moved in circles, and what made failover's tail.
