@@ -202,6 +202,9 @@ fn in_one_line(error: &anyhow::Error) -> String {
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        if hivemesh_dataset::is_panic_caught() {
+            return;
+        }
         // That is how `println!` fails.
         if let Some(why) =
             panic.payload_as_str().and_then(|message| message.strip_prefix("failed printing to "))

@@ -27,7 +27,7 @@ pub use attachments::build_attachments;
 pub use build::{BuildJob, BuildProgress, Built, Input, SourceReport, build, put_aside, resumable_tokens};
 pub use chat::{ChatTemplate, TemplateError, learned_bytes};
 pub use error::DatasetError;
-pub use read::{Skipped, TEXT_COLUMN};
+pub use read::{Skipped, TEXT_COLUMN, is_panic_caught};
 pub use remote::{FetchError, HubDataset, Listing, Sampler, Shard, ShardList, StreamJob, Web, pin};
 pub use staging::{discard, has_news, publish};
 pub use tokenizer::{END_OF_TEXT, TOKENIZER_FILE, Tokenized, Tokenizer, TokenizerError};

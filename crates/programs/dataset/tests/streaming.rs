@@ -291,3 +291,26 @@ fn a_pass_over_chats_gives_each_whole_and_only_its_answers_are_learned() {
     assert_eq!(chats.len(), CHATS);
     chats.into_iter().enumerate().for_each(|(number, chat)| assert_eq!(chat, expected(number)));
 }
+
+#[test]
+fn no_wrong_bit_in_a_shard_of_chats_is_worse_than_an_error() {
+    let (sound, staging) = (parquet_of_chats(12), tempfile::tempdir().unwrap());
+    let template = "{% for m in messages %}{{ m.content }};{% endfor %}";
+    let job = StreamJob {
+        chat_template: Some(&ChatTemplate::new(template.into()).unwrap().into()),
+        column: "turns",
+        tokenizer: &Tokenizer::Bytes,
+        held_out: None,
+        earlier_contributors: &[],
+        staging: staging.path(),
+    };
+    let has_upset_its_reader = |bit: &usize| {
+        let (name, mut bytes) = (String::from("chats.parquet"), sound.clone());
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        let files = vec![Shard { name: name.clone(), bytes: bytes.len() as u64, version: None }];
+        let server = Server { files: [(name, bytes)].into(), ..Server::default() };
+        pin(&job, Listing { name: "chats".into(), hub: None, files }, &server)
+            .is_err_and(|why| why.to_string().contains("contradict each other"))
+    };
+    assert_ne!((0..8 * sound.len()).filter(has_upset_its_reader).count(), 0);
+}

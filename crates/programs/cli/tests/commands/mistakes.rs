@@ -96,6 +96,16 @@ fn bytes_that_are_not_text_are_refused() {
     assert!(!workspace.path("run").exists());
 }
 
+/// The library that reads parquet panics on this file, which holds sixty chats.
+#[test]
+fn a_file_that_upsets_its_reader_is_refused_as_damaged() {
+    let workspace = Workspace::new();
+    fs::write(workspace.path("chats.parquet"), include_bytes!("one-wrong-bit.parquet")).unwrap();
+    fs::write(workspace.path("chat.jinja"), "{% for m in messages %}{{ m.content }};{% endfor %}").unwrap();
+    workspace
+        .refuses("init run --data chats.parquet#messages --chat-template chat.jinja", "the file is damaged");
+}
+
 #[test]
 fn only_a_member_is_banned_unless_the_organiser_insists() {
     let workspace = Workspace::new();

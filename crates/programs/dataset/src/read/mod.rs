@@ -11,6 +11,7 @@ mod lines;
 mod mixed_encodings;
 mod nested;
 mod pages;
+mod panics;
 mod tables;
 mod unpack;
 
@@ -25,6 +26,8 @@ use self::bad_rows::BadRows;
 pub use self::bad_rows::Skipped;
 pub(crate) use self::contents::Contents;
 pub(crate) use self::mixed_encodings::MixedEncodings;
+pub(crate) use self::panics::as_damage;
+pub use self::panics::is_panic_caught;
 pub(crate) use self::tables::columns_of_chats;
 pub(crate) use self::unpack::decoded;
 use crate::chat::{Chat, begins_as_chat, is_column_of_chats};
@@ -115,7 +118,7 @@ fn in_chunks(
         reported: 0,
         take,
     };
-    let outcome = read(&mut chunker);
+    let outcome = as_damage(|| read(&mut chunker));
     chunker.position = data.bytes;
     match outcome {
         Ok(()) => {

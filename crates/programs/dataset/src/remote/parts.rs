@@ -69,7 +69,8 @@ impl Shard {
         let length = length.ok_or_else(|| self.damaged("it doesn't end as parquet does"))?;
         let footer = self.fetch(web, tail_start - length..tail_start)?;
         let metadata =
-            ParquetMetaDataReader::decode_metadata(&footer).map_err(|error| self.damaged(error))?;
+            read::as_damage(|| ParquetMetaDataReader::decode_metadata(&footer).map_err(Problem::damaged));
+        let metadata = metadata.map_err(|problem| DatasetError::Shard(self.name.clone(), problem))?;
         Ok(([footer, tail].concat().into(), metadata))
     }
 }
