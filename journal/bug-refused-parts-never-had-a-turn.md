@@ -11,3 +11,11 @@
 **Test.** That story failed before, on its own seed and on two of five others.
 
 **Cost.** While a part is refused, its bytes go before the shards'.
+
+## Again, with lanes
+
+[Lanes](lanes-for-saves.md) made each large part a batch of its own, so the order within a batch no longer helped them. The holder had room every 30 s, three parts that had not failed
+took the three lanes and the room, and the others came last each time. The same story failed.
+
+**Fix.** When enough disks have room again, each large part that waited has one try, oldest first. A part that is always refused gets no more than that one.
+The story passes on its own seed and on the next eleven, in about a quarter of the time allowed.

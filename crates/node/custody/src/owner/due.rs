@@ -64,6 +64,8 @@ pub struct SaveQueue {
     last_turn: Option<PartId>,
     /// Its batch has pressing repairs of small parts, which are still being sent.
     is_repairing: bool,
+    /// When too few disks last had room for a save.
+    stalled: Option<Instant>,
 }
 
 /// One part's share of a batch.
@@ -185,6 +187,12 @@ impl OwnedPart {
         self.is_short() && self.repairs_begun < PRESSING_REPAIRS_MAX
     }
 
+    /// Whether its work was waiting at that time, and has not been tried since.
+    fn has_waited_since(&self, then: Instant) -> bool {
+        self.unsaved_since.is_some_and(|since| since <= then)
+            && self.setback.is_none_or(|setback| setback.retry_at <= then)
+    }
+
     pub fn needs_save(&self) -> bool {
         self.has_loaded() && (self.unsaved_since.is_some() || self.repair().is_some())
     }
@@ -270,6 +278,7 @@ impl PartOwner {
 
         let CouncilParts { parts, queues, .. } = &mut *self.council(council);
         let queue = &mut queues[size as usize];
+        queue.stalled = if can_save { queue.stalled } else { Some(now) };
         let parts = parts.iter_mut().map(|(&part, owned)| (part, owned));
         let mut parts: Vec<_> = parts.filter(|&(part, _)| self.size_of(part) == size).collect();
         let lanes = match size {
@@ -312,17 +321,23 @@ impl PartOwner {
                 false => job.is_urgent || job.is_handover,
             });
         }
+        // A holder that has room again may have it for only a few. So each large part that waited then has one try, oldest first.
+        let stalled = queue.stalled.filter(|_| size == SizeClass::Large);
+        let waited = parts.iter().filter(|(_, owned)| stalled.is_some_and(|at| owned.has_waited_since(at)));
+        let waited = BTreeSet::from_iter(waited.map(|&(part, _)| part));
         // A link that has collapsed gets rid of its parts first. Parts that have failed come last, and take turns.
         jobs.sort_by_key(|(job, is_pressing, setback)| {
             let is_first = if is_link_slow { job.is_handover && setback.is_none() } else { *is_pressing };
-            let retry_at = setback.filter(|_| !job.is_urgent).map(|setback| setback.retry_at);
+            let has_waited = waited.contains(&job.part);
+            let retry_at = setback.filter(|_| !job.is_urgent && !has_waited).map(|setback| setback.retry_at);
             (
                 !is_first,
                 !is_pressing,
                 retry_at,
                 !job.is_handover,
                 !job.is_urgent,
-                !context.layout.is_shard(job.part),
+                !has_waited,
+                !has_waited && !context.layout.is_shard(job.part),
             )
         });
         let mut often_refused = 0;
@@ -358,7 +373,7 @@ impl PartOwner {
             bytes += delta_bytes.unwrap_or(context.config.checkpoint_bytes_of(job.part));
             had_room
         });
-        // A holder with room for a few takes the first that come, so those must not always be the same.
+        // A holder with room for a few takes the first of a batch that come, so those must not always be the same.
         let owned =
             |job: &SaveJob| parts.iter().find(|(part, _)| *part == job.part).map(|(_, owned)| &**owned);
         if jobs.iter().filter_map(owned).any(|owned| owned.hindrance() == Some(Hindrance::Refused)) {
