@@ -142,6 +142,7 @@ impl Life {
                 disk_bytes,
                 memory_bytes,
                 back_off: BackOff::OnDelay,
+                flows: self.member.access.table_size.map(|flows| flows as usize),
                 ..Allowance::default()
             },
             ..NodeConfig::new(Identity::from_seed(self.member.key), self.invite.clone())
