@@ -62,6 +62,32 @@ The commit "Try keeping the widest members for training" has it, with that line 
 - **No group goes to a member behind symmetric NAT** that a fifth of the others need relays to, and no part to one whose router has fewer flows than the swarm has members.
   Open members are not preferred to those behind ordinary routers: among the 1,000 they were already overloaded, as relays.
 
+## Routers, slow members and survivors
+
+These are simulated, with seed 7201 unless it says otherwise. The stand-ins have a scale of 16, and the published bench. Those for 400 members ran for 150 s, with three quarters behind NAT.
+
+| as a share of the calm rate | now | aim | the worst host learned from |
+| --- | --- | --- | --- |
+| one of 60 has round trips of 2 s | 91% | 90% | 76% |
+| 8% of links dip to 5 to 10 Mbps | 83% | 80% | **59%** |
+| nine of 14 trainers are off: a remaining member's rate, in the two minutes that most overlap that | 91% | 80% | 99% |
+| 30% behind symmetric NAT, seeds 7201; 7202 | **59; 64%** | 85% | |
+| 30% have routers that hold half of the swarm, seeds 7201; 7203, against 154 tokens/s on the first | **65; 79%** | 85% | 80; 77% |
+
+**Symmetric NAT misses its aim.** A quarter of the members are open there, and symmetric trainers reach the other hosts through them, so hosts' links set the rate. The symmetric members hosted nothing already.
+With this entry's rules off, the two seeds made about 64 and 59%. The code from before the lanes of saves and the newer estimate of uplinks made 73% on the first, and we have not traced that loss.
+One run on the way gave 50%, with more groups on the wide hosts.
+
+**Small routers miss it too.** The simulator had never told its nodes their routers' limits, as the lab does. Now it does:
+
+| seeds 7201; 7203 | tokens/s a member | the worst host | late joins, of 16 |
+| --- | --- | --- | --- |
+| the nodes don't know their limits | 110; 84 | 60; 21% | 1; 8 |
+| they know, and host all the same | 116; 101 | 39; 27% | 0; 16 |
+| **they know, and don't host** | 100; 121 | 80; 77% | **1;** 0 |
+
+With seed 7202 the swarm never formed once the nodes knew, with or without the rule: one member did not learn of every expert in time. That and the late join are not traced, and have no test yet.
+
 ## The tenth that seemed never to train
 
 The report said that a tenth of the members finished their first step after 1,290 s. That is the tenth that was restarted then. Each life has a file, named by a clock whose digits sort as text,
