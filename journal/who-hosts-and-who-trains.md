@@ -68,14 +68,14 @@ These are simulated, with seed 7201 unless it says otherwise. The stand-ins have
 
 | as a share of the calm rate | now | aim | the worst host learned from |
 | --- | --- | --- | --- |
-| one of 60 has round trips of 2 s | 91% | 90% | 76% |
+| one of 60 has round trips of 2 s | 91%, but **74%** in the last of five minutes | 90% | 76% |
 | 8% of links dip to 5 to 10 Mbps | 83% | 80% | **59%** |
 | nine of 14 trainers are off: a remaining member's rate, in the two minutes that most overlap that | 91% | 80% | 99% |
 | 30% behind symmetric NAT, seeds 7201; 7202 | **59; 64%** | 85% | |
 | 30% have routers that hold half of the swarm, seeds 7201; 7203, against 154 tokens/s on the first | **65; 79%** | 85% | 80; 77% |
 
 **Symmetric NAT misses its aim.** A quarter of the members are open there, and symmetric trainers reach the other hosts through them, so hosts' links set the rate. The symmetric members hosted nothing already.
-With this entry's rules off, the two seeds made about 64 and 59%. The code from before the lanes of saves and the newer estimate of uplinks made 73% on the first, and we have not traced that loss.
+With this entry's rules off, the two seeds made 65 and 57%. The code from before the lanes of saves and the newer estimate of uplinks made 73% on the first, and we have not traced that loss.
 One run on the way gave 50%, with more groups on the wide hosts.
 
 **Small routers miss it too.** The simulator had never told its nodes their routers' limits, as the lab does. Now it does:
