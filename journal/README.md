@@ -231,6 +231,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Two hours of churn](two-hours-of-churn.md): the same question on real processes.
 - [Following the guides](following-the-guides.md): what a new user met.
 - [A new organiser's trial](a-new-organisers-trial.md): streaming, chats, growing and upgrades, from their guides.
+- [A second reading of quick saves](second-reading-of-quick-saves.md): the tests that changed with lanes, handovers and cards, and one crash.
 - [A second reading](second-reading-of-roles-and-rates.md) and [an outside check](outside-check-of-roles-and-rates.md) of roles and rates.
 - [The outside check of 1.0.0-rc.3](outside-check-of-rc3.md)
 - [Two thousand seeds of 1.0.0-rc.3](two-thousand-seeds-of-rc3.md): each failure, and its cause.
