@@ -9,6 +9,7 @@ from pathlib import Path
 
 import history_format
 import history_lines
+import history_promises
 import history_report
 from verdict import Verdict, show
 
@@ -36,7 +37,7 @@ def judge(folders):
     shape.require(events["call"] and events["step"] and events["saved"], "the history is empty")
     report = json.loads((folders[0] / "report.json").read_text())
     whole = history_format.check_report(report, shape)
-    verdicts = {"lines": history_lines.judge(events)}
+    verdicts = {"lines": history_lines.judge(events), "promises": history_promises.judge(events)}
     if whole:
         setup = json.loads((folders[0] / "setup.json").read_text())
         scenario = tomllib.loads((folders[0] / "scenario.toml").read_text())

@@ -2,9 +2,11 @@
 
 import unittest
 from collections import defaultdict
+from unittest.mock import patch
 
 import history_format
 import history_lines
+import history_promises
 import history_report
 from verdict import Verdict
 
@@ -70,6 +72,30 @@ class Planted(unittest.TestCase):
     def test_a_refused_gradient_is_applied(self):
         self.backward["outcome"] = "stale"
         self.finds("a gradient that was refused or never sent was applied")
+
+    def test_the_second_reading_of_the_promises(self):
+        def complaints():
+            return set(history_promises.judge(self.events).complaints())
+
+        self.assertEqual(complaints(), set())
+        heir, gradient = self.events["own"][1], self.steps[33]["gradients"]
+        for event, wrong, complaint in [
+            (self.events["stored"][2], {"t": 43}, "a save lacks its copies"),
+            (heir, {"parent": [0, 1, 39]}, "an heir doesn't descend from a save"),
+            (heir, {"weights": "w39"}, "an heir began with other weights than its parent's"),
+            (heir, {"version": [0, 1, 40]}, "an epoch has two owners"),
+            (self.last, {"weights": "w39"}, "a version has two hashes"),
+            (self.last, {"version": [0, 1, 0], "weights": "w0"}, "a client's version fell"),
+            (self.steps[20], {"gradients": gradient}, "a gradient was applied twice"),
+            (self.steps[34], {"gradients": [["f", [0, 1, 1]]]}, "a stale gradient was applied"),
+            (self.backward, {"outcome": "moved"}, "a gradient was applied, and its caller told that it was not"),
+        ]:
+            with patch.dict(event, wrong):
+                self.assertIn(complaint, complaints())
+        gradient.clear()
+        self.assertEqual(complaints(), set())
+        self.events["fault"].clear()
+        self.assertEqual(complaints(), {"an accepted gradient is in no step, though its owner lasted"})
 
     def test_a_gradient_for_a_sum_counts_once(self):
         self.events.clear()

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -150,6 +151,23 @@ def stormer():
         time.sleep(rows.nbytes * 8 / 8e6)
     time.sleep(4)
     record.write("end")
+
+
+def summer():
+    """Writes down what the program `sums` is told by groups."""
+    import numpy as np
+
+    from recorder import fingerprint, fixed_rows
+
+    rows = fixed_rows(tomllib.loads((out / "run/run.toml").read_text())["model"]["expert_width"]).ravel()
+    numbers = (json.dumps(array.tolist()) for array in (rows, rows[::-1] * 1e-4))
+    process = subprocess.Popen([arguments[1], arguments[0], *numbers], stdout=subprocess.PIPE)
+    while going():
+        call = json.loads(process.stdout.readline())
+        if "numbers" in call:
+            call["output"] = fingerprint(np.array(call.pop("numbers")))
+        record.write(**call)
+    process.kill()
 
 
 def joiner():

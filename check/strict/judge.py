@@ -12,7 +12,16 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from strict import client_rules, keeping_rules, plug_rules, progress_rules, rollback_rules, telling_rules, witness_rules
+from strict import (
+    client_rules,
+    group_rules,
+    keeping_rules,
+    plug_rules,
+    progress_rules,
+    rollback_rules,
+    telling_rules,
+    witness_rules,
+)
 from strict.coverage import never_happened
 from strict.events import group, highest
 
@@ -461,6 +470,7 @@ def judged(events, slack_s=0.05):
         witness_rules,
         progress_rules,
         rollback_rules,
+        group_rules,
     ):
         for rule in module.ALL:
             rule(judge)

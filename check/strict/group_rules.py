@@ -1,0 +1,82 @@
+"""Rules for a group's sums and their tickets, and for handovers that nobody ordered. Each takes a `Judge`."""
+
+import math
+from typing import Any
+
+from strict.events import Event, group, highest
+from verdict import DEADLINE_S, STALENESS_MAX
+
+#: Of the size of the terms. Exact calls differ only by the order of their additions.
+TOLERANCE = 1e-3
+
+
+def _taken(judge: Any, kind: str) -> list[Event]:
+    return [e for e in judge.ev[kind] if e["outcome"] == "ok"]
+
+
+def _by_expert(events: list[Event]) -> list[Event]:
+    return [e | {"part": part, "version": version} for e in events for part, version in e["experts"]]
+
+
+def _is_sum(judge: Any, e: Event, weights: list[int], alone: dict[Any, list[float]], what: str) -> None:
+    """Fingerprints are linear, so a sum's is the sum of its experts', by shares whose squares add up to 1."""
+    shares = {
+        (part, *version): weight / math.hypot(*weights)
+        for place, ((part, version), weight) in enumerate(zip(e["experts"], weights, strict=True))
+        if not e.get("skipped", 0) >> place & 1
+    }
+    if alone.keys() >= shares.keys():
+        terms = [[share * number for number in alone[key]] for key, share in shares.items()]
+        expected, size = [sum(column) for column in zip(*terms, strict=True)], math.hypot(*sum(terms, []))
+        error = math.dist(expected, e["output"])
+        judge.need("P14", error <= TOLERANCE * size, f"{what} isn't that of its experts' versions", error, size, e)
+        judge.notes[f"compared: {what}" + " that skipped some experts" * bool(e.get("skipped"))] += len(weights) > 1
+
+
+def sums(judge: Any) -> None:
+    """Answers are held to downloads and to other clients' answers where there are any, and else to the client's own."""
+    visits = _taken(judge, "visit")
+    known = _by_expert([e for e in visits if len(e["experts"]) == 1]) + judge.forwards + judge.downloads
+    outputs = {(e["part"], *e["version"]): e["output"] for e in known}
+    for e in visits:
+        _is_sum(judge, e, e["weights"], outputs, "an answer")
+    weights, spent = {(e["by"], e["ticket"]): e["weights"] for e in visits}, _taken(judge, "spend")
+    inputs = {(e["part"], *e["version"]): e["output"] for e in _by_expert(spent) if len(e["experts"]) == 1}
+    for e in spent:
+        _is_sum(judge, e, weights[e["by"], e["ticket"]], inputs, "an input gradient")
+
+
+def tickets(judge: Any) -> None:
+    answers = _by_expert(_taken(judge, "visit"))
+    seen_by = {key: highest(seen) for key, seen in group(answers, lambda e: (e["by"], e["part"])).items()}
+    for e in answers:
+        before = seen_by[e["by"], e["part"]](e["t0"]) or e
+        judge.need("P13", e["version"] >= before["version"], "an expert's version fell within a sum", before, e)
+    for e in judge.ev["visit"] + judge.ev["spend"]:
+        judge.need("P17", e["t"] - e["t0"] <= DEADLINE_S, "a call to a group took over 3 s", e)
+    for sends in group(judge.ev["spend"], lambda e: (e["by"], e["ticket"])).values():
+        judge.need("P20", sum(e["outcome"] == "ok" for e in sends) <= 1, "a sum's ticket was taken twice", *sends)
+    for e in _taken(judge, "spend"):
+        for place, (part, version) in enumerate(e["experts"]):
+            newest = (seen_by[e["by"], part](e["t0"]) or {"version": version})["version"]
+            if not e["skipped"] >> place & 1:
+                judge.need("P22", newest[:2] == version[:2], "a deposed expert took a sum's gradient", newest, e)
+                judge.need("P21", newest[2] - version[2] <= STALENESS_MAX, "a stale sum was taken", newest, e)
+
+
+def handovers(judge: Any) -> None:
+    """With no fault, each expert's heir begins at or above every step that its old host had shown."""
+    answers = group(judge.forwards + _by_expert(_taken(judge, "visit")), lambda e: e["part"])
+    for e in judge.ev["handed_over"]:
+        for part in e["parts"]:
+            claims = [c["version"] for c in judge.claims[part] if c["host"] == e["host"] and e["t0"] < c["t"] < e["t"]]
+            seen = [x["version"] for x in judge.claims[part] + answers[part]]
+            for epoch in {tuple(version[:2]) for version in claims}:
+                last = max(v for v in seen if tuple(v[:2]) == epoch)
+                first = min((v for v in seen if tuple(v[:2]) > epoch), default=last)
+                judge.need("P12", first[2] >= last[2], "a handover lost steps", part, last, first)
+    for e in judge.ev["split"]:
+        judge.notes[f"blows at a group that had {len(e['hosts'])} hosts"] += 1
+
+
+ALL = (sums, tickets, handovers)
