@@ -116,6 +116,11 @@ def stalenesses(steps, events, group_size):
     return list(found.values())
 
 
+def is_followed(call):
+    """A shard's version that came down a tree has the line of a pull that took no time, but is no call."""
+    return call["op"] == "forward" and call["part"].startswith("trunk.") and call["t1"] - call["t0"] < 0.0005
+
+
 def judge(report, events, run):
     verdict, samples = Verdict(), report["saved_bpb"]
 
@@ -147,7 +152,7 @@ def judge(report, events, run):
     def counted(node, t):
         return 0 <= t <= run.train_s - 1 and not faults.crashed(node, t, t + COUNTER_LAG_S)
 
-    calls = [e for e in events["call"] if 0 <= e["t0"] and counted(e["node"], e["t1"])]
+    calls = [e for e in events["call"] if 0 <= e["t0"] and counted(e["node"], e["t1"]) and not is_followed(e)]
     steps = [e for e in events["step"] if counted(e["node"], e["t"])]
     for outcome, count in Counter(e["outcome"] for e in calls).items():
         at_least(f"calls.{outcome}", report["calls"].get(outcome), count)

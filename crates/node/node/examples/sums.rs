@@ -70,7 +70,9 @@ impl Caller {
             let gradient = self.client.gradient(ticket, &self.gradient)?;
             let ack = self.client.backward_quantized(vec![gradient]).all().await.remove(0)?;
             let numbers = self.client.input_gradient_rows(&ack.input_gradient, ticket)?;
-            Ok(json!({ "outcome": "ok", "skipped": ack.input_gradient.skipped().0, "numbers": numbers }))
+            Ok(
+                json!({ "outcome": "ok", "skipped": ack.input_gradient.skipped().0, "staleness": ack.staleness, "numbers": numbers }),
+            )
         };
         self.print("spend", t0, told.await, Some(ticket));
     }
@@ -98,7 +100,8 @@ impl Caller {
         let mut random = self.client.world().rng();
         let [first, second] =
             [(); 2].map(|()| Duration::from_secs_f64(HOLD_MAX_S * random.random::<f64>().powi(2)));
-        let resends = sum.iter().flat_map(|ticket| [first, first, first + second].map(|after| (ticket, after)));
+        let resends =
+            sum.iter().flat_map(|ticket| [first, first, first + second].map(|after| (ticket, after)));
         let sends = resends.chain(alone.iter().flatten().map(|ticket| (ticket, first)));
         join_all(sends.map(|(ticket, after)| self.spend(ticket, after))).await;
     }
@@ -115,7 +118,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let guest = hivemesh_node::connect(world.clone(), socket, identity, &invite).await?;
     guest.follow_experts();
     let caller = Arc::new(Caller {
-        client: guest.client.for_program().with_bits(Bits::Full),
+        client: guest.client.with_bits(Bits::Full),
         rows: serde_json::from_str(rows)?,
         gradient: serde_json::from_str(gradient)?,
     });
