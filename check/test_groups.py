@@ -61,3 +61,10 @@ class Planted(test_strict.Record):
         self.breaks()
         self.call("forward", 15, [0, 1, 6])
         self.breaks("P12")
+
+    def test_credit_falls(self) -> None:
+        self.add("credit", 50, round=1, members={"A": 100})
+        later = self.add("credit", 60, round=2, members={"A": 90})
+        self.breaks()
+        later["members"] = {}
+        self.breaks("P92")

@@ -1,6 +1,7 @@
-"""Rules for a group's sums and their tickets, and for handovers that nobody ordered. Each takes a `Judge`."""
+"""Rules for a group's sums and their tickets, for handovers that nobody ordered, and for credit. Each takes a `Judge`."""
 
 import math
+from statistics import median
 from typing import Any
 
 from strict.events import Event, group, highest
@@ -8,6 +9,8 @@ from verdict import DEADLINE_S, STALENESS_MAX
 
 #: Of the size of the terms. Exact calls differ only by the order of their additions.
 TOLERANCE = 1e-3
+#: Credit is an estimate, "within about a fifth".
+CREDIT_KEPT = 0.8
 
 
 def _taken(judge: Any, kind: str) -> list[Event]:
@@ -79,4 +82,14 @@ def handovers(judge: Any) -> None:
         judge.notes[f"blows at a group that had {len(e['hosts'])} hosts"] += 1
 
 
-ALL = (sums, tickets, handovers)
+def credit(judge: Any) -> None:
+    """Members' counts differ for a while, so each one's credit is the median of what a round of them says."""
+    best: dict[str, float] = {}
+    for readings in group(judge.ev["credit"], lambda e: e["round"]).values():
+        for member in sorted({member for e in readings for member in e["members"]} | best.keys()):
+            now = median(e["members"].get(member, 0) for e in readings)
+            best[member] = max(now, best.get(member, 0))
+            judge.need("P92", now >= CREDIT_KEPT * best[member], "a member's credit fell", member, best[member], now)
+
+
+ALL = (sums, tickets, handovers, credit)

@@ -1,5 +1,6 @@
 """A story for large experts in groups. Its faults are aimed at the moments in which a group has two hosts."""
 
+import json
 import time
 import tomllib
 from functools import partial
@@ -10,9 +11,9 @@ from strict.plug_stories import _pull_every_plug
 from strict.rig import Rig, each, together
 from strict.stories import _kill_as_it_writes, recover_if_stuck
 
-#: Too little for a group, so its host hands the experts over one at a time.
-CRAMPED_MB = 100
-SPLIT_WITHIN_S = 60
+#: Too little for a group, so its host hands the experts over one at a time. Without memory it answers for none that has gone.
+SQUEEZES = {"memory": ("--memory-mb", 100), "upload": ("--upload-mbps", 3)}
+SPLIT_WITHIN_S = 120
 #: Who is struck, and how. `old` has the rest of the group, and `holder` keeps copies for it.
 BLOWS = "calm,old:restart,heir:empty,old:sleep,heir:cut,old:stale+holder:writing,old:cut,heir:stale+leader:restart"
 
@@ -28,6 +29,8 @@ def _strike(rig: Rig, how: str, node: Node) -> None:
     elif how == "cut":
         # Clients still reach it, so it can go on answering after it has been deposed.
         node.deaf(away_s + 15, to=[other for other in rig.nodes if other is not node])
+    elif how == "unheard":
+        rig.leader().deaf(away_s + 15, to=[node])
     elif how == "apart":
         _cut(rig, places := [node, rig.recorders[0]])
         time.sleep(away_s + 10)
@@ -43,9 +46,9 @@ def _blackout(rig: Rig) -> None:
     each(lambda node: node.start(), rig.nodes)
 
 
-def _split_and_strike(rig: Rig, experts: range, blows: str) -> None:
+def _split_and_strike(rig: Rig, experts: range, blows: str, squeeze: str) -> None:
     t0, old, names = time.time(), rig.owner(experts[0]), rig.part_names()
-    rig.command("limits", "--memory-mb", CRAMPED_MB, on=old)
+    rig.command("limits", *SQUEEZES[squeeze], "--json", on=old)
     heirs = rig.wait(lambda: [node for node in _hosts(rig, experts) if node is not old], SPLIT_WITHIN_S)
     time.sleep(rig.random.uniform(0, 4))
     holders = [node for node in rig.holders(names[experts[-1]]) if node not in (old, *heirs)]
@@ -61,13 +64,21 @@ def _split_and_strike(rig: Rig, experts: range, blows: str) -> None:
     together(*(partial(_strike, rig, how, node) for node, how in struck.items()))
     if blows == "blackout":
         _blackout(rig)
-    if blows == "calm" and rig.wait(lambda: old not in _hosts(rig, experts), 4 * SPLIT_WITHIN_S):
+    if blows == "calm" and rig.wait(lambda: old not in _hosts(rig, experts), 2 * SPLIT_WITHIN_S):
         rig.log.write("handed_over", t0=t0, host=old.host, parts=[names[index] for index in experts])
     rig.wait(old.look, 20)
-    rig.command("limits", "--memory-mb", "none", on=old)
+    rig.command("limits", SQUEEZES[squeeze][0], "none", "--json", on=old)
 
 
-def split_groups(rig: Rig, sums: str, blows: str = BLOWS) -> None:
+def _note_credit(rig: Rig) -> None:
+    t0 = time.time()
+    for node in rig.running():
+        told = node.run(rig.options.hivemesh, "members", "--json", "--dir", node.folder, capture_output=True).stdout
+        members = {member["id"]: member["answers"] + member["tokens"] for member in json.loads(told)}
+        rig.log.write("credit", host=node.host, round=t0, members=members)
+
+
+def split_groups(rig: Rig, sums: str, blows: str = BLOWS, squeeze: str = "memory") -> None:
     """`sums` is the program `examples/sums.rs`. Each of the `blows` lands in a handover of its own."""
     rig.found()
     rig.client("summer", rig.fresh_invite(), sums)
@@ -76,8 +87,9 @@ def split_groups(rig: Rig, sums: str, blows: str = BLOWS) -> None:
     each(lambda node: node.keep_disk(), rig.running())
     for blow in blows.split(","):
         first = rig.random.randrange(0, count, size)
-        _split_and_strike(rig, range(first, first + size), blow)
+        _split_and_strike(rig, range(first, first + size), blow, squeeze)
         recover_if_stuck(rig, blow)
+        _note_credit(rig)
         each(lambda node: node.keep_disk(), [node for node in rig.running() if rig.random.random() < 0.4])
 
 
