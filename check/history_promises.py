@@ -1,18 +1,23 @@
 """Promises 1, 2 and 4, read from a lab history for a second time, in case the lab's checker shares a node's mistake."""
 
 from collections import Counter
+from operator import itemgetter
 from typing import Any
 
-from history_lines import grouped, state
+from strict.events import Event, group
 from verdict import COPIES, STALENESS_MAX, Verdict
 
-Events = dict[str, list[dict[str, Any]]]
+Events = dict[str, list[Event]]
 State = tuple[str, tuple[int, ...]]
 
 #: A call that ended so tells its caller that the gradient was never taken, and may be made again.
 NOT_TAKEN = ("moved", "stale", "busy", "expired", "invalid")
 #: A gradient that was taken is in a step within this time, if its owner lasts.
 APPLIED_WITHIN_S = 60
+
+
+def state(event: Event) -> State:
+    return event["part"], tuple(event["version"])
 
 
 def _descends(later: State, earlier: State, beginnings: dict[Any, Any]) -> bool:
@@ -24,17 +29,17 @@ def _descends(later: State, earlier: State, beginnings: dict[Any, Any]) -> bool:
 
 
 def saves(events: Events, verdict: Verdict) -> None:
-    stored = {}
+    stored: dict[tuple[State, str], dict[str, float]] = {}
     for e in sorted(events["stored"], key=lambda e: -e["t"]):
         stored.setdefault((state(e), e["weights"]), {})[e["node"]] = e["t"]
     for e in events["saved"]:
         holders = {node for node, t in stored.get((state(e), e["weights"]), {}).items() if t <= e["t"]}
         verdict.require(len(holders) >= COPIES and holders >= set(e["holders"]), "a save lacks its copies", e, holders)
     beginnings = {(e["part"], tuple(e["version"][:2])): e["parent"] for e in events["own"]}
-    saved, lost = grouped(events["saved"], "part"), grouped(events["lost"], "part")
+    saved, lost = (group(events[kind], itemgetter("part")) for kind in ("saved", "lost"))
     for own in events["own"]:
         # Saves up to a declared loss are the lab's checker's to excuse.
-        floor = max((e["lost"] for e in lost[own["part"]] if e["t"] <= own["t"] + 1), default=[])
+        floor: list[int] = max((e["lost"] for e in lost[own["part"]] if e["t"] <= own["t"] + 1), default=[])
         earlier = {state(e) for e in saved[own["part"]] if floor < e["version"] < own["version"][:2]}
         missed = [save for save in earlier if not _descends(state(own), save, beginnings)]
         verdict.require(not missed, "an heir doesn't descend from a save", own, missed[:3])
@@ -67,7 +72,7 @@ def gradients(events: Events, verdict: Verdict) -> None:
             is_fresh = version[:2] == e["parent"][:2] and 0 <= e["parent"][2] - version[2] <= STALENESS_MAX
             verdict.require(is_fresh, "a stale gradient was applied", name, version, state(e))
     asked = Counter(e["id"] for e in events["ask"] if e["op"] == "backward")
-    for name, sends in grouped((e for e in events["call"] if e["op"] == "backward"), "id").items():
+    for name, sends in group((e for e in events["call"] if e["op"] == "backward"), itemgetter("id")).items():
         outcomes = Counter(e["outcome"] for e in sends)
         verdict.require(outcomes["ok"] <= 1, "a gradient was accepted twice", *sends)
         if sum(outcomes[outcome] for outcome in NOT_TAKEN) == asked[name]:
@@ -77,18 +82,19 @@ def gradients(events: Events, verdict: Verdict) -> None:
 
 
 def handovers(events: Events, verdict: Verdict) -> None:
-    """An owner that was neither struck nor deposed passes on every step, and every gradient that it accepted."""
+    """An owner that lasts, or passes on every step, has applied all that it accepted. Dropped steps are counted."""
     last = {(e["part"], *e["version"][:2]): e for e in sorted(events["own"] + events["step"], key=state)}
     deposed = {(e["part"], *e["version"][:2]) for e in events["deposed"]}
-    faults, whole = grouped(events["fault"], "node"), set()
+    faults, whole = group(events["fault"], itemgetter("node")), set()
     for own in (e for e in events["own"] if e["parent"]):
         before = last[epoch := (own["part"], *own["parent"][:2])]
         stops = [f for f in faults[before["node"]] if f["kind"] in ("down", "paused", "partition")]
         if before["version"] == own["parent"] and not any(before["t"] <= f["t"] <= own["t"] for f in stops):
             whole.add(epoch)
         elif before["version"] != own["parent"]:
-            is_excused = epoch in deposed or any(f["t"] >= before["t"] - APPLIED_WITHIN_S for f in stops)
-            verdict.seen["heirs without the last steps, " + ("after a fault" if is_excused else "WITH NO FAULT")] += 1
+            is_struck = any(before["t"] - APPLIED_WITHIN_S <= f["t"] <= own["t"] for f in stops)
+            why = "after a fault" if is_struck else "of a deposed owner that ran" if epoch in deposed else "otherwise"
+            verdict.seen[f"heirs without the last steps, {why}"] += 1
     verdict.seen["handovers with every step"] += len(whole - deposed)
     applied = {name for e in events["step"] for name, _ in e["gradients"]}
     forwards = {e["id"]: e for e in events["call"] if e["op"] == "forward" and e["outcome"] == "ok"}

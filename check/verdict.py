@@ -17,7 +17,7 @@ class Verdict:
     #: How often each situation arose. A promise that was never put at risk proves nothing.
     seen: Counter = field(default_factory=Counter)
 
-    def require(self, holds, complaint, *evidence):
+    def require(self, holds: object, complaint: str, *evidence: object) -> object:
         self.checked += 1
         if not holds:
             self.violations.append((complaint, evidence))

@@ -1,4 +1,4 @@
-"""Rules for a group's sums and their tickets, for handovers that nobody ordered, and for credit. Each takes a `Judge`."""
+"""Rules for a group's sums and their tickets, for unordered handovers, and for credit. Each takes a `Judge`."""
 
 import math
 from statistics import median
@@ -9,6 +9,8 @@ from verdict import DEADLINE_S, STALENESS_MAX
 
 #: Of the size of the terms. Exact calls differ only by the order of their additions.
 TOLERANCE = 1e-3
+#: Now and then a step comes between two calls that were sent together, which is within `TOGETHER_S`.
+STEP_TOLERANCE, TOGETHER_S = 0.3, 0.05
 #: Credit is an estimate, "within about a fifth".
 CREDIT_KEPT = 0.8
 
@@ -21,32 +23,47 @@ def _by_expert(events: list[Event]) -> list[Event]:
     return [e | {"part": part, "version": version} for e in events for part, version in e["experts"]]
 
 
-def _is_sum(judge: Any, e: Event, weights: list[int], alone: dict[Any, list[float]], what: str) -> None:
+def _error(e: Event, weights: list[int], alone: dict[Any, list[float]]) -> float | None:
     """Fingerprints are linear, so a sum's is the sum of its experts', by shares whose squares add up to 1."""
     shares = {
         (part, *version): weight / math.hypot(*weights)
         for place, ((part, version), weight) in enumerate(zip(e["experts"], weights, strict=True))
         if not e.get("skipped", 0) >> place & 1
     }
-    if alone.keys() >= shares.keys():
-        terms = [[share * number for number in alone[key]] for key, share in shares.items()]
-        expected, size = [sum(column) for column in zip(*terms, strict=True)], math.hypot(*sum(terms, []))
-        error = math.dist(expected, e["output"])
-        judge.need("P14", error <= TOLERANCE * size, f"{what} isn't that of its experts' versions", error, size, e)
-        judge.notes[f"compared: {what}" + " that skipped some experts" * bool(e.get("skipped"))] += len(weights) > 1
+    if not alone.keys() >= shares.keys():
+        return None
+    terms = [[share * number for number in alone[key]] for key, share in shares.items()]
+    size = math.hypot(*(number for term in terms for number in term))
+    return math.dist([sum(column) for column in zip(*terms, strict=True)], e["output"]) / (size or 1)
+
+
+def _outputs(events: list[Event]) -> dict[Any, list[float]]:
+    return {(e["part"], *e["version"]): e["output"] for e in events}
 
 
 def sums(judge: Any) -> None:
     """Answers are held to downloads and to other clients' answers where there are any, and else to the client's own."""
     visits = _taken(judge, "visit")
-    known = _by_expert([e for e in visits if len(e["experts"]) == 1]) + judge.forwards + judge.downloads
-    outputs = {(e["part"], *e["version"]): e["output"] for e in known}
+    alone = _by_expert([e for e in visits if len(e["experts"]) == 1])
+    outputs = _outputs(alone + judge.forwards + judge.downloads)
     for e in visits:
-        _is_sum(judge, e, e["weights"], outputs, "an answer")
-    weights, spent = {(e["by"], e["ticket"]): e["weights"] for e in visits}, _taken(judge, "spend")
-    inputs = {(e["part"], *e["version"]): e["output"] for e in _by_expert(spent) if len(e["experts"]) == 1}
-    for e in spent:
-        _is_sum(judge, e, weights[e["by"], e["ticket"]], inputs, "an input gradient")
+        if (error := _error(e, e["weights"], outputs)) is not None:
+            judge.need("P14", error <= TOLERANCE, "an answer isn't that of its experts' versions", error, e)
+            judge.notes["sums that were compared with their experts"] += len(e["experts"]) > 1
+
+
+def input_gradients(judge: Any) -> None:
+    """A trainer's is of the weights as they are when it arrives, so it is held to those that were sent with it."""
+    weights, spent = {(e["by"], e["ticket"]): e["weights"] for e in _taken(judge, "visit")}, _taken(judge, "spend")
+    alone, errors = _by_expert([e for e in spent if len(e["experts"]) == 1]), []
+    for e in (e for e in spent if len(e["experts"]) > 1):
+        inputs = _outputs([one for one in alone if abs(one["t0"] - e["t0"]) < TOGETHER_S])
+        if (error := _error(e, weights[e["by"], e["ticket"]], inputs)) is not None:
+            errors.append(error)
+            judge.need("P14", error <= STEP_TOLERANCE, "an input gradient isn't that of its experts", error, e)
+            judge.notes["input gradients that were compared" + ", and skipped some experts" * bool(e["skipped"])] += 1
+    if errors:
+        judge.need("P14", median(errors) <= TOLERANCE, "most input gradients are a little off", median(errors))
 
 
 def tickets(judge: Any) -> None:
@@ -92,4 +109,4 @@ def credit(judge: Any) -> None:
             judge.need("P92", now >= CREDIT_KEPT * best[member], "a member's credit fell", member, best[member], now)
 
 
-ALL = (sums, tickets, handovers, credit)
+ALL = (sums, input_gradients, tickets, handovers, credit)
