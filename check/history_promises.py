@@ -67,8 +67,10 @@ def gradients(events: Events, verdict: Verdict) -> None:
     applied = Counter(name for e in events["step"] for name, _ in e["gradients"])
     for name, count in applied.items():
         verdict.require(count == 1, "a gradient was applied twice", name)
+    oldest = {e["id"]: e["oldest"] for e in events["residual"]}
     for e in events["step"]:
-        for name, version in e["gradients"]:
+        for name, forward in e["gradients"]:
+            version = min(forward, oldest.get(name, forward))
             is_fresh = version[:2] == e["parent"][:2] and 0 <= e["parent"][2] - version[2] <= STALENESS_MAX
             verdict.require(is_fresh, "a stale gradient was applied", name, version, state(e))
     asked = Counter(e["id"] for e in events["ask"] if e["op"] == "backward")

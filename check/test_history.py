@@ -92,6 +92,8 @@ class Planted(unittest.TestCase):
         ]:
             with patch.dict(event, wrong):
                 self.assertIn(complaint, complaints())
+        self.add("residual", id="g", oldest=[0, 1, 0])
+        self.assertEqual(complaints(), {"a stale gradient was applied"})
         gradient.clear()
         self.assertEqual(complaints(), set())
         self.events["fault"].clear()
