@@ -38,9 +38,9 @@ The tester is a model that wrote none of this code. The machine was shared, with
 **A new leader deposes an owner that only it misses.** It had led for 7 s when its packets from a host were dropped. Nine seconds later, 14 experts went back by 5 to 19 unsaved steps, in the middle of their handover. This was known, and now has a test.
 The same blow at an old leader moved the lead, and cost no step.
 
-**Two joins took 16 s when the heir was cut off.** The old host was short of memory, so it dropped each expert as it went, and nobody answered for two of them. Another took 12 s, since a host of 16 experts on one core answered only `busy`. We traced neither further.
+**Two joins took 16 s when the heir was cut off.** Nobody answered for those experts, probably because the old host was short of memory, and so dropped each as it went. Another took 12 s, since a host of 16 experts on one core answered only `busy`. We traced neither further.
 
-**Work waited over 85 s** on a host that was limited to 3 Mbps, for up to three minutes, and for a little over 85 s on two others in that run. In 640014 nothing did, but the last exports broke the judge's stricter rule for experts under 2 MB, which is 60 s.
+**Work waited over 85 s** on a host that was limited to 3 Mbps, for up to 122 s, and for up to 100 s on two others in that run. In 640014 nothing did, but the last exports broke the judge's stricter rule for experts under 2 MB, which is 60 s.
 An expert there is saved about once a minute. In the stand-in most parts stall, as they did before:
 
 | seeds 640031 and 640032 | start | late |
@@ -50,7 +50,7 @@ An expert there is saved about once a minute. In the stand-in most parts stall, 
 | failover at the median, s | 31, 26 | 15, 25 |
 | late joins, of 88 | 3, 0 | 0, 0 |
 
-In both seeds on late, the host whose uplink fell to 3 Mbps was deposed while it ran, and lost the unsaved steps of 6 and 34 parts. Upkeep weighs 16 times too much there, and the real host with that limit lost none.
+In 640032 on late, the host whose uplink fell to 3 Mbps was deposed while it ran, and lost the unsaved steps of 34 parts. Upkeep weighs 16 times too much there, and the real host with that limit lost none.
 
 ## Where the judges were blind
 
