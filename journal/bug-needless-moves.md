@@ -81,3 +81,20 @@ We then had a member's share of shards follow a large difference only after a mi
 | --- | --- |
 | any member that hasn't been losing rows for 8 s | The test passed on its three seeds, where 187 calls had ended as `moved`. But truly slow links kept their shards too long for two tests of the scheduler. |
 | only a member that reports that it answers in time | 116 calls ended as `moved`. |
+
+## The last of a crowd got the most shards
+
+`no_part_moves_in_a_calm_run_on_home_links` failed on one seed, with two calls that ended as `moved`. Both were trainers' calls to shards that had moved 7 and 9 s before time 0, while the swarm formed.
+Trainers fetch shards as soon as they are placed. One pulled from the old owner 5 s after the heir had begun, and one pushed a gradient of the old epoch.
+
+**The cause.** A member that was still testing its link got no group. Shards go to those with the fewest groups, so it got seven. Its test then showed half the usual link, and it gave five away.
+
+**The fix.** It now gets no shards either. So that it doesn't draw some afterwards, a shard of a run with groups moves only from an overloaded host, even before it has learned.
+
+| the stand-in for 320, seeds 1 to 12 | before | after |
+| --- | --- | --- |
+| seeds in which parts moved for evenness | 9 | 4 |
+| seeds with a call that ended as `moved` | 2 | 0 |
+| useful tokens/s, in the mean of the 11 that formed | 27,700 | 27,700 |
+
+Those four still move a group or two to such a member. The second rule without groups would leave shards uneven for good, which three tests of the scheduler forbid.

@@ -119,10 +119,11 @@ impl MemberTable {
                 }
             }
             let is_empty = owned == [0; 2] && report.experts_elsewhere == [0; 2];
-            // The last of a crowd aren't waited for. A group that went to one of them might have to move again at once.
+            // The last of a crowd aren't waited for. A part that went to one of them might have to move again at once.
             let is_testing = report.capacity.link_test == LinkTest::UnderWay && !standing.shares.are_tested;
             if is_testing && is_empty && layout.has_groups() {
                 standing.shares.set(Role::Experts, ORDINARY.0);
+                standing.shares.set(Role::Shards, ORDINARY.0);
             }
             for role in Role::ALL {
                 standing.follow(role, report, is_empty, &usual, elapsed);

@@ -53,7 +53,7 @@ impl OwnerPlanner {
         }
     }
 
-    /// Whether a move of large parts that have learned would gain more than it costs.
+    /// Whether a move of large parts that are in use would gain more than it costs.
     fn is_worth_moving(&self, from: PeerId, lot: &Lot, hosts: &HostTable) -> bool {
         let may_wait = !lot.is_shard && hosts.reason_to_give_up(from, false) == "uneven";
         hosts.is_overloaded(from, lot)
@@ -191,9 +191,12 @@ impl OwnerPlanner {
             };
             let next = lots.last().and_then(|parts| {
                 let lot = &Lot::of(self.layout, parts);
-                let has_learned =
-                    saved(parts) > 0 || members.live(from).is_some_and(|report| report.has_unsaved);
-                if self.layout.has_large_experts() && has_learned && !self.is_worth_moving(from, lot, hosts) {
+                // Trainers fetch a shard as soon as it is placed, and lose a push when it moves. With groups, the last of a crowd
+                // begin without any, and would draw some from the others.
+                let is_in_use = (is_shard && self.layout.has_groups())
+                    || saved(parts) > 0
+                    || members.live(from).is_some_and(|report| report.has_unsaved);
+                if self.layout.has_large_experts() && is_in_use && !self.is_worth_moving(from, lot, hosts) {
                     return None;
                 }
                 let heir = hosts.choose_successor(lot, from, |peer| peer != from && next_for(peer).is_some());

@@ -6,6 +6,7 @@ use rand::{Rng as _, SeedableRng as _};
 
 use super::capacity::{after_a_test, capacity};
 use super::*;
+use crate::wire::LinkTest;
 
 const SIZE: u32 = 16;
 const MINUTE: Duration = Duration::from_secs(60);
@@ -348,4 +349,21 @@ fn a_group_fails_over_to_a_holder_though_all_of_them_are_late_and_then_moves_on(
     harness.run(A_WHILE);
     assert!(harness.are_groups_whole());
     assert!(holders.iter().all(|&holder| harness.owned(holder).len() as u32 <= SIZE));
+}
+
+/// See `journal/bug-needless-moves.md`.
+#[test]
+fn no_shard_moves_when_the_last_of_a_crowd_has_tested_its_link() {
+    for mbps in [14.0, 50.0] {
+        let mut harness = Harness::laid_out(layout(16, 108, 1), 0, Harness::of(20, 1, 0).reports);
+        let tested = |mbps| after_a_test(capacity(mbps, mbps, 7.2));
+        harness.reports.values_mut().for_each(|report| report.capacity = tested(30.0));
+        let testing = Capacity { link_test: LinkTest::UnderWay, ..tested(30.0) };
+        harness.reports.entry(peer(7)).and_modify(|report| report.capacity = testing);
+        harness.run(2 * A_WHILE);
+        assert_eq!(harness.totals(), [256, 108]);
+        harness.reports.entry(peer(7)).and_modify(|report| report.capacity = tested(mbps));
+        harness.run(MINUTE);
+        assert_eq!(harness.moves(), 0, "its link has {mbps} Mbps");
+    }
 }
