@@ -38,3 +38,12 @@ ended 5 and 8% above it. A later snapshot is now the best if both readings aroun
 **The fix.** It counts unless it is as far above as a diverged run. It must still score lower than the snapshot that it replaces.
 
 **Not traced.** In 3 of 25 such runs the loss rose by about 0.15 bits at the last readings, with a low rate and steady biases. One of the 32 scored tokens going to another expert could do that.
+
+## A snapshot from a spike was the best by one member's score
+
+**Found by** `a_snapshot_from_a_spike_is_not_the_best_once_the_loss_has_recovered`, which failed on 2 of 24 other seeds too.
+
+**The cause.** The best is worked out twice: from the intervals that two members have scored, and from all. But both took their spikes from the first kind. If the loss came back in an
+interval with one score, the second best lay beyond a spike that had not ended, and so was not left out. The earlier snapshot stayed too, by the first kind.
+
+**The fix.** Each best takes its spikes from its own readings. It still takes two scorers to begin one.

@@ -204,16 +204,6 @@ impl ScoreGossip {
         self.scores.lock().steadied_for_best(self.validation.every_s)
     }
 
-    /// Leaves out the models that two members agree were far worse than an earlier one.
-    pub fn without_spikes(&self, ancestry: hivemesh_custody::Ancestry) -> hivemesh_custody::Ancestry {
-        let [readings, _] = self.readings_for_best();
-        let on_the_way =
-            readings.iter().filter(|one| ancestry.includes(one.point.rollback, one.point.unix_s));
-        super::spikes::spikes(on_the_way)
-            .into_iter()
-            .fold(ancestry, |ancestry, spike| ancestry.without(spike))
-    }
-
     pub fn outcasts_best_until_s(&self) -> Option<u64> {
         let [_, by_any] = self.outcasts.lock().readings_for_best(self.validation.every_s);
         divergence::best_until_s(&by_any)

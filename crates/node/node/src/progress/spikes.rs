@@ -1,17 +1,27 @@
 //! The stretches in which a model was far worse than it had been, though it may have recovered since, and the
 //! snapshots that are better than the best reading's.
 
+use hivemesh_custody::Ancestry;
+
 use super::RISE_SHARE;
 use super::divergence::{Reading, best, far_above};
 
 /// A spike begins this far above the best loss so far. Calls that fail under overload add up to 13%.
 const SPIKE_SHARE: f32 = 0.15;
 
+/// Leaves out the models that two members agree were far worse than an earlier one. `readings` must be those that gave the best, or
+/// it could lie beyond a spike that has yet to end.
+pub fn without_spikes(ancestry: Ancestry, readings: &[Reading]) -> Ancestry {
+    let on_the_way = readings.iter().filter(|one| ancestry.includes(one.point.rollback, one.point.unix_s));
+    spikes(on_the_way).into_iter().fold(ancestry, Ancestry::without)
+}
+
 /// For each, the times of the sound readings before and after it. `readings` are of one line of descent, oldest first.
-pub fn spikes<'a>(readings: impl Iterator<Item = &'a Reading>) -> Vec<(u64, u64)> {
+fn spikes<'a>(readings: impl Iterator<Item = &'a Reading>) -> Vec<(u64, u64)> {
     let (mut spikes, mut best, mut sound_s, mut has_spiked) = (Vec::new(), f32::INFINITY, 0, false);
     for reading in readings {
-        has_spiked |= reading.is_whole && reading.at_least > best * (1.0 + SPIKE_SHARE);
+        has_spiked |=
+            reading.is_whole && reading.point.scorers > 1 && reading.at_least > best * (1.0 + SPIKE_SHARE);
         if reading.at_most <= best * (1.0 + RISE_SHARE) {
             spikes.extend(std::mem::take(&mut has_spiked).then_some((sound_s, reading.point.unix_s)));
             (best, sound_s) = (best.min(reading.at_most), reading.point.unix_s);
@@ -94,6 +104,16 @@ mod tests {
             better_snapshot(&readings(&[3.5, 0.9, 2.0, 2.0]), true, Some(5), [(50, None)].into_iter()),
             None
         );
+    }
+
+    #[test]
+    fn a_spike_takes_two_scorers_to_begin_and_one_to_end() {
+        let is_left_out = |scorers_of_the_spike| {
+            let mut curve = readings(&[1.0, 0.6, 3.0, 2.0, 0.6]);
+            curve[2].point.scorers = scorers_of_the_spike;
+            [15, 35, 55].map(|at_s| !without_spikes(Ancestry::default(), &curve).includes(None, at_s))
+        };
+        assert_eq!([1, 2].map(is_left_out), [[false; 3], [false, true, false]]);
     }
 
     #[test]

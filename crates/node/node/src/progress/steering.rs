@@ -7,7 +7,7 @@ use hivemesh_run::{OrderSet, RunFile};
 
 use super::ScoreGossip;
 use super::sides::ancestry_of_score;
-use super::spikes::better_snapshot;
+use super::spikes::{better_snapshot, without_spikes};
 use crate::{Guest, Node};
 
 /// A count takes a few seconds. None comes while most experts are away, and the curve's then stands in.
@@ -95,12 +95,13 @@ fn add_best(
 ) {
     let schedule = set.schedule(run.schedule);
     let (bests, readings) = (curve.bests(schedule), curve.readings_for_best());
-    let dated = |(until_s, rollback)| Best {
-        until_s,
-        ancestry: curve.without_spikes(ancestry_of_score(rollback, until_s, set)),
-    };
     let [agreed, lone] = std::array::from_fn(|kind| {
-        let (best, readings) = (dated(bests[kind]?), &readings[kind]);
+        let readings = &readings[kind];
+        let dated = |(until_s, rollback)| Best {
+            until_s,
+            ancestry: without_spikes(ancestry_of_score(rollback, until_s, set), readings),
+        };
+        let best = dated(bests[kind]?);
         let has_ended = readings.last().is_some_and(|last| schedule.has_ended(last.point.tokens));
         let later = snapshots.iter().filter(|(id, _)| id.0 > best.until_s);
         let later = later.map(|&(id, stamps)| (id.0, stamps.map(|stamps| stamps.rollback)));
