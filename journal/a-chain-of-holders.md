@@ -35,5 +35,7 @@ The stories of two dying holders and of a collapsing link have few parts, which 
 - **Ordinary saves still wait for urgent repairs,** since an owner has one batch under way in each council. When two holders die, the batch gives way after 5 s, though finishing it would repair its parts too.
 - **A link that falls from 37 to 0.3 Mbps** while transfers are under way took 33 s to learn its rate, and its member is taken for dead after 27. A holder can't break off the replies that it has begun.
   It depends on the moment: of nine seeds, three dropped steps at one of four moments, three at none, and three runs were not finished.
+  An owner that survives is slow, but not stuck. While its peers seemed silent, a dozen parts failed in five seconds, and each then took 27 to 45 s without its chain, where it takes 12 with it.
+  So on a collapsed link a part now keeps its chain after one failure. The last part then left 50 to 260 s sooner, on seven seeds. On an eighth, two were still left after 900 s.
 
 A group that is handed over takes no gradients until all its deltas have arrived.

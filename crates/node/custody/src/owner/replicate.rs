@@ -239,9 +239,10 @@ impl PartOwner {
     }
 
     /// Whether holders may be left to fetch the draft's bytes, or its base, from each other. After an attempt that reached too
-    /// few, the owner relies on nobody else.
+    /// few, the owner relies on nobody else. On a link that has collapsed it takes two, since the first is mostly the link's doing.
     fn may_be_fetched(&self, draft: &Draft) -> bool {
-        self.size_of(draft.part()) == SizeClass::Large && draft.misses == 0
+        let misses_max = u32::from(self.context.link.lock().is_slow());
+        self.size_of(draft.part()) == SizeClass::Large && draft.misses <= misses_max
     }
 
     /// What `peer` is told of the other holders. Only the `running` are named.
