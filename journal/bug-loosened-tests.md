@@ -10,7 +10,7 @@ were not.
 
 | test | change | reading |
 | --- | --- | --- |
-| `a_partition_splits_a_council_and_only_the_majority_saves` | 20 s became 23 s, from the last save or a new owner | Parts of that age are due only every 20.4 s, so 20 s contradicted the rule for saves. The new limit is that rule and 2 s. It has little to spare. |
+| `a_partition_splits_a_council_and_only_the_majority_saves` | 20 s became 23 s, from the last save or a new owner | Parts of that age are due only every 20.4 s, so 20 s contradicted the rule for saves. The new limit is that rule and 2 s. It had little to spare: three seeds of seven missed it, each by a part that was inherited just too late for a batch. Such a part now follows that batch at once, and twelve of twelve pass. |
 | `the_first_machine_keeps_the_record_of_one_that_is_lost_and_exports_from_the_rest` | round trips of 300 ms, and 15 s to form | The race was the recorder's, which assumes links slower than its 20 ms. The assertions are the same. |
 | `a_reader_whose_link_is_too_slow_is_told_so_and_not_that_the_holders_are_away` | some fetch fails, and not part 0's | Nothing promises that a fetch fails. It now checks the kind of every failure, which is stricter. |
 | `test_two_trainers_each_train_half_and_a_latecomer_knows_both` | 1,250 tokens for 50 rows | The workload is easier, but the losses demanded are the same, and [were also reached with 50](python.md), at the very end of the time allowed. It tests sharing, and no rate of learning is promised. |

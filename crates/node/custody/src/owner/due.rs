@@ -29,6 +29,9 @@ const OFTEN_REFUSED_MAX: usize = 32;
 /// A third of a queue's large parts may be on their way at once, up to this many. A save can then take a third of a round
 /// before it delays the next. With more they would only share the same links, and each arrive later.
 const LANES_MAX: usize = 10;
+/// A part that is inherited this near to the start of a batch, and is not in it, follows it. Its first save would otherwise take
+/// longer than any other: its first step, a whole interval, and the save.
+const JUST_MISSED: Duration = Duration::from_secs(3);
 
 /// Checkpoints that are too large to share a bundle are saved apart, so that the others don't wait for them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -122,6 +125,8 @@ impl SaveQueue {
         if is_leaving || now >= self.last_due.unwrap_or(learning_since) + interval {
             self.last_due = Some(now);
             parts.iter_mut().for_each(|(_, owned)| owned.is_due = owned.needs_save());
+        } else if let Some(last_due) = self.last_due.filter(|_| interval > 2 * JUST_MISSED) {
+            parts.iter_mut().for_each(|(_, owned)| owned.is_due |= owned.has_just_missed(last_due));
         }
     }
 
@@ -191,6 +196,14 @@ impl OwnedPart {
     fn has_waited_since(&self, then: Instant) -> bool {
         self.unsaved_since.is_some_and(|since| since <= then)
             && self.setback.is_none_or(|setback| setback.retry_at <= then)
+    }
+
+    fn has_just_missed(&self, batch: Instant) -> bool {
+        let is_near = |came: Instant| came.max(batch) - came.min(batch) < JUST_MISSED;
+        self.saved.is_some()
+            && self.cost.is_none()
+            && self.needs_save()
+            && self.saved_taken.is_some_and(is_near)
     }
 
     pub fn needs_save(&self) -> bool {
