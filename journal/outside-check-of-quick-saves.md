@@ -52,6 +52,11 @@ An expert there is saved about once a minute. In the stand-in most parts stall, 
 
 In 640032 on late, the host whose uplink fell to 3 Mbps was deposed while it ran, and lost the unsaved steps of 34 parts. Upkeep weighs 16 times too much there, and the real host with that limit lost none.
 
+## On the last build
+
+`split_groups` with seed 640015 had seven rounds, and every kill took what wasn't synced. Every promise held, for 37,000 calls, 1,032 sums and 864 input gradients, of which 44 skipped an expert.
+So they did in the lab with all nine nodes training (640003), by both judges, for 297 heirs. There the longest wait for a save was 155 s, and the worst host learned from 57% of its rows.
+
 ## Where the judges were blind
 
 - **Nobody compared a sum with its experts among real processes.** The Python client can't ask for one, so `examples/sums.rs` does.
