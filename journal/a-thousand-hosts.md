@@ -37,6 +37,11 @@ recursive, as any other first read is, and they need **10 s**.
 **1,200 flows are not assured.** Beside 1,024 hosts, a trainer has up to 102 servers of the DHT, 16 to 80 neighbours in the trees, and some dozens for its council, its text and the saves that it compares. Those fit only
 because many of them are hosts too. A host behind a router is also dialled through its relay, which takes a flow for the first minutes. A member with a small router should still [set a limit](flows.md).
 
+## A far host was never met
+
+On one seed of twelve, the stand-in for 320 never formed. One trainer reached a host of two groups through a relay, with a round trip of 1.2 s. Every keepalive that asked for its 32 certificates
+timed out after 2.6 s, so the trainer never used those experts. Such a keepalive now gets at least three round trips. A reply that needs more than that still never arrives.
+
 ## What else we feared
 
 This is arithmetic, for 4,000 trainers at 110 tokens/s.

@@ -32,6 +32,8 @@ const UPKEEP_CORES: f32 = 0.25;
 const LISTINGS_PER_TURN: usize = 8;
 /// How long a keepalive waits for a new connection: just over the longest round trip.
 const WARMING_MAX: Duration = Duration::from_millis(1200);
+/// A reply with dozens of certificates may take over two round trips, which through a relay is more than a call has.
+const CERTIFICATES_ROUND_TRIPS: u32 = 3;
 
 impl Client {
     /// The live hosts that claim the part, newest epoch first. It times out if it can't yet tell of one of them.
@@ -182,7 +184,10 @@ impl Client {
                         world.sleep(WARMING_MAX / 8).await;
                     }
                 }
-                let _unanswered = client.exchange(host, keepalive, 0, world.now() + GIVE_UP_AFTER).await;
+                let round_trip =
+                    client.net().round_trip(host).filter(|_| !keepalive.certificates_wanted.is_empty());
+                let patience = GIVE_UP_AFTER.max(round_trip.unwrap_or_default() * CERTIFICATES_ROUND_TRIPS);
+                let _unanswered = client.exchange(host, keepalive, 0, world.now() + patience).await;
             });
         }
     }

@@ -261,6 +261,13 @@ fn no_part_moves_in_a_calm_run_on_home_links() {
     }
 }
 
+/// On this seed a host of two groups is 1.2 s from one trainer. See `journal/a-thousand-hosts.md`.
+#[test]
+fn a_trainer_learns_of_the_groups_of_a_far_host_behind_a_relay() {
+    let outcome = run_as_measured(&[&HUNDREDS[..], &["seed=5"]].concat());
+    assert!(outcome.passed(), "{outcome}");
+}
+
 /// Each member has 26 of `loom`'s experts, and no fault.
 const FULL_SIZE_EXPERTS: [&str; 5] = [
     "train_s=110",
