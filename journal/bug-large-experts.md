@@ -139,3 +139,11 @@ So on a link of under about 0.3 Mbps a trainer of `loom` may lose minutes to one
 **Still open.** If the fetch fails, an honest large expert and a host's noise look the same. To drop steps for ever would let that noise stop all training while a council is down, and no spot check could then name its host.
 So after two minutes they go without the expert (`known_bug_no_step_goes_without_a_large_expert_whose_save_cannot_be_had`), as they do without those for whose saves there is no memory, or no share of the link.
 The penalty needs no save, and shrinks these meanwhile (`an_expert_that_is_far_outside_the_filter_comes_back`).
+
+## Still open: it shrinks slowly
+
+`known_bug_a_large_expert_shrinks_while_steps_compute_it_from_an_old_save` makes an expert's answers about a thousand times the usual size, and allows 900 s. Two seeds of six need longer, and
+[one of three did earlier](one-rate.md).
+
+We guessed that the loss's gradient held it up. But that is 0.3 to 3% of the penalty, and with a penalty of 4 or 16 times the size the other four seeds were done at most 61 s sooner. The optimizer's steps have one length whatever the gradient's size,
+and shorten with age. So the learning rate sets the pace. We didn't try having the owner scale the expert down.
