@@ -8,7 +8,7 @@ use crate::architecture::layout::Weight;
 use crate::codecs::checkpoint::{Checkpoint, CheckpointError};
 use crate::kernels::matrix::{add_scaled, dot, root_mean_square};
 use crate::optimizer::Age;
-use crate::optimizer::hyperparameters::{self, Hyperparameters, WEIGHT_DECAY};
+use crate::optimizer::hyperparameters::{Hyperparameters, WEIGHT_DECAY};
 use crate::{Bits, ModelSpec, Quantized, TrainablePart};
 
 /// Preconditioning seldom makes a step more than this many times as long as its learning rate.
@@ -228,7 +228,7 @@ impl ModelSpec {
             let size = root_mean_square(&weights[own.clone()]);
             end = own.end;
             let step = |at| {
-                hyperparameters::age_decay(at, 0.0)
+                hyper.decay(at, 0.0)
                     * (STEP_LENGTH_USUAL * hyper.learning_rate(&block, at) + WEIGHT_DECAY * size)
             };
             let ages = (0..INTERVALS).map(|index| age.turnarounds as f32 + f32::from(index) * interval);

@@ -44,8 +44,8 @@ impl Recipe {
         *self == Self::Bold
     }
 
-    /// The factor on every learning rate. `steady` was tuned at a width of 256, and did better with 0.6 at 1,024.
-    fn width_factor(self, width: usize) -> f32 {
+    /// The most that [`Hyperparameters::decay`] may be. `steady` was tuned at a width of 256, and starts better with 0.6 at 1,024.
+    fn first_decay(self, width: usize) -> f32 {
         match self {
             Self::Bold => 1.0,
             Self::Steady => (256.0 / width as f32).powf(0.375).min(1.0),
@@ -107,7 +107,7 @@ pub struct Hyperparameters {
     /// The factor on the learning rates of the embedding and the head. In a large vocabulary each token is rare, so
     /// its row gets few updates and can take larger ones.
     vocabulary_factor: f32,
-    width_factor: f32,
+    first_decay: f32,
     pub(crate) tuning: Tuning,
 }
 
@@ -123,7 +123,7 @@ impl Hyperparameters {
             steps_per_turnaround,
             critical_batch_rows,
             vocabulary_factor,
-            width_factor: spec.recipe.width_factor(spec.width),
+            first_decay: spec.recipe.first_decay(spec.width),
             tuning: spec.recipe.tuning(),
         }
     }
@@ -134,7 +134,7 @@ impl Hyperparameters {
         let unit = (block.columns as f32).sqrt().recip();
         // The head needs a high rate at first, and oscillates if it keeps it.
         let young = (1.0 + turnarounds / 4.0).recip();
-        let rate = match block.weight {
+        match block.weight {
             Weight::Embedding => self.tuning.embedding_rate * self.vocabulary_factor,
             Weight::Query(_) | Weight::Key(_) => self.tuning.query_rate * unit,
             Weight::Value(_) | Weight::Output(_) => self.tuning.value_rate * unit,
@@ -148,8 +148,15 @@ impl Hyperparameters {
             Weight::HeadBias => (1.2 * young).max(0.05),
             // Adam's customary rate, a little raised for the delay's smaller steps; a guess.
             Weight::Dense => 0.003,
-        };
-        rate * self.width_factor
+        }
+    }
+
+    /// The factor on all learning rates: inverse square root decay with the part's age, and linear decay with its
+    /// `progress` through a run of known length, from 0 to 1.
+    pub fn decay(&self, turnarounds: f32, progress: f32) -> f32 {
+        // The rates were chosen on runs of 200 turnarounds; longer runs, and endless ones, need smaller.
+        let settled = (1.0 + turnarounds / 200.0).sqrt().recip();
+        settled.min(self.first_decay).max(0.05) * (1.0 - progress).max(0.05)
     }
 }
 
@@ -161,16 +168,18 @@ pub fn uses_adam(weight: Weight) -> bool {
     )
 }
 
-/// The factor on all learning rates: inverse square root decay with the part's age, and linear decay with its
-/// `progress` through a run of known length, from 0 to 1.
-pub fn age_decay(turnarounds: f32, progress: f32) -> f32 {
-    // The rates were chosen on runs of 200 turnarounds; longer runs, and endless ones, need smaller.
-    let settled = (1.0 + turnarounds / 200.0).sqrt().recip();
-    settled.max(0.05) * (1.0 - progress).max(0.05)
-}
-
 /// The time constant of the momentum, in turnarounds. It is short while the gradient turns quickly, and longer once
 /// the gradient is mostly noise.
 pub fn momentum_horizon(turnarounds: f32) -> f32 {
     1.5 * (1.0 + turnarounds / 10.0).sqrt().min(4.0)
+}
+
+#[test]
+fn a_wide_model_starts_with_lower_rates_and_goes_on_with_a_narrow_ones() {
+    let decay = |width, turnarounds| {
+        let spec = ModelSpec { width, recipe: Recipe::Steady, ..ModelSpec::loom() };
+        (100.0 * Hyperparameters::of(&spec, PartId(0)).decay(turnarounds, 0.0)).round()
+    };
+    assert_eq!([0.0, 200.0, 3000.0].map(|age| decay(256, age)), [100.0, 71.0, 25.0]);
+    assert_eq!([0.0, 200.0, 3000.0].map(|age| decay(1024, age)), [59.0, 59.0, 25.0]);
 }

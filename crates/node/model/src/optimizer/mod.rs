@@ -145,7 +145,7 @@ impl Optimizer {
         let warm_up = self.own_turnarounds.min(1.0);
         // Below the critical batch size, the learning rate falls with the square root of the batch.
         let noise_factor = (1.0 + self.hyper.critical_batch_rows * step_share / rows).sqrt().recip();
-        let decay = hyperparameters::age_decay(turnarounds, progress);
+        let decay = self.hyper.decay(turnarounds, progress);
         let lr_factor =
             step_share * warm_up * noise_factor * decay * clamp_or_zero(timing.rate_scale, RATE_SCALE_MAX);
         // The denominator is Adam's bias correction: a young EMA is a plain mean of what it has seen.
