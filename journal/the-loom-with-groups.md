@@ -28,7 +28,7 @@ The whole run then fell behind the first short one, whose rates decayed four tim
 ## The runs
 
 All had 200 members on 68 machines of eight EPYC cores, [as before](where-the-time-goes.md#the-runs), and each ran once. The whole run is of `7b09890c`.
-[Its table](../docs/results/whole-loom-rc5-1601.txt) and [its report](../docs/results/whole-loom-rc5-1601.json) are in `docs/results`.
+[Its table](../docs/results/whole-loom-groups-1601.txt) and [its report](../docs/results/whole-loom-groups-1601.json) are in `docs/results`.
 
 **It is void,** since one machine delayed 1.5% of its packets. The lab's judge found no broken promise and no loss. 4,722 parts stayed unsaved for over 85 s at some time.
 

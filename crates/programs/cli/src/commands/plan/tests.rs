@@ -43,7 +43,7 @@ fn assert_within_a_quarter(report: &str) {
 /// [`Efficiency::MEASURED`] is from this run.
 #[test]
 fn the_forecast_is_within_a_quarter_of_the_whole_looms_real_rate_and_traffic() {
-    assert_within_a_quarter(include_str!("../../../../../../docs/results/whole-loom-rc5-1601.json"));
+    assert_within_a_quarter(include_str!("../../../../../../docs/results/whole-loom-groups-1601.json"));
 }
 
 #[test]
