@@ -17,7 +17,7 @@ pub struct Efficiency {
 }
 
 impl Efficiency {
-    /// From the newest whole run, which `tests.rs` names. In its report's table by link, `processors` is the widest members' rate
+    /// From the whole run that `tests.rs` names. In its report's table by link, `processors` is the widest members' rate
     /// over their limit, and `links` then makes the mean rate come out. `hosts` is a guess, since 200 members don't fill theirs.
     pub const MEASURED: Self = Self { links: 0.8, processors: 0.37, hosts: 0.37 };
     pub const PERFECT: Self = Self { links: 1.0, processors: 1.0, hosts: 1.0 };

@@ -47,6 +47,11 @@ fn the_forecast_is_within_a_quarter_of_the_whole_looms_real_rate_and_traffic() {
 }
 
 #[test]
+fn the_forecast_is_within_a_quarter_of_a_later_run_that_it_was_not_fitted_to() {
+    assert_within_a_quarter(include_str!("../../../../../../docs/results/whole-loom-rc5-1601.json"));
+}
+
+#[test]
 fn more_volunteers_are_never_forecast_to_be_slower() {
     let (mut rng, bench) = (Rng::seed_from_u64(1), Bench::recorded());
     for _ in 0..100 {
