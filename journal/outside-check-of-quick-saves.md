@@ -31,7 +31,7 @@ The tester is a model that wrote none of this code. The machine was shared, with
 - **The stand-in,** with 13 nodes, churn, a slow host, a partition and a power cut, on seeds 640031 and 640032 (late). Both judges found the promises held, for 960 heirs and 420,000 gradients. Both seeds fail, for unsaved work.
 - **`upgrade`,** from start to early, with large experts, a stale, an empty and a late disk, and a rollback to the old snapshot (640021).
 - **The folders of formats 1 to 4,** after a blackout and after all had left, on last. Exports from the folders, the swarm and the snapshots had the old bytes, and every part trained on.
-- **About 85 drawn seeds** of the simulator from 64000000, on late. None had failed when we stopped them for a newer build.
+- **About 340 drawn seeds** of the simulator from 64000000, on late. None had failed when we stopped them.
 
 ## What broke
 
@@ -55,7 +55,11 @@ In 640032 on late, the host whose uplink fell to 3 Mbps was deposed while it ran
 ## On the last build
 
 `split_groups` with seed 640015 had seven rounds, and every kill took what wasn't synced. Every promise held, for 37,000 calls, 1,032 sums and 864 input gradients, of which 44 skipped an expert.
-So they did in the lab with all nine nodes training (640003), by both judges, for 297 heirs. There the longest wait for a save was 155 s, and the worst host learned from 57% of its rows.
+So they did in the lab with all nine nodes training (640003), by both judges, for 297 heirs. There the longest wait for a save was 155 s, and the worst host learned from 57% of its rows. `upgrade` from start held too (640022). All 100 drawn seeds from 64001000 passed.
+
+More changes then landed, so we repeated this on `0d105319`. `split_groups` (640016) had five rounds, and every promise held, for 33,000 calls, 938 sums and 823 input gradients.
+So they did in the lab (640004), by both judges, for 264 heirs. Of nearly 100 drawn seeds from 64002000, **one failed**: in 64002071 a part stayed unsaved for 85 s, while half of the swarm was cut off and others left the owner's side.
+We did not trace it. Nothing after that commit was checked.
 
 ## Where the judges were blind
 
