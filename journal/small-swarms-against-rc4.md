@@ -1,0 +1,122 @@
+# Small swarms against 1.0.0-rc.4
+
+The work of 1.0.0-rc.5 was aimed at the whole `loom`, on the condition that `home`, `hot`, `full-size` and `thousand` reach their losses no later than before.
+We timed rc.4 (`6b772678`) against rc.5 before its last fixes (`01c28784`), in shortened runs of the first three.
+
+**`hot` is 14% sooner. `home` is 5% sooner by the medians, though one void run was the latest of all six. `full-size` misses the condition: its median is 2% later,**
+which is within the spread, and its worst run is 12% later than rc.4's worst. `thousand` was not run.
+None of the eighteen runs broke a promise, stalled a part, named a suspect or had an unplanned exit.
+
+| median (range) of three | rc.4 | rc.5 | rc.5 over rc.4 |
+| --- | --- | --- | --- |
+| `home`: time to 2.1 bits per byte, s | 69 (69 to 72) | 66 (64 to 76) | 0.95 |
+| `home`: useful tokens/s | 86,424 (85,211 to 86,651) | 95,290 (85,339 to 95,639) | 1.10 |
+| `hot`: time to 2.2, s | 65 (64.5 to 66) | 56 (55 to 56) | 0.86 |
+| `hot`: useful tokens/s | 34,898 (34,645 to 35,052) | 42,679 (42,525 to 42,863) | 1.22 |
+| `full-size`: time to 2.6, s | 99 (95 to 102) | 101 (98 to 114) | 1.02, within the spread |
+| `full-size`: useful tokens/s | 6,874 (5,414 to 6,972) | 7,012 (6,765 to 7,462) | 1.02, within the spread |
+| processor time of all three, s | 4,698 (4,620 to 5,231) | 4,159 (3,967 to 4,300) | 0.89 |
+
+These are worse in every run of rc.5 than in any of rc.4:
+
+- **`full-size`'s work stays unsaved for longer:** 47 s at p99, against 29. In `hot` it is 15.3 s against 14.5.
+- **The worst host learns from fewer of its rows** in `home` (91% against 97%, by the medians) and in `hot` (85% against 96%). Both are above the promised 75%.
+- More of `hot`'s calls time out: about 1,300 of 2.8 million, against 540 of 2.3 million.
+
+## Method
+
+The builds took turns, rc.4 first, on a virtual machine with 32 AMD EPYC cores and 128 GB that ran nothing else, on 10 January 2027. A turn ran the three scenarios one after another.
+There was no warm-up, and these are all the runs. The scenario files are the same in both commits, and the seed is new. In a checkout of each:
+
+```sh
+apt-get install dict-gcide
+text=/usr/share/dictd/gcide.dict.dz
+zcat $text > gcide.txt
+head -c 39000000 gcide.txt > train.txt
+tail -c 8192 gcide.txt > held-out.txt
+cargo build --release
+export HIVEMESH_BACK_OFF=never HIVEMESH_NO_PORT_MAPPING=1
+run="target/release/hivemesh lab run --seed 84317 --set record.score_every_s=10"
+$run scenarios/home.toml --out out/home --data $text --set train_s=80 \
+    --set faults.0.at_s=25 --set 'faults.0.restart_after_s=[25,40]'
+$run scenarios/hot.toml --out out/hot --data $text --set train_s=70 --set faults.0.at_s=18 --set faults.0.for_s=18 \
+    --set faults.1.at_s=39 --set faults.1.for_s=14 --set faults.2.at_s=56 --set faults.2.for_s=7
+$run scenarios/full-size.toml --out out/full-size --data train.txt --held-out held-out.txt --calm --set train_s=120
+scripts/brief-report.py out/*/report.json
+```
+
+**The runs are cut to under a quarter of their length,** and so is the learning rate's decay. Losses are the saved model's, in held-out bits per byte, and times are interpolated between scores 10 s apart.
+
+All the levels were chosen before the runs. 2.1 for `home`, and 2.6 and 2.75 for `full-size`, are those of [rc.4's timing](cost-of-rc4.md). `hot` is shorter than the 100 s in which
+[it once reached 2.1](timing-of-rc3.md), so it was given 2.15 and 2.2. rc.4 reached only the second. Another seed gives other links, so compare the builds only within this entry.
+
+## Every run
+
+| a turn of all three | rc.4, 1 | rc.4, 2 | rc.4, 3 | rc.5, 1 | rc.5, 2 | rc.5, 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the whole turn, s | 365 | 362 | 363 | 360 | 355 | 356 |
+| the machine's processor time, s | 4,620 | 5,231 | 4,698 | 4,159 | 4,300 | 3,967 |
+| its cores' wait for physical ones, s | **585** | 187 | 9 | **766** | 88 | 1 |
+
+**The first pair was short of physical cores,** and rc.5's `home` was void in it, with 1.2% of its packets late. It is counted in the medians all the same. No other run was void.
+The third pair hardly waited, and there rc.5 was sooner in all three: by 8% in `home`, 14% in `hot` and 1% in `full-size`.
+
+| `home` | rc.4, 1 | rc.4, 2 | rc.4, 3 | rc.5, 1 (void) | rc.5, 2 | rc.5, 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **time to 2.1,** s | 68.7 | 72.2 | 69.4 | **76.4** | 66.2 | 63.9 |
+| time to 2.15, s | 58.3 | 59.0 | 58.9 | 62.6 | 53.5 | 53.4 |
+| useful tokens/s | 86,651 | 85,211 | 86,424 | 85,339 | 95,639 | 95,290 |
+| saved loss at 20 s | 3.715 | 3.764 | 2.784 | 2.861 | 3.317 | 3.539 |
+| at 40 s | 2.303 | 2.334 | 2.345 | 2.382 | 2.267 | 2.253 |
+| at 60 s | 2.139 | 2.143 | 2.142 | 2.160 | 2.118 | 2.116 |
+| at 80 s | 2.077 | 2.080 | 2.072 | 2.088 | 2.063 | 2.054 |
+| a step, median s | 2.6 | 2.6 | 2.6 | 3.0 | 2.6 | 2.6 |
+| failover, p99 s | 20.0 | 22.7 | 14.2 | 23.2 | 17.8 | 12.5 |
+| unsaved age, p99 s | 16.1 | 16.9 | 16.5 | 17.6 | 16.1 | 16.5 |
+| the share of its rows that the worst host learned from | 97% | 97% | 96% | 88% | 91% | 93% |
+| a node's cores, median | 0.26 | 0.27 | 0.22 | 0.29 | 0.29 | 0.26 |
+| calls: `ok` | 3,278,173 | 3,213,653 | 3,251,167 | 3,383,369 | 3,597,040 | 3,609,822 |
+| `timeout` | 10,601 | 10,836 | 10,967 | 8,812 | 11,199 | 11,047 |
+
+| `hot` | rc.4, 1 | rc.4, 2 | rc.4, 3 | rc.5, 1 | rc.5, 2 | rc.5, 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **time to 2.2,** s | 65.1 | 65.9 | 64.5 | 56.0 | 55.9 | 55.3 |
+| time to 2.15, s | over 70 | over 70 | over 70 | 69.3 | 67.9 | 68.7 |
+| useful tokens/s | 34,898 | 34,645 | 35,052 | 42,525 | 42,679 | 42,863 |
+| saved loss at 20 s | 2.842 | 3.935 | 2.806 | 3.946 | 3.923 | 3.877 |
+| at 30 s | 2.563 | 2.581 | 2.548 | 2.438 | 2.450 | 2.456 |
+| at 50 s | 2.277 | 2.264 | 2.272 | 2.229 | 2.230 | 2.224 |
+| at 70 s | 2.183 | 2.186 | 2.180 | 2.148 | 2.142 | 2.146 |
+| a step, median s | 2.6 | 2.6 | 2.6 | 2.6 | 2.6 | 2.5 |
+| unsaved age, p99 s | 14.5 | 14.7 | 14.5 | 15.3 | 15.4 | 15.2 |
+| the share of its rows that the worst host learned from | 96% | 93% | 96% | 85% | 83% | 90% |
+| a node's cores, median | 0.16 | 0.18 | 0.15 | 0.21 | 0.21 | 0.19 |
+| calls: `ok` | 2,220,578 | 2,204,428 | 2,234,942 | 2,789,363 | 2,790,748 | 2,817,136 |
+| `timeout` | 514 | 656 | 537 | 1,282 | 1,754 | 1,326 |
+
+| `full-size` | rc.4, 1 | rc.4, 2 | rc.4, 3 | rc.5, 1 | rc.5, 2 | rc.5, 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **time to 2.6,** s | 95.3 | 102.2 | 99.3 | 101.4 | **114.4** | 97.9 |
+| time to 2.75, s | 83.5 | 83.0 | 83.6 | 79.6 | 80.0 | 77.3 |
+| useful tokens/s | 5,414 | 6,874 | 6,972 | 6,765 | 7,012 | 7,462 |
+| saved loss at 20 s | 4.337 | 4.391 | 4.049 | 4.205 | 4.105 | 4.248 |
+| at 40 s | 3.458 | 3.372 | 3.371 | 3.361 | 3.353 | 3.360 |
+| at 60 s | 3.093 | 3.026 | 3.092 | 2.932 | 2.940 | 2.934 |
+| at 80 s | 2.810 | 2.793 | 2.797 | 2.747 | 2.750 | 2.724 |
+| at 100 s | 2.568 | 2.604 | 2.595 | 2.607 | 2.644 | 2.588 |
+| at 120 s | 2.549 | 2.520 | 2.491 | 2.541 | 2.587 | 2.500 |
+| a step, median s | 5.1 | 5.0 | 5.0 | 2.8 | 2.8 | 2.7 |
+| unsaved age, p99 s | 30.9 | 28.9 | 28.4 | **47.1** | **47.8** | **47.5** |
+| the share of its rows that the worst host learned from | 88% | 90% | 91% | 91% | 90% | 91% |
+| a node's cores, median | 1.15 | 1.36 | 1.36 | 0.55 | 0.56 | 0.55 |
+| calls: `ok` | 154,074 | 188,451 | 189,724 | 97,053 | 101,196 | 108,028 |
+| `timeout` | 852 | 422 | 604 | 40 | 54 | 64 |
+
+In `full-size`, rc.5 is ahead in every run from 40 to 80 s, and rc.4 has caught up by 90. rc.5 makes about as many tokens with two fifths of the cores, in steps little over half as long.
+
+## Not measured
+
+- **`thousand`,** whose shortened run takes four minutes by itself, **and `modest`,** which was to have no late call or join on three new seeds. Neither condition is shown to hold.
+- **Why `full-size` loses its lead.** The longer wait for saves could hide the last of its learning from the saved model, but we did not compare that with the served one. Nor do we know what holds its rate, now that most of its cores are idle.
+- Full-length runs, other seeds, and faults in `full-size`.
+- Anything that changed after `01c28784`.
