@@ -250,6 +250,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [An outside check of lanes and gradual handovers](outside-check-of-quick-saves.md): no lost save or wrong sum, but late joins and late saves.
 - [Where the time goes](where-the-time-goes.md): the whole `loom` of 1.0.0-rc.4, on 200 and on 4,000 members.
 - [The hollow loom](the-hollow-loom.md): 200 real peers without the arithmetic, and how far to trust them.
+- [Small swarms against 1.0.0-rc.4](small-swarms-against-rc4.md): in short runs, `home` reaches a loss 5% sooner, `hot` 14% sooner and `full-size` 2% later.
 - [What the fixes of 1.0.0-rc.4 cost](cost-of-rc4.md): short runs of `home` and `full-size` reach a loss 5 and 10% later.
 - [A quarter of the `loom`](a-quarter-of-the-loom.md): ten real runs, from 2.31 bits per byte in ten minutes to 1.98.
 - [The whole `loom` again](the-whole-loom-again.md): 2.15 times as soon, at well under half the predicted rate.
