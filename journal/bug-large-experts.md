@@ -147,3 +147,5 @@ The penalty needs no save, and shrinks these meanwhile (`an_expert_that_is_far_o
 
 We guessed that the loss's gradient held it up. But that is 0.3 to 3% of the penalty, and with a penalty of 4 or 16 times the size the other four seeds were done at most 61 s sooner. The optimizer's steps have one length whatever the gradient's size,
 and shorten with age. So the learning rate sets the pace. We didn't try having the owner scale the expert down.
+
+The original seed also fails with "Let no one host set its layer's usual size" reverted, so that change is not the cause. What tipped it was not found.

@@ -60,6 +60,7 @@ It is of `01c28784`, on 68 machines of eight EPYC cores, with the three slowest 
 | experts: an owner | 21; 23; 25 | |
 | trainers: finished a step | 55; 65; 120 | Not traced. Their links were no narrower than the rest. |
 | experts: a first save | 95; 166; 455 | Not traced. Their owners' links were no narrower either. |
+| a new owner, after a crash | 13; 16; 74 | Not traced. |
 
 ## What stands in the way
 
