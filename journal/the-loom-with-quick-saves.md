@@ -71,6 +71,8 @@ It is of `01c28784`, on 68 machines of eight EPYC cores, with the three slowest 
 4. **Three nodes share eight virtual cores with their emulated links.** The median machine was 77% busy, and the busiest five over 97%. No member used over 2.5 of its three cores in the short run. Two nodes to a machine would show what three cores give, for half as much again.
 5. **The text has 32 million tokens, and this run made 38.** So the end also measures repeated text.
 
+**Each change's gain by itself is not known at this size.** Saves, handovers, kernels and placement ran only together. Their own entries have small or simulated runs.
+
 ## The rates
 
 With rates at 0.6, this run led the last by 0.23 bits at 151 s, by 0.11 at 561 and by 0.01 at 1,216, and ended 0.014 behind. It had more tokens, shorter steps and fresher saves all along.
