@@ -62,7 +62,7 @@ The sample costs 0.01 in the first 40 steps, and nothing after. **This is not th
 
 ## Memory that is given back at once
 
-From four fifths of its limit a volunteer's node [kept no freed memory](bug-unreserved-memory.md). Members of the whole run used 3.5 GB, and the default limit is 4. The lab's members have no such guard, so no run showed this.
+From four fifths of its limit a volunteer's node [kept no freed memory](bugs/unreserved-memory.md). Members of the whole run used 3.5 GB, and the default limit is 4. The lab's members have no such guard, so no run showed this.
 
 | freed memory is kept for, ms | 0 | 25 | 1,000 |
 | --- | --- | --- | --- |

@@ -95,7 +95,7 @@ over a thousand it now begins after 3.5 s and not 15.1.
 [Those runs](speed-first-batch.md) were not repeated, so this is inferred from their totals and from fifty real nodes with that code.
 
 - **Freed processor time became no tokens** because the links were the limit. A trainer gets what the rest leaves of 80%, and saves and the trunk took a fifth more.
-- **`busy`** is also what a caller says when it [spaces out its own pushes](bug-late-joins-and-floods.md), and pushes had grown 2.75 times.
+- **`busy`** is also what a caller says when it [spaces out its own pushes](bugs/late-joins-and-floods.md), and pushes had grown 2.75 times.
   Among the fifty, that refused 11,749 messages and hosts 9,708.
 - **`congested`** is the caller's own link: 17,849 messages for its downlink and 8,180 for its uplink. [Others' calls](the-wire.md) had been given priority on both.
 

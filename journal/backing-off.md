@@ -93,7 +93,7 @@ without backing off.
 | `full-size`, seed 1802, 200 s | 0 | void, at about a tenth |
 | [300 nodes](flows.md), seed 1803, 150 s | 522 of 45,000 | void, with two thirds of all packets late |
 
-Where links are really full, [mistakes lasted far longer](bug-backing-off-among-busy-peers.md).
+Where links are really full, [mistakes lasted far longer](bugs/backing-off-among-busy-peers.md).
 
 ## Wrong guesses
 

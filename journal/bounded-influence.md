@@ -32,7 +32,7 @@ shards.
 
 Experts were still harmed. Their signal is weak, since only the sum of a call's output gradients is compared. So a liar
 slipped back over the threshold now and then, and spent at once all the allowance that it had saved up. The last design
-has no threshold: the allowance falls by one median for each standard error of disagreement ([less, now, where members hardly agree](bug-loosened-tests.md#restored)). On real processes (seed 2)
+has no threshold: the allowance falls by one median for each standard error of disagreement ([less, now, where members hardly agree](bugs/loosened-tests.md#restored)). On real processes (seed 2)
 it gave 2.274 against a calm 2.210, and each liar was named 39 to 43 s after it began, by 15 or 16 owners. Nobody was
 named in the calm runs. We did not run the earlier designs on real processes, so the two sets of figures can't be
 compared.
@@ -50,7 +50,7 @@ a fast liar push the slow members out of the medians.
 
 ## The first to reach a shard
 
-This was [fixed later](bug-first-to-reach-a-shard.md). In simulator seed 44000162, one of three trainers reverses its gradients, and is back from a blackout 2 to 4 s before the others. The saved loss went from 8.20 bits to 9.95.
+This was [fixed later](bugs/first-to-reach-a-shard.md). In simulator seed 44000162, one of three trainers reverses its gradients, and is back from a blackout 2 to 4 s before the others. The saved loss went from 8.20 bits to 9.95.
 Since "Call the roll before deposing, and confirm heirs sooner" the seed has other timings. It reaches 9.09, which the simulator excuses as a lone liar's doing.
 
 **The cause.** A part that has just been loaded has no medians until it has heard three members, and counts everything in full until then. In that time each shard counted one to five of the liar's pushes, at 3,200 tokens each, beside under 100 honest tokens.

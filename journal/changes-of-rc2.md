@@ -1,12 +1,12 @@
 # Every change of 1.0.0-rc.2, and what each cost
 
-[The changelog](../CHANGELOG.md) has what a user can act on, and [the ledger](ledger.md) has each bug with its test.
+[The changelog](../CHANGELOG.md) has what a user can act on, and [the ledger](bugs/ledger.md) has each bug with its test.
 
 ## Mended
 
 **Saves, snapshots and text**
 
-- A council no longer keeps its one voter after a crowd has come while the organiser's folder was full or slow ([why](bug-learners-pile-up.md)).
+- A council no longer keeps its one voter after a crowd has come while the organiser's folder was full or slow ([why](bugs/learners-pile-up.md)).
 - `leave` and `pause` say that a node has handed over only when three other running members have confirmed each save, snapshot and piece of text on its disk, and none of its steps went unsaved.
 - An owner whose checkpoints of a part stay damaged hands it over by itself after about two minutes, and the part goes on from its last save.
 - The last voter of a council no longer says that more members must join, and followers give no notice to a leader that has stopped leading.
@@ -103,7 +103,7 @@
 **Learning and versions**
 
 - The export no longer gets worse in a long run. Experts are kept within the trainers' filter, and one from an old export that is outside it shrinks until it is back. `scripts/long-run.py` checks this.
-- The export chooses experts as trainers do, with slow hosts too. (It is [still worse than their score](bug-slow-hosts-experts.md) if such hosts miss nearly every round.) Routing biases no longer drift, and layers with unequal numbers of experts stay balanced.
+- The export chooses experts as trainers do, with slow hosts too. (It is [still worse than their score](bugs/slow-hosts-experts.md) if such hosts miss nearly every round.) Routing biases no longer drift, and layers with unequal numbers of experts stay balanced.
 - With few rows for each expert, routing biases no longer rise to their limit, where the export routed otherwise than the trainers.
 - No gradient is applied over 32 versions late, not even what compression left out of a push.
 - The head's bias no longer sinks.

@@ -87,7 +87,7 @@ rc.3 waited longer for cores in two pairs of three, which favours rc.4 and may a
 ## Not measured
 
 - **The cause.** 323 commits lie between the builds, and we neither bisected nor took a profile. **`home` starts much more slowly:** by the medians it is 1.30 bits behind at 20 s, 0.06 at 40 s and 0.01 at 80 s.
-  [The slow start for claimed tokens](bug-first-to-reach-a-shard.md) acts then, but was measured at only 0.01 to 0.11 bits after 20 s. Nor do we know why more calls end as `duplicate`.
+  [The slow start for claimed tokens](bugs/first-to-reach-a-shard.md) acts then, but was measured at only 0.01 to 0.11 bits after 20 s. Nor do we know why more calls end as `duplicate`.
 - **Whether the cost lasts.** We have only each run's mean rate, so we can't tell a delay at the start from a lower rate throughout. Neither scenario ran at full length.
 - Other seeds, other scenarios, faults in `full-size`, the `loom` on many machines, memory, Python trainers and graphics cards.
 - Anything that changed after `93c36baa`.

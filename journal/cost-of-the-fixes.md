@@ -31,7 +31,7 @@ No run was void, broke a promise, lost a save or accused anyone, and every exper
 | relayed bytes, MB | under 1 | 18, 18, 19 | under 1 | 2, 2, 2 |
 
 - Each run of `full-size` has only two failovers. The longer was longer with the fixes on all three seeds, and we didn't trace why.
-- The relayed bytes are [dials to dead nodes](bug-unreachable-hosts.md), and under 0.1% of the traffic here.
+- The relayed bytes are [dials to dead nodes](bugs/unreachable-hosts.md), and under 0.1% of the traffic here.
 - Both scenarios together took 1 to 4% more processor time.
 - The machine's host withheld 0.5 and 0.8% of the processor from 1.0.0-rc.1 on the first two seeds, and under 0.2% from the other runs.
 
@@ -54,7 +54,7 @@ We don't know why `home` gained. One `full-size` swarm took 29 s to form with th
 **Each run was interrupted** soon after it reached its target, so its report calls it void. No promise had been broken by
 then. The runs ended before their scripted faults, and say nothing of failovers, repair or the final loss.
 Neither scenario compresses its pushes as hard as `loom` does, where
-[clearing the residual](bug-late-gradients.md) cost 0.07 bits in the study.
+[clearing the residual](bugs/late-gradients.md) cost 0.07 bits in the study.
 
 ## `hostile`
 

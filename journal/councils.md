@@ -74,7 +74,7 @@ quick failover, and long to outlast an election, and at these round trips no len
 rests on the lease, so we don't wait. A failover takes 8.4 s (p50; max 10.4 s) under a lease of 30 s.
 
 We guessed that 30 s was long enough for anything, and
-[the simulator showed otherwise](bugs-from-the-simulator.md#an-owner-stopped-answering-when-its-council-had-no-leader).
+[the simulator showed otherwise](bugs/bugs-from-the-simulator.md#an-owner-stopped-answering-when-its-council-had-no-leader).
 When a council had no majority for longer, healthy owners refused their callers, which breaks the promise that a live
 expert can be reached. So an owner with no leader now goes on serving, as a *caretaker*.
 

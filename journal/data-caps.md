@@ -26,7 +26,7 @@ A node's day begins at a time drawn from its id, so that capped nodes are spread
 ## Never passing it
 
 - A handover runs over the day's share, and the later days pay for it. The last day's has the spare 5%, or
-  [three minutes' traffic](bug-handover-at-a-cap.md) if that is more.
+  [three minutes' traffic](bugs/handover-at-a-cap.md) if that is more.
 - If even that is too little, the node stops as in a crash, 3 s of traffic short of 99%. It loses only what it had not
   saved.
 - The count of bytes is written to disk every 10 s, so a crash used to forget that much traffic. It now says what the

@@ -68,7 +68,7 @@ confirmed meanwhile. The leader now answers at once if its confirmed state has t
 
 ## Giving a part back with its live weights
 
-This is for the window that the roll call leaves. [A later form](bug-deposed-owner-lost-steps.md) is in the product. This first one is kept as "Give a part back to an owner that returns before any heir begins".
+This is for the window that the roll call leaves. [A later form](bugs/deposed-owner-lost-steps.md) is in the product. This first one is kept as "Give a part back to an owner that returns before any heir begins".
 
 The leader confirms no heir while the witnesses have only just returned. If the deposed owner reports meanwhile that it still runs the part, it is given the next epoch, and goes on from the weights in its memory.
 

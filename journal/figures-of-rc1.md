@@ -29,7 +29,7 @@ Most have not been measured again, so they may still hold.
 
 - No trainer has filled a link of 500 Mbps.
 - With twenty experts a node, a failover took up to 287 s, and work went unsaved for up to 1,714 s. Saves now get twice the
-  share of such a link, and [repair goes first](bug-slow-repair.md).
+  share of such a link, and [repair goes first](bugs/slow-repair.md).
 - A slow trainer's gradients reach some shards seldom. The worst wait was 34 to 244 s in `full-size` and 185 s in `deep`,
   where the median trainer's was 65 s and we want 60.
 - While a crowd of 100 joins `modest`, a node's rate falls to about 55% of its best, where we want 70%.
@@ -38,13 +38,13 @@ Most have not been measured again, so they may still hold.
 - With all 1,000 nodes training, a node made 385 tokens/s, or 58% of what it makes among 50. We want 400 and 90%. That run
   was of earlier code, was void, and had one late call.
 - `full-size` makes all that its links allow at 8 bits when it has the processors, but on some machines only 71 to 87%.
-- Calls are late if their caller suddenly has [less than about a hundredth of a core](bug-sudden-starvation.md), and
+- Calls are late if their caller suddenly has [less than about a hundredth of a core](bugs/sudden-starvation.md), and
   joins are late to an owner that has as little. Earlier code had 4,604 late calls in one void run, and 2,551 in
   [a run of `home`](second-round-benchmarks.md) that was never traced.
-- About one simulator seed in 400 failed with 1.0.0-rc.1 ([the list](bugs-from-the-simulator.md#the-releases-seeds)).
+- About one simulator seed in 400 failed with 1.0.0-rc.1 ([the list](bugs/bugs-from-the-simulator.md#the-releases-seeds)).
 - A part is lost if all its holders are destroyed before it can be copied again. That happened in two runs, to two experts
-  and to three shards, before [repair went ahead of other saves](bug-slow-repair.md).
+  and to three shards, before [repair went ahead of other saves](bugs/slow-repair.md).
 - Nodes that a game has starved can raise the saved loss when they resume: by 0.07 for under a minute, in `modest`.
 - A node of the smallest model takes 150 to 400 MB while it trains, two to four times what it did in the first round. In
   [two hours of churn](two-hours-of-churn.md) the largest grew by 16%, to 758 MB. In a smaller swarm such a rise was
-  [memory that the allocator keeps](bug-memory-under-churn.md), and no leak.
+  [memory that the allocator keeps](bugs/memory-under-churn.md), and no leak.

@@ -69,7 +69,7 @@ Recursive lookups halve a newcomer's tail. The 1,000-node column is from before 
 them, stopped before its crash, gave 2.2 cores, 12.5 KB/s for a watcher, and newcomers' lookups of 1.3 and 2.6 s.
 
 Two aims were missed. We wanted a newcomer's lookups within 4 s even when every round trip is 1 s; half are, but the
-slowest took 8, which would break promise 5 in such a swarm ([since halved](late-joins.md#two-misses-that-we-knew-of)).
+slowest took 8, which would break promise 5 in such a swarm ([since halved](bugs/late-joins.md#two-misses-that-we-knew-of)).
 And the 48 replicas of the first-axis keys each hold a connection to some 230 writers, above the 150 that we wanted for
 a node that doesn't train.
 
@@ -103,11 +103,11 @@ a node that doesn't train.
   writers renew, every 7 s. We tried 120 nodes, with a tenth crashing and 72 newcomers starting at that instant. The
   slowest newcomer had every live writer of its key after 10.8, 8.9 and 9.4 s when every clock jumped (seeds 11 to 13),
   and after 3.2, 4.6 and 9.2 s when a quarter did. Without a jump it took 2.8 s (seed 11). A replica that wakes now
-  [asks its writers](late-joins.md#two-misses-that-we-knew-of) at once.
+  [asks its writers](bugs/late-joins.md#two-misses-that-we-knew-of) at once.
 
 ## What is not defended
 
-`lookup` has since come to [ask the hosts themselves](bug-dead-hosts-listed.md), so neither of these puts a dead one in its answer.
+`lookup` has since come to [ask the hosts themselves](bugs/dead-hosts-listed.md), so neither of these puts a dead one in its answer.
 
 - A *reader* whose monotonic and wall clocks both froze serves its old cache until it first hears a peer. Nothing local
   can tell it that it slept. The test allows 3 s for this.

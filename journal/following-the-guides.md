@@ -60,7 +60,7 @@ address book is on disk already.
 
 **Left as it is.** The page shows the last look's figures for its first moments. A member of a swarm too small to take
 over its work waits up to a minute to leave. Only its own terminal said that the handover was incomplete; since
-[a bug there](bugs-from-the-simulator.md#a-node-that-said-it-had-handed-over-and-hadnt), `leave` says so too.
+[a bug there](bugs/bugs-from-the-simulator.md#a-node-that-said-it-had-handed-over-and-hadnt), `leave` says so too.
 
 ## Again, before the release
 

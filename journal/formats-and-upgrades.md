@@ -23,7 +23,7 @@ The choices in this section and the next were reasoned about; only the chosen on
 | A version byte, or a line of text? | A line, with its own checksum. | A person can read it with `head`. Without the checksum, one flipped bit would turn version 1 into a "newer" 3, or 3 into a misread 2. |
 | Convert a folder when it is upgraded? | No; old files are read as they are. | A conversion rewrites the only copies, needs twice the disk, and can be interrupted. Bundles are superseded within minutes anyway. |
 | Refuse to start on an unreadable file? | Only for the folder's own version marker and its small JSON files. | One bad sector would then cost the swarm a node. |
-| Delete what a power cut left half-written? | No. | It can't be told from a confirmed file that was cut short later. Writing to a temporary file first would tell them apart, for one more sync on every save. The price was a warning that a volunteer had to clear by hand, so files are [now written that way](bug-half-written.md), with no more syncs. |
+| Delete what a power cut left half-written? | No. | It can't be told from a confirmed file that was cut short later. Writing to a temporary file first would tell them apart, for one more sync on every save. The price was a warning that a volunteer had to clear by hand, so files are [now written that way](bugs/half-written.md), with no more syncs. |
 
 ## The wire
 

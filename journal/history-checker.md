@@ -49,7 +49,7 @@ The first of these is the exception.
 - **A loss** needs both the excuse and the swarm's own report of it.
 - **Joins** aren't excused by a steadily wrong clock or a bad disk, though those are faults "acting on" the node. A
   clock that jumps during the join was added to the excuses later; see
-  [the simulator's bugs](bugs-from-the-simulator.md#checks-that-we-loosened).
+  [the simulator's bugs](bugs/bugs-from-the-simulator.md#checks-that-we-loosened).
 - **A void run** still fails if it gave a wrong answer. A slow lab can make calls late, but it can't lose a save.
 - **A lost machine** may take its last lines with it, which made a test on real processes fail under load: a save named
   a holder whose `stored` line never arrived. The checker is now told, and takes on trust only lines that such a node

@@ -10,7 +10,7 @@ On real nodes with a toy model, the saved loss that a run of 1,500 s used to end
 
 ## The problem
 
-A push is of a low rank, and the rest of the gradient waits in a residual for later pushes. Promise 4 counts that residual as stale, so [it was cleared after 16 versions](bug-late-gradients.md).
+A push is of a low rank, and the rest of the gradient waits in a residual for later pushes. Promise 4 counts that residual as stale, so [it was cleared after 16 versions](bugs/late-gradients.md).
 With four versions in a turnaround, that was four pushes. The head has three or four turnarounds in a trainer's step, so its residual hardly lasted for two. A push of rank 8 needs 16 to cover a shard of rank 128.
 
 [The study](../docs/internals/study.md) found this to be the largest loss of learning: 1.3 times the tokens in 400 turnarounds, and 2.4 times in 3,200. We kept the promise as it is, and made versions rarer.

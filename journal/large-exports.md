@@ -22,7 +22,7 @@ We did not build the usual design, which gathers one file's tensors and writes t
 makes the fetching wait for each file's slowest part, and loses up to a file when it is cut off, which is a quarter of
 an hour at 10 Mbps.
 
-A resumed export [fetches again](bug-exports.md) what has been saved since. It must not mix parts from before and
+A resumed export [fetches again](bugs/exports.md) what has been saved since. It must not mix parts from before and
 after a rollback, or of two snapshots, so the progress log begins with a hash of its source, and another source starts
 afresh.
 

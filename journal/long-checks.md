@@ -1,7 +1,7 @@
 # The long checks of 1.0.0-rc.2
 
 **Result.** The run of 300 million tokens passed, as did all 50 drills and the rolling upgrade, and no scenario broke a promise.
-**The long run with two slow hosts failed,** and [that bug is open](bug-slow-hosts-experts.md). `thousand` was void, and [some scenarios were not run](#not-run).
+**The long run with two slow hosts failed,** and [that bug is open](bugs/slow-hosts-experts.md). `thousand` was void, and [some scenarios were not run](#not-run).
 
 All ran on one machine of 32 cores. Except for `thousand`, its other cores and its disk were busy with builds and tests, so the speeds can't be compared with
 [those of an idle machine](figures-of-rc1.md). [The cost of the fixes](cost-of-the-fixes.md) was timed apart. Of the commits below, `5062729a` is the latest.
@@ -18,7 +18,7 @@ All ran on one machine of 32 cores. Except for `thousand`, its other cores and i
 | the same, from that run's export | 20 million more | +0.004, +0.013, **+0.039, +0.050** | 1.976, 1.912, **1.947, 1.953** | **failed** |
 
 - In the first, nobody was accused. Drills took half of its speed in the last quarter. The loss fell whenever the rate of tokens did, so that quarter is flattered. The nodes warned four times that the loss had turned up.
-  [Two earlier runs](bug-large-experts.md) passed too.
+  [Two earlier runs](bugs/large-experts.md) passed too.
 - With slow hosts the swarm makes 10,000 tokens/s, so 300 million would take over eight hours. Each of those runs had one core.
 - In the third, one member charged an honest slow trainer with false gradients. Nobody seconded that, and it lapsed after 20 minutes.
 
@@ -55,7 +55,7 @@ Every expert was callable at the end of each, but for two of 4,096 in `thousand`
 A profile was flat. Straight afterwards we ran both programs side by side at a tenth of the size, without faults: 100 nodes on three cores each. Both were void, with 4.5% of packets late for
 1.0.0-rc.1 and 4.8% for this one, and they made 5,711 and 5,676 tokens/s. So we blame the machine. That comparison would miss a cost that grows with the swarm, and **the speed of 1,000 nodes with the fixes is not known.**
 
-It did show one cost: [dials to dead nodes](bug-unreachable-hosts.md) raised the relayed bytes from 5 MB to 1,136 MB, or 4% of all traffic.
+It did show one cost: [dials to dead nodes](bugs/unreachable-hosts.md) raised the relayed bytes from 5 MB to 1,136 MB, or 4% of all traffic.
 
 ## The drills
 
@@ -71,7 +71,7 @@ Four of the 50 depend on a race, and don't always show their bug in 1.0.0-rc.1 e
 | A huge call makes no other thread's call late | The huge call is now refused before a small one begins, so it failed on an empty list. | It times at least one call. | As strict: every call that overlaps the huge one is still timed, against the same 3 s. |
 | A user's files in a node's folder | It waited for the node to join, and the node now refuses that folder. | It doesn't wait. | Its check of the files is the same. It would now also pass if the node stopped for another reason, so we read the log, which has that refusal. |
 
-An earlier pass, at `7fe0a998`, found one bug: `leave` waited for up to 334 s for a young expert's save, and lost nothing. [That is mended](bug-held-back-saves.md#a-young-expert-that-moves-very-far).
+An earlier pass, at `7fe0a998`, found one bug: `leave` waited for up to 334 s for a young expert's save, and lost nothing. [That is mended](bugs/held-back-saves.md#a-young-expert-that-moves-very-far).
 
 ## Upgrading, and the demo
 
@@ -96,7 +96,7 @@ Of seeds 6000000 to 6000499, at `92fe64a2`, 498 passed. Of those, 36 met a known
 - **6000356.** A council has rightly shrunk to five. Three lose power, and one of them is destroyed before the next election. By elimination, the simulator takes a member that was removed for
   serving garbage for a spare that the council should have used, and so gives no order either.
 
-Both are known issues of councils that need an order. The simulator [now sees that](bug-stranded-seeds.md).
+Both are known issues of councils that need an order. The simulator [now sees that](bugs/stranded-seeds.md).
 
 ## The last seeds
 
@@ -104,11 +104,11 @@ We meant to run 2,000 new seeds on the final code, and had the cores for about 5
 
 | seeds | commit | failed |
 | --- | --- | --- |
-| 8000000 to about 8000480 | `63c0676b` | 8000188, [by a fault of the judge](bug-joins-to-waiting-experts.md) |
+| 8000000 to about 8000480 | `63c0676b` | 8000188, [by a fault of the judge](bugs/joins-to-waiting-experts.md) |
 | 8100000 to 8100399 | `576ba0fc` | none |
-| 9000000 to about 9000580 | `2b161058` | 9000034 and 9000293, [since mended](bug-reader-after-a-recovery.md), and the three below |
+| 9000000 to about 9000580 | `2b161058` | 9000034 and 9000293, [since mended](bugs/reader-after-a-recovery.md), and the three below |
 
-The first and last batches were stopped, so a few of their seeds never ended. **Three seeds still fail. We found no cause, tried no fix, and have no test for them.** (The causes of the first two [were found later](bug-export-routing.md#two-seeds-that-differed-at-rest).) `hivemesh lab sim --seeds N` replays each.
+The first and last batches were stopped, so a few of their seeds never ended. **Three seeds still fail. We found no cause, tried no fix, and have no test for them.** (The causes of the first two [were found later](bugs/export-routing.md#two-seeds-that-differed-at-rest).) `hivemesh lab sim --seeds N` replays each.
 
 - **9000249.** The export scores 3.297 bits and a trainer 3.220, for minutes with all at rest. The run has 1,024 experts, a blackout and a long partition. That trainer saw every expert, had the same biases as their hosts, and held none to be steadily too large.
 - **9000499.** The export scores 4.366 bits and a trainer 4.333, where 0.03 is allowed. It has 1,024 experts too.

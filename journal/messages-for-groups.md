@@ -89,7 +89,7 @@ A trainer quantizes a round's rows straight into packets on a worker thread, and
 is over. A host appends arriving rows to their group's queue, and one job runs the queue. Neither end has a task, a timer or a reservation for a message.
 
 An acknowledgement waits for the next packet to that peer, and a bare one is sent only after a second. The estimate of the uplink then can't use the round trip. It uses the time of arrival in each answer, less
-the time of sending. That is a one-way delay, plus an offset that its minimum removes. It leaves out our downlink's queue and the peer's delay, which are [what still misleads the estimate](estimates-past-the-link.md).
+the time of sending. That is a one-way delay, plus an offset that its minimum removes. It leaves out our downlink's queue and the peer's delay, which are [what still misleads the estimate](bugs/estimates-past-the-link.md).
 
 This deletes parity for calls, their repeated tails, the reservations' AIMD, the delays for near hosts, the instalments, and two of the three groupings of rows by host.
 

@@ -94,5 +94,5 @@ it in [the assumptions](../docs/internals/custody.md#what-we-assume): an electio
 
 That model lacks a rule that a council has. The only sure vote of the five is the candidate's own, so the quorum isn't firm (`raft_node/doubt.rs`), and those votes are not counted.
 `a_council_loses_no_entry_when_four_disks_forget_within_one_election` plays that order of events on real replicas. Without the rule the sleeper is elected. With it, it isn't, and every voter ends with the entry.
-A candidate whose pre-vote wasn't firm either can still be elected so. By reading, it begins with [a review of the record](bug-stale-voters.md), as after any blackout, which looks for the saves
+A candidate whose pre-vote wasn't firm either can still be elected so. By reading, it begins with [a review of the record](bugs/stale-voters.md), as after any blackout, which looks for the saves
 that the log has lost. Reviews are not model-checked.

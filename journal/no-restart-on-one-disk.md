@@ -10,11 +10,11 @@ Each mechanism closed the case that it was written for, and left a smaller one.
 
 | mechanism | closed | left open |
 | --- | --- | --- |
-| [A note of the growth](bug-second-council.md) in the organiser's folder | a founder whose own folder went back | both folders go back, or the note can't be written |
-| [Waiting for former members](bug-sole-voters.md) | a last member that meets only newcomers | it meets one outdated member |
+| [A note of the growth](bugs/second-council.md) in the organiser's folder | a founder whose own folder went back | both folders go back, or the note can't be written |
+| [Waiting for former members](bugs/sole-voters.md) | a last member that meets only newcomers | it meets one outdated member |
 | Dated skips in the chain, and the younger council gives way | a small, young second council | one that has grown to twice the first; a wrong clock |
-| [Disowning](bug-second-councils-copies.md) the second council's copies | a census after a merge | a census that hears few of the first council; true saves that get disowned |
-| [Clients question witnesses](bug-clients-after-a-merge.md) | a client after a merge | a client while two stay split |
+| [Disowning](bugs/second-councils-copies.md) the second council's copies | a census after a merge | a census that hears few of the first council; true saves that get disowned |
+| [Clients question witnesses](bugs/clients-after-a-merge.md) | a client after a merge | a client while two stay split |
 
 The last three choose between two histories that both have confirmed saves, so whichever they choose, some are abandoned. The only cure is to have one history.
 

@@ -59,4 +59,4 @@ neither page loaded. The browser tests caught it.
 ## Not done
 
 - None of this has run on Windows itself, or on macOS.
-- Nothing fetches a newer version. A node that crashes is [now started again](bug-background-crash.md).
+- Nothing fetches a newer version. A node that crashes is [now started again](bugs/background-crash.md).

@@ -16,7 +16,7 @@ The tester is a model that wrote none of this code. The machine was shared, with
 | A gradient counts once, and at most 32 versions late, with its residual (promise 4). | Tickets that span a move, owners that size pushes | held |
 | An expert that has moved is skipped, and the input gradient is the others'. | The same | held, for 148 such tickets of 2,632 |
 | A handover loses no step ([placement](../docs/internals/placement.md)). | [One expert at a time](handovers-that-keep-learning.md) | held |
-| A leader that stops hearing one owner costs it no step ([the changelog](../CHANGELOG.md)). | [New](bug-a-half-deaf-leader.md) | held for an old leader, and **broke for a new one** |
+| A leader that stops hearing one owner costs it no step ([the changelog](../CHANGELOG.md)). | [New](bugs/a-half-deaf-leader.md) | held for an old leader, and **broke for a new one** |
 | A join takes 10 s (promise 5). | | **three took 12 to 16 s** |
 | Work is saved within 85 s ([custody](../docs/internals/custody.md)). | Lanes | **broke on a slow host, and in the stand-in** |
 | Credit stays through absences and lost disks ([volunteers](../docs/guides/volunteers.md)). | Remembered dues | held, within a fifth |

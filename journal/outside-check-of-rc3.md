@@ -116,7 +116,7 @@ Each story had two or three cores that no other story used. But the machine was 
 **This is new, and not mended.** In `absent_shard` (520019), the newcomer had 27 of 28 shards for the whole minute in which the holders were away, though three honest trainers trained with the last one. It began after they returned.
 P8 says that two copies are enough. With seed 410003, on the earlier code, it had begun after about 22 s.
 
-The first guess was that the final code's [comparison of all the weights](bug-shard-owners.md#a-copy-on-which-two-members-agree) refuses honest copies. But seed 520019 fails on the earlier code too.
+The first guess was that the final code's [comparison of all the weights](bugs/shard-owners.md#a-copy-on-which-two-members-agree) refuses honest copies. But seed 520019 fails on the earlier code too.
 The likely cause, from reading `train`'s `catch_up.rs`, is the search. A lender is drawn from all peers, of which 3 in 18 had the shard. Every other request goes to the last lender, and half of the time is spent waiting for the save.
 That leaves about nine draws a minute, which miss a second lender one time in three. The record doesn't show the requests.
 
@@ -140,7 +140,7 @@ In `forgetful` (410029), all four holders of three parts were among the seven st
 ### Joins to a collapsed uplink
 
 In `overlaps` (520042), three leaders' uplinks fell in turn to 240 kbit/s for 35 s. Of the joins to their experts, 16 took 11 to 21 s, and 8 had no answer when they were given up after 20 s.
-This is [a known issue](bug-late-joins-and-floods.md#an-uplink-that-collapses), but worse than the 16 s that had been seen. With that seed the earlier code had 16 late joins, one of them unanswered. One run each can't tell whether it has got worse.
+This is [a known issue](bugs/late-joins-and-floods.md#an-uplink-that-collapses), but worse than the 16 s that had been seen. With that seed the earlier code had 16 late joins, one of them unanswered. One run each can't tell whether it has got worse.
 
 ### A `leave` before the node had started
 

@@ -111,6 +111,6 @@ Both were replaced after they failed.
 These are 50 scripts that drive real processes on loopback, and are kept outside the repository. The eight for councils and saves passed on B. Of the 42 for users and learning, 39 passed on C.
 
 - **A lone founder that restarts** no longer goes on by itself, by design. A copy with one added line, `order recover`, passed.
-- **An order through a lonely node** failed, and [has since been mended](bug-order-taken-by-one.md). Three members were frozen just after they joined. `order pause` said "Handed to 1 member" and ended well, and the three never got it. A node counts the members that it has met by its
+- **An order through a lonely node** failed, and [has since been mended](bugs/order-taken-by-one.md). Three members were frozen just after they joined. `order pause` said "Handed to 1 member" and ended well, and the three never got it. A node counts the members that it has met by its
   DHT's table, so a founder that has none there yet asks for one confirmation. That is from reading the code, which is as it was in `f9f28bba`. Six more tries on C and seven on `f9f28bba` were rightly refused.
 - **A full disk in the background** waits for 30 minutes. It was stopped after 22, with its node still training and warning of the disk, so it is no pass.

@@ -80,8 +80,8 @@ Most ran on a machine of 32 cores that was shared with other work. From `641ea7d
 | --- | --- | --- |
 | 3 and 4 | **16 and 20 late joins,** all begun in the same 8 s, as 1,000 other processes were started on the machine (a load of 1,039). | The record couldn't prove that cause, so they stand as failed. The joiner now records how long it waited for a core, and a miss within that is inconclusive. |
 | 9, `cd8138e` | **8 late joins,** of 11.2 to 16.8 s. Seven were to owners behind NAT, just before two open nodes crashed, so a dead relay is the likely cause. | With `f53b07e`, `53d3266` and `eef8244` ([NAT](nat.md#what-the-simulator-found)), the worst join fell from 16.8 s to 8.7 s. Seed 13 then killed relays eight times, and the slowest of 416 joins around those kills took 7.0 s. |
-| 1302, before `4f64467` | **8 late joins** after the power cut, at a load of up to 137. They were told for 20 s that some experts had no owner. | [Not explained](late-joins.md#three-more-from-the-outside-check). Our guess is that a reader stays with one DHT replica that lacks the record. The seed passed later on a quiet machine, which doesn't cancel this. |
-| 1008, `641ea7d` | **A join took 10.7 to 11.5 s,** through a node that had restarted 5 s before. | [Fixed](late-joins.md#three-more-from-the-outside-check). |
+| 1302, before `4f64467` | **8 late joins** after the power cut, at a load of up to 137. They were told for 20 s that some experts had no owner. | [Not explained](bugs/late-joins.md#three-more-from-the-outside-check). Our guess is that a reader stays with one DHT replica that lacks the record. The seed passed later on a quiet machine, which doesn't cancel this. |
+| 1008, `641ea7d` | **A join took 10.7 to 11.5 s,** through a node that had restarted 5 s before. | [Fixed](bugs/late-joins.md#three-more-from-the-outside-check). |
 | 1101, `edea96e` | **A join took 10.9 s,** as one owner said `Busy` to everyone for 8 s. | The lab counts a refusal as an answer. This checker can't tell it from the client's own, and doesn't. |
 
 ### Recovery, founders and storms
@@ -113,7 +113,7 @@ These runs have 16 experts of 3 MB and 87 shards. Seed 906 passed only at its se
 | seed, code | load | what happened |
 | --- | --- | --- |
 | 904, `96f4c06` | 32 | **Work went unsaved for 87 s,** where the documents said never over 85. They were wrong, and now call that an aim. The checker still takes it as a bound. |
-| 906, `fb181c0` | 57 | **One join took 10.44 s,** to [an owner on a full link](late-joins.md#an-owner-on-a-full-link). We stopped the run early. |
+| 906, `fb181c0` | 57 | **One join took 10.44 s,** to [an owner on a full link](bugs/late-joins.md#an-owner-on-a-full-link). We stopped the run early. |
 | 906, `ba87d5f` | 108 | **5 late joins (11.3 to 12.2 s) and 2 late calls,** beside a full-size lab run. 10% of forward calls ended `Busy`, against 1% before. Seed 907, with small parts, ran beside it and had **9 late calls.** |
 | 906, `ba87d5f` again | 49 | No violation, and the slowest join took 6.19 s. But 4.3% of packets were late, so it was inconclusive, as was 907. **The export gave up after six minutes,** because it [starved itself](fetching-checkpoints.md). |
 | 906, `321231d` and `e3888de` | 47, 32 | No violation, but inconclusive, with 5.0% and 1.1% of packets late. Work stayed unsaved for 85 and 83 s. One more start was broken off. |

@@ -14,7 +14,7 @@ were treated as calls, and a push of 17 packets had two more.
 ## What was measured
 
 14 hollow nodes, with 256 experts and links of 20 to 50 Mbps, on a shared machine. Each row is one run of seed 1601, and gives the minutes after the first.
-The second also has [the new estimates](estimates-past-the-link.md). Neither has groups.
+The second also has [the new estimates](bugs/estimates-past-the-link.md). Neither has groups.
 
 | | parity, % of bytes | headers and resends | acknowledgements | useful tokens/s a node | a step, s |
 | --- | --- | --- | --- | --- | --- |

@@ -9,7 +9,7 @@
 An organiser had presets of 4M and 12B weights, and found sizes between them by trial. [The first forecast](the-forecast.md) modelled the code's rules in Python. It took minutes,
 and predicted nearly three times the whole `loom`'s rate. [The stand-in](the-stand-in.md) is nearer, but takes ten minutes, and isn't in the release.
 
-The second was a roofline with its own copies of the kernels' costs, [cut to a third beyond 96 hosts](bug-forecast-too-high.md) to meet one run. It knew nothing of groups, stayed level from 100 volunteers to 300,
+The second was a roofline with its own copies of the kernels' costs, [cut to a third beyond 96 hosts](bugs/forecast-too-high.md) to meet one run. It knew nothing of groups, stayed level from 100 volunteers to 300,
 and gave 43 tokens/s a member where [the `loom` with groups](the-loom-with-groups.md) makes 90. Its tests passed only with groups turned off.
 
 ## The limits

@@ -112,5 +112,5 @@ wandered between 0.6 and 6.5. Two of the 16 ended over 4, one of them on earlier
 dictionary, to between 2.5 and 2.6 (four runs each). We think that Muon's steps, whose size doesn't depend on the gradient's, shake a model that has nothing left to learn.
 
 We left the optimizer alone, since no real run learns its text by heart. The test now trains on `ARCHITECTURE.md`, and holds its last three losses to the same limit.
-[Later](bug-example-loss.md) we found that the example lacked a norm, and the test has the short text again.
+[Later](bugs/example-loss.md) we found that the example lacked a norm, and the test has the short text again.
 A second reader called that a stricter assertion on an easier workload: no test now meets the unsteady loss, and this text of 9 KB is partly learned by heart too.

@@ -96,11 +96,11 @@ Among the 200, parts changed owner 620 times in 14 minutes with six crashes. Tha
 | --- | --- | --- |
 | Failovers, about 26 parts for each crash | arithmetic | needed |
 | As many moves back, to even the loads for the member that returned | arithmetic, and [an earlier trace](why-parts-move.md) | only from hosts well over their fair load |
-| Shards followed estimates that dipped: after 8 s or more, the sooner the deeper the dip | 15 moves in the calm stand-in, and [an earlier trace](bug-needless-moves.md#still-open-shards-move-among-hundreds) | a minute, and only if the link is busy |
+| Shards followed estimates that dipped: after 8 s or more, the sooner the deeper the dip | 15 moves in the calm stand-in, and [an earlier trace](bugs/needless-moves.md#still-open-shards-move-among-hundreds) | a minute, and only if the link is busy |
 | Narrow hosts were late, and lost shards and then experts | the narrowest had 18 experts each, and not 20 | they start with few or none |
 | A leader may give itself only its quota at once, and gets the rest just after | 8 moves in the stand-in of 13, before anything had learned | unchanged. Among 200 its share is far under the quota. |
 | Owners are shunned on trainers' complaints after a slow start | that earlier trace | unchanged, and counted as `shunned` |
 
-`no_part_moves_in_a_calm_run_on_home_links` was a known bug, and passes on its three seeds. One of them failed again after later changes to [the rate](one-rate.md), until [a fix of the pacer](bug-an-old-reply-hid-a-collapse.md). That may be luck, and [real swarms](the-loom-with-roles.md) still move many experts.
+`no_part_moves_in_a_calm_run_on_home_links` was a known bug, and passes on its three seeds. One of them failed again after later changes to [the rate](one-rate.md), until [a fix of the pacer](bugs/an-old-reply-hid-a-collapse.md). That may be luck, and [real swarms](the-loom-with-roles.md) still move many experts.
 
 A late host now loses experts once its excess adds up to 15 s of its rows, and not 30, since a move to a holder costs less and no step waits for it. That figure is argued, not measured.

@@ -34,5 +34,5 @@ rules, and now has both tests. The longer wait after a second cut is gone, with 
 Reading found no way for [a shard's saved deltas](saving-shards-by-their-deltas.md) to give wrong weights. Each epoch has a log of its own, and a holder stores
 only a whole checkpoint whose digest it has checked. A processor that rounded differently would refuse the save, but only x86-64 was tried.
 
-The story `absent_shard` fails, and looked like a new fault. It asks a newcomer to train on a lent shard, which [an older defence](bug-shard-owners.md) forbids.
+The story `absent_shard` fails, and looked like a new fault. It asks a newcomer to train on a lent shard, which [an older defence](bugs/shard-owners.md) forbids.
 The guides now state that limit.

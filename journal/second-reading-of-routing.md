@@ -1,8 +1,8 @@
 # Trying to break the rules for slow hosts and large experts
 
-**Decision.** A host takes no report of dropped answers while it is paused or has no experts. Three other faults have a section each below, and tests in `races/slow_hosts.rs`. A fourth, an honest member that was named, was [fixed later](bug-slow-trainer-accused.md).
+**Decision.** A host takes no report of dropped answers while it is paused or has no experts. Three other faults have a section each below, and tests in `races/slow_hosts.rs`. A fourth, an honest member that was named, was [fixed later](bugs/slow-trainer-accused.md).
 
-This is a second reading of [the fixes for slow hosts](bug-slow-hosts-experts.md#the-fix) and [for large experts](bug-large-experts.md#the-trainer-computes-it-from-the-save).
+This is a second reading of [the fixes for slow hosts](bugs/slow-hosts-experts.md#the-fix) and [for large experts](bugs/large-experts.md#the-trainer-computes-it-from-the-save).
 All runs were of whole nodes on virtual time, one run each. Unless a row says otherwise, the swarm was `slow.toml`'s five nodes and 24 experts, all at 50 Mbps until a link was slowed.
 "Learned" is `rows_learned` over `rows_sent`, in windows of 30 s.
 
@@ -25,7 +25,7 @@ Looked at once a second, through up to 45 moves in a run, no expert's step ever 
 
 **The first run with a slow downlink named an honest member** for false gradients to the trunk, by three accusers, 150 s after host 3's downlink fell. That was seed 4, at the commit "Describe how the export stays the model that was trained", where it repeats.
 We guess that it is the slow trainer, whose steps push the trunk's gradients though they lack most of their experts' answers. We didn't check that, or whether it happened before these fixes.
-Later commits give the seed another history, and there we couldn't make it happen, in four seeds of 180 s and two of 450 s. We [reproduced and fixed it later](bug-slow-trainer-accused.md).
+Later commits give the seed another history, and there we couldn't make it happen, in four seeds of 180 s and two of 450 s. We [reproduced and fixed it later](bugs/slow-trainer-accused.md).
 
 ## One member had the only word
 
@@ -58,10 +58,10 @@ With one trainer on a downlink of 0.5 Mbps, hosts were told of 2,334,940 rows wh
 | is never sent again | 76 to 92% |
 
 The truth lies between. The second rule hides the reports that are really lost, and so would weaken the check of three quarters. As it is, that check can fail a sound host, and bad moments weigh too much in a host's dropped share.
-The remedy is probably running totals, of which a host takes the difference for each caller. [That was built later](bug-relayed-hosts-rows.md).
+The remedy is probably running totals, of which a host takes the difference for each caller. [That was built later](bugs/relayed-hosts-rows.md).
 
 ## Relays
 
 Half of `far.toml`'s nodes were put behind symmetric routers. From 30 to 90 s, five hosts learned from 53 to 74% of their rows (`hosts_behind_relays_learn_from_their_rows`).
 Our guess was that a relayed round trip passes the 1 s that a round allows for. It was wrong: with 2 s allowed, the worst host still learned from 44 to 64%.
-With no report sent twice, the worst had 64% and then 78% in those two windows, so much of this is the fault above. Why so many relayed calls fail was [found later](bug-relayed-hosts-rows.md).
+With no report sent twice, the worst had 64% and then 78% in those two windows, so much of this is the fault above. Why so many relayed calls fail was [found later](bugs/relayed-hosts-rows.md).

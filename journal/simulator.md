@@ -2,7 +2,7 @@
 
 **Decision.** The real node code, QUIC and signatures included, runs on our own single-threaded executor in virtual
 time. A seed draws an ordinary scenario file and replays exactly, for 5.2 s of CPU. Each of seven safeguards that we
-took out was caught within 8 seeds. [The bugs that nobody planted](bugs-from-the-simulator.md) have their own entry.
+took out was caught within 8 seeds. [The bugs that nobody planted](bugs/bugs-from-the-simulator.md) have their own entry.
 
 ## The problem
 

@@ -194,7 +194,7 @@ the doubled pushes from that of backing off.
 so were the tokens (-2%, +4%, -4%). We had expected the finer cut's 0.13 bits and seed 412's 11% more tokens to carry
 over. But the cut only brings forward what the trunk would learn anyway, and that seed had the fullest links. Joins were
 slower: the 10.0 s was 9.996, and its history is gone. The outside check then
-[found a late one](late-joins.md#an-owner-on-a-full-link).
+[found a late one](bugs/late-joins.md#an-owner-on-a-full-link).
 
 Every link was now about 70% full. The link limit counts only uplinks, and a call needs both directions: seed 421, whose
 downlinks are mostly slow, made a third of the limit in its first 140 s, and passed 4.0 only at 60 s.

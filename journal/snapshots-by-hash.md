@@ -78,4 +78,4 @@ into incomplete ones.
   witnesses, and restart councils on their promises"). After a restart it then began while some saves were only on absent
   members, and closed ten minutes later without five parts. It now waits, for a day at most, for any part whose save has no
   running holder or that is in a census. The price is that a holder that has gone for good delays it until the organiser gives
-  the part up. [The story of an absent holder](bug-one-absent-holder.md) found it.
+  the part up. [The story of an absent holder](bugs/one-absent-holder.md) found it.

@@ -197,11 +197,11 @@ On K, `pulled_plug`, `upgrade` (from F), `imported_plug`, `cut_off_export` and `
 
 **`pulled_plug` broke P43 on I** (95102 and 95103). After a power cut early in an export, the next one went on from its drafts, ended well, and replaced a whole export with
 a file that had no header. The drafts' headers weren't synced, and only their length was checked. On F its random cuts missed that moment, at which it now aims.
-That [is mended](bug-export-without-a-header.md). On K it held with both of those seeds and with 95200, which make nine cuts at that moment.
+That [is mended](bugs/export-without-a-header.md). On K it held with both of those seeds and with 95200, which make nine cuts at that moment.
 
 **Run 48.** A snapshot was ordered 2 s before five of nine voters died, and `order recover` followed. Saves went on 77 s after the snapshot's order, but that command had said nothing
 when the story killed it at 150 s. It confirmed nothing, so no rule of the judge's broke. In the code, a new generation takes no snapshot with an earlier id, and the command
-looks only for a review. It would wait for 180 s, and then say that the swarm goes on with the snapshot. That has since been [mended](bug-outdated-order.md).
+looks only for a review. It would wait for 180 s, and then say that the swarm goes on with the snapshot. That has since been [mended](bugs/outdated-order.md).
 
 **Run 51.** The part was moving to a new owner, and the story killed its holders by a list that had just gone out of date. The new owner had the last save, and served it 3 s later. So the part
 never waited, and `order give-up` was rightly refused. The judge's 29 complaints are all of warnings and kept copies that were then not due. The run shows nothing about a give-up, and was not repeated.
@@ -210,12 +210,12 @@ never waited, and `order give-up` was rightly refused. The judge's 29 complaints
 
 **Run 30 on F.** Three of the late joins came through a member that had been unbanned 12 s before, and still had the old orders. One took 10.1 s, in a rollback.
 
-**Run 45.** The owner had been banned and unbanned in a blackout. A join began 10 s before it served again, and still had no answer 10 s after, though another client had. Its bootstrap node had [missed the end of the ban](bug-late-joins-and-floods.md).
+**Run 45.** The owner had been banned and unbanned in a blackout. A join began 10 s before it served again, and still had no answer 10 s after, though another client had. Its bootstrap node had [missed the end of the ban](bugs/late-joins-and-floods.md).
 
 **Run 38.** The leader, which also owns experts, has its uplink cut to 240 or 500 kbit/s for 35 s. On J the late joins were all answered, in 10.9 to 15.9 s. They began up to 26 s after the fall.
 
 **Run 41.** On H the node had used 85 MB when it was given a cap of 80, so it stopped at once, and two joins to its experts took 10.7 and 11.4 s. With 200 MB it handed over,
-kept its cap, and no join was late. In that run another node's link sent 1.0005 Mbps over 45 s, under a limit of 1, which was [mended later](bug-upload-limit.md).
+kept its cap, and no join was late. In that run another node's link sent 1.0005 Mbps over 45 s, under a limit of 1, which was [mended later](bugs/upload-limit.md).
 
 ## Runs 1 to 26
 

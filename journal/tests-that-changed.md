@@ -13,7 +13,7 @@ Each of these was run, and passes or fails as expected. None found a new bug. No
 
 | applied | what was seen |
 | --- | --- |
-| Both tests of one of only two trainers assert under 8.0 bits per byte. | 6.71 and 6.84. The bound is [not true of every seed](bug-needs-recomputing.md). |
+| Both tests of one of only two trainers assert under 8.0 bits per byte. | 6.71 and 6.84. The bound is [not true of every seed](bugs/needs-recomputing.md). |
 | The unequal layers' mean biases are bounded at 0.25. | They stay within 0.09. |
 | `honest_experts_never_grow_past_the_trainers_filter` has its 3,000 turnarounds again. | It takes 138 s on a busy machine. |
 | `Swarm::settle` is lenient with several councils only if `councils_may_overlap` is set. That is a field, since `trained_by` settles too. | Only `a_founder_whose_note_says_that_its_council_has_grown_starts_no_second_one` sets it. Without it, that story ends with four of eleven nodes idle. |
@@ -26,13 +26,13 @@ Each of these was run, and passes or fails as expected. None found a new bug. No
 | What the penalty adds to the gradient is checked by finite differences, in one round. | It matches when an offset makes the reply large. When a gain did, the gradient was a third of the measured one, presumably because large input gradients are clipped. |
 
 **Not applied:** seeds without the organiser's folder, and the drill of peak memory.
-The first form of the corpus of eight caches [came back later](bug-text-copies.md).
+The first form of the corpus of eight caches [came back later](bugs/text-copies.md).
 
 ## Not as strict
 
 | test | change | reading | the smallest remedy |
 | --- | --- | --- | --- |
-| `one_of_only_two_trainers_can_stop_the_learning_but_not_wreck_the_model` | [replaced by two](bug-needs-recomputing.md) | Its name claimed too much, but now nothing bounds the harm. The expected failure asks only that the liar is named, and in the other `harmed != before` is true of any training. | Assert `harmed < 8.0` again. If that fails, make it an expected failure of its own. |
+| `one_of_only_two_trainers_can_stop_the_learning_but_not_wreck_the_model` | [replaced by two](bugs/needs-recomputing.md) | Its name claimed too much, but now nothing bounds the harm. The expected failure asks only that the liar is named, and in the other `harmed != before` is true of any training. | Assert `harmed < 8.0` again. If that fails, make it an expected failure of its own. |
 | the simulator's founder | has an organiser's folder that no fault reaches, in every seed | Seeds with `FirstDisk` failed, and the fix needs that folder to survive. A backup of a whole machine takes it back too. Only one story of `custody`, an expected failure, still has that case. | Leave the folder out in a share of seeds, and list a second council among their allowances. |
 | `hot_experts_stay_balanced_when_layers_have_unequal_numbers_of_experts` | 20 minutes for 80, with a new bound of 1.0 on the layers' mean biases | The old one was right, and slow. The defect took an hour to show, and a slower drift now passes. The means stay within 0.1. | Bound them at 0.25, or run for 80 minutes. |
 | `honest_experts_never_grow_past_the_trainers_filter` | 1,200 turnarounds for 3,000, on made-up text | The text had to change. It asserts more, and failed without the fix, but growth that is merely slower passes. | Train 150 turnarounds for each sample, and not 60. |
@@ -49,7 +49,7 @@ The first form of the corpus of eight caches [came back later](bug-text-copies.m
 | `a_rollback_undoes_a_raft_snapshot_that_was_taken_on_trust`, `a_council_that_stays_split_says_so_and_the_organiser_can_join_its_halves` | They set the checker's `is_split`, which excuses lost and forked saves, and never clear it. | Clear it once the damage is undone, and save again, as `a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_that_it_forgot` does. |
 | the seven `many_can_leave_*` | They pass if every leaver is told to keep its folder. The census's also allows any loss, though no disk is lost but by leave. | Assert `gone > 0` where three or more stay in a calm swarm, and drop the census's excuse. |
 | the random stories in `wandering.rs` | `settle_with` was widened twice for them, and then narrowed. It excuses a voter that has ever had four experts, where the node's rule is about recent ones. | Count only the recent ones. |
-| `the_loss_of_a_piece_of_a_corpus_of_eight_caches_is_reported` | Its first form was wrong, since a copy survived. But that form found [a piece that stayed at three copies](bug-text.md), which nobody traced. | Keep that form, asserting four copies. |
+| `the_loss_of_a_piece_of_a_corpus_of_eight_caches_is_reported` | Its first form was wrong, since a copy survived. But that form found [a piece that stayed at three copies](bugs/text.md), which nobody traced. | Keep that form, asserting four copies. |
 
 Apart from those seven, we saw no new test that can pass without doing its work. The search was for tests with no
 assertion, an early return or an "or" in an assertion. The rest of some 200 were not all read.
@@ -69,8 +69,8 @@ Each asserts the right behaviour. These four could also be matched by another fa
 
 | change | reading |
 | --- | --- |
-| `Swarm::shun`, in `two_minutes_of_failed_saves_fill_no_holders_quota` and the two stories of an heir that finds a holder | An unanswered dial to an open node is now [also sent through other members](bug-unreachable-hosts.md), so a cut that leaves a node on both sides is got round. That is right for the node, and the stories' fault no longer happened. Their waits, seeds and assertions are the same. `races/heirs.rs` and `races/versions.rs` have such cuts too, but assert that they took effect. |
-| `Swarm::settle` accepts one absent voter | The node now [keeps it on purpose](bug-council-removes-its-majority.md). It is accepted only with six or eight running nodes, and if the leader names it. |
+| `Swarm::shun`, in `two_minutes_of_failed_saves_fill_no_holders_quota` and the two stories of an heir that finds a holder | An unanswered dial to an open node is now [also sent through other members](bugs/unreachable-hosts.md), so a cut that leaves a node on both sides is got round. That is right for the node, and the stories' fault no longer happened. Their waits, seeds and assertions are the same. `races/heirs.rs` and `races/versions.rs` have such cuts too, but assert that they took effect. |
+| `Swarm::settle` accepts one absent voter | The node now [keeps it on purpose](bugs/council-removes-its-majority.md). It is accepted only with six or eight running nodes, and if the leader names it. |
 | `Swarm::serve_all` | It also asks that the server is the owner. |
 | `is_split` | It is off in every story that existed. |
 | `test_a_slow_call_on_a_starved_machine_is_no_pass`, and the judge | What was a doubt is now a violation. The judge also counts downloads as seen, times `saved`, and excuses fewer joins. The history's checker counts downloads too. |
@@ -115,21 +115,21 @@ Each asserts the right behaviour. These four could also be matched by another fa
 | `a_deposed_owner_is_not_expected_to_answer` | The 3 s come after its assertions, and only let the newcomer write its record. As strict. |
 | a join counts an unusable output as an answer | The promise is the owner's answer within 10 s. The sweep at the end still refuses such an output. Right. |
 | a shard that was never saved may rest | Only at step 0 with no trainer up, when there is nothing to save. Right. |
-| the rule for stalls and a full disk | The excuse was wrong, and is gone: [the node is mended](bug-full-disk-restart.md). |
+| the rule for stalls and a full disk | The excuse was wrong, and is gone: [the node is mended](bugs/full-disk-restart.md). |
 | `an_owner_that_saves_nothing_more_loses_its_parts` | It was an expected failure, has the same waits, and asserts two things more. |
 | `a_node_sends_an_address_that_has_never_answered_little_more_than_it_was_sent` | The old one was wrong: its request no longer decoded, so nothing could be reflected. It has the same bound, and first checks that the reply is large. |
 | the lab's probe, two tests of `overload.rs` and one of `races/joins.rs` call `listed` | `listed` is the old `lookup`, so they test what they did. `lookup` returns only hosts that `listed` would, so the check of promise 5 holds for it too. Its time and wholeness are tested in `peers/lookups.rs`, and its deadline by the outside check. |
-| `a_client_whose_clocks_stood_still_lists_no_host_that_died_meanwhile` | It had been moved to steady links and given 10 s more, which hid [two real bugs](bug-lookups-left-out-live-hosts.md). It has its first wait again, on both home and steady links. On home links its first lookup may be repeated too. It passes on 12 seeds. |
+| `a_client_whose_clocks_stood_still_lists_no_host_that_died_meanwhile` | It had been moved to steady links and given 10 s more, which hid [two real bugs](bugs/lookups-left-out-live-hosts.md). It has its first wait again, on both home and steady links. On home links its first lookup may be repeated too. It passes on 12 seeds. |
 | `one_member_that_dials_only_through_others_closes_no_open_node` | It has steady links and a cut in both directions. That was its set-up: in the old form, 3 of 96 dials on 12 seeds didn't get through the cut in 6 s, and the node stayed open in all. |
-| the large round, in `overload.rs` | The old one started each call's clock late, which was the bug. It has the same seed, bytes and bounds, and now also checks the record's times and that each answer is its own call's. It [passes on half of other seeds](bug-waits-before-the-deadline.md), as before. |
+| the large round, in `overload.rs` | The old one started each call's clock late, which was the bug. It has the same seed, bytes and bounds, and now also checks the record's times and that each answer is its own call's. It [passes on half of other seeds](bugs/waits-before-the-deadline.md), as before. |
 | `losing_every_copy_of_any_flight_of_a_handshake_costs_about_one_round_trip` | The last flight is now repeated sooner, and beat the lower bound of 2.7 s. It must now take 2.3 to 2.5 s, where 3 s had been allowed. |
-| the large round, again | It wanted all 18 calls answered on paths with random loss, which no promise says and [no pace achieves](bug-waits-before-the-deadline.md#the-large-rounds-lost-calls), so it passed by its seed. It now wants that on ten seeds without such loss, and nine tenths on 16 seeds with it. Its old assertion is a `known_bug_` test. |
+| the large round, again | It wanted all 18 calls answered on paths with random loss, which no promise says and [no pace achieves](bugs/waits-before-the-deadline.md#the-large-rounds-lost-calls), so it passed by its seed. It now wants that on ten seeds without such loss, and nine tenths on 16 seeds with it. Its old assertion is a `known_bug_` test. |
 | `a_trainers_wait_in_the_pacer_is_within_the_deadline` | It has the same workload and bound, and also wants an answer, a refusal and a true record. |
 | `a_batchs_wait_for_its_link_is_within_the_deadline` | It follows `RemoteMoE`, which no longer waits for room; the Python test of 64 threads times that itself. It would have passed if every call were refused, and now wants an answer. |
 | the Python trainer's count of tokens | The expected failure asked a function to guess what only a council knows. The guest's assertion in its place fails, with no count, if the guest doesn't ask the councils. |
 | `test_the_example_learns_and_is_short` | Its old text, steps and bound stay, and a stricter case is added. The example's new norm mends the model, whose loss was at fault. |
 | the flooded downlink and the refused certificate, in `joins.rs` | Each lost only its `should_panic`. |
-| the unit test of spaced-out pushes | Its pushes come back in eleven steps, where they took seven, because [the rule has changed](bug-late-joins-and-floods.md). |
+| the unit test of spaced-out pushes | Its pushes come back in eleven steps, where they took seven, because [the rule has changed](bugs/late-joins-and-floods.md). |
 | `without_links_a_swap_that_is_cut_off_leaves_the_old_export_or_the_new` | The old one wanted every file to change under its own name at once, which no rename can do, so it was wrong. The new one wants a whole export as our readers find it, at every step and for more layouts. It is weaker in allowing `transformers` to refuse when two models differ, and it only imitates that library. It also covers the test of replaced files, which is gone. |
 | `the_count_goes_on_when_most_experts_get_room_late` | Its one count had the same input as forty liars would give, so it was wrong. The new one has the same rows and wants the same 500, after one earlier count. A trainer without that count lags, and the test says by exactly how much. |
 | the tests of eight and twenty caches | No existing one changed. The first form of that of eight is back, with its seed and its 300 s, and excuses only a piece that had no copy left and is warned of. |
@@ -143,7 +143,7 @@ They changed tests and judges too, between a1f9dc96 and 674aed3b. Someone who wr
 
 | change | reading | the smallest remedy | what it showed |
 | --- | --- | --- | --- |
-| `a_council_with_a_long_chain_replaces_voters_that_die_in_quick_succession` lost its last `save_all` (5a4be284). | The old one was right: a council that replaces its voters must also go on saving. [A bug that lost parts in just such a story](bug-short-lived-leaders.md) was mended afterwards, but the line didn't come back. That bug's own test asks for new owners, and not for saves. | End with `swarm.save_all(60)` again. | It passes, also with four other seeds. |
+| `a_council_with_a_long_chain_replaces_voters_that_die_in_quick_succession` lost its last `save_all` (5a4be284). | The old one was right: a council that replaces its voters must also go on saving. [A bug that lost parts in just such a story](bugs/short-lived-leaders.md) was mended afterwards, but the line didn't come back. That bug's own test asks for new owners, and not for saves. | End with `swarm.save_all(60)` again. | It passes, also with four other seeds. |
 | `a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_voter` (98a0129a) | It may now give `order recover`, which is right where the council has grown to three, a known issue. It gains a check that each save is served on. But on every seed it lost its checks that the swarm settles, saves again and reports no loss. | End with `settle(180)`, `save_all(40)` and `losses() == 0` again, and require that some case needs no order. | It passes, also with eight other seeds. |
 | `snapshots_whose_date_has_passed_make_room_for_one_that_the_organiser_orders` waits 700 s, and not 100, before its order (497faeb9). | The old one was not wrong: an organiser may order a snapshot while automatic ones are being taken. That case failed, and is now neither tested nor a known issue. | Run both waits. If 100 s still fails, mend the node, or make that an expected failure with a row. | 700 s passes with nine seeds of nine. **100 s fails with three of them**, though not with the story's own. It is now `known_bug_expired_snapshots_make_room_for_an_ordered_one_amid_automatic_ones`, which tries up to twenty. The cause wasn't looked for. |
 | The rule for stalls grants a review 60 s more (606f1922). | No promise bounds the time to a save, so none forbids that minute or grants it. It was documented before, so the old rule failed a node that worked as designed. But the rule infers a review from faults and doesn't see one, any fault on a voter or holder within 85 s counts as an absence, and such a seed passes plainly. | Print such a seed as `passed, but ...`. | The report lists such parts as `excused_stalls`, which a written record tests, and the simulator prints the first. No seed has been seen to print it. |
@@ -171,7 +171,7 @@ They changed tests and judges too, between a1f9dc96 and 674aed3b. Someone who wr
 
 | test | change |
 | --- | --- |
-| `a_review_waits_for_no_holder_that_a_learner_makes_up` | It wasn't wrong. It is now an expected failure, as [the price](bug-one-members-memory.md) of passing over no true save. |
+| `a_review_waits_for_no_holder_that_a_learner_makes_up` | It wasn't wrong. It is now an expected failure, as [the price](bugs/one-members-memory.md) of passing over no true save. |
 | `one_members_memory_holds_a_part_up_only_if_it_could_know_and_names_a_member_that_is_away` | For the same reason it expects a wait for an unknown holder too, and none when every holder has answered. |
 | `known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record` | Its first case passes, in a test of its own. Its second is still an expected failure, under a name that says so. |
 | The two tests of a half-forgotten snapshot, and `a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weights` | They wanted the snapshot complete even if a part's copies had all gone with the old disks, which only other weights could bring about. They now want that part left out, and compare every other part's bytes, in the same time. |
@@ -199,7 +199,7 @@ Someone who wrote neither the tests of forgotten snapshots nor their fixes read 
 | --- | --- |
 | The two tests of a half-forgotten snapshot, and `a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weights` | The old ones were wrong: only other weights could complete a snapshot that had lost every copy of a part. The new ones have the same seeds and limits, and compare bytes. They let a lost part pass for one at its initial weights, and now want an error. |
 | `a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again` | The old one was wrong about a part whose saves since the rollback are on no disk. But the new one checked nothing of that part's weights. Every part must now descend from the snapshot, and not from the save that was thrown away. |
-| `a_review_waits_for_no_holder_that_a_learner_makes_up`, and the unit test of one member's memory | They weren't wrong, and it is a loss that the first now fails. It has its seed, workload and assertion. The fix stays because [the old bug was worse](bug-one-members-memory.md#what-is-left). |
+| `a_review_waits_for_no_holder_that_a_learner_makes_up`, and the unit test of one member's memory | They weren't wrong, and it is a loss that the first now fails. It has its seed, workload and assertion. The fix stays because [the old bug was worse](bugs/one-members-memory.md#what-is-left). |
 | `a_leader_that_gives_out_no_parts_is_replaced` (read by someone else again, as were the next) | It was `known_bug_a_leader_that_gives_out_no_parts_is_accused`, and has its seed, attack and 300 s. The old one wanted no part served and the leader accused, which would accuse an honest leader without room too. The new one no longer wants that, but wants every part served and saved, and the liar kept from the lead. It fails without the fix. |
 | `honest_work_that_is_held_back_for_over_an_hour_is_saved_in_the_end`, `a_shard_moves_though_its_leader_ignores_complaints`, and the tests of a dead member under short-lived leaders and of a leader with a backlog | They have only lost their prefixes, and the last prints its times. No test was removed or loosened when the taking of unsaved parts by force was undone. |
 | `expired_snapshots_make_room_for_an_ordered_one_amid_automatic_ones`, and the test of a liar's ban | The first has only lost its prefix, and the second has gained a case. |
@@ -224,7 +224,7 @@ Someone who wrote neither the fixes of second councils and lone censuses nor the
 
 | test | reading |
 | --- | --- |
-| `a_census_takes_no_import_from_a_member_that_shows_the_founders_chain` | It wasn't wrong, but its proof that the liar was asked needs a census of two to search, which now [waits](bug-recovered-alone.md). A third member had been added before the order, so the original case was no longer run. The reader put that case back, with its 90 s and its check of every part. The third joins afterwards, and the parts are checked again. Only the proof that the liar was asked comes later than it did. |
+| `a_census_takes_no_import_from_a_member_that_shows_the_founders_chain` | It wasn't wrong, but its proof that the liar was asked needs a census of two to search, which now [waits](bugs/recovered-alone.md). A third member had been added before the order, so the original case was no longer run. The reader put that case back, with its 90 s and its check of every part. The third joins afterwards, and the parts are checked again. Only the proof that the liar was asked comes later than it did. |
 | `known_bug_a_council_that_is_cut_off_confirms_no_save_after_it_is_recovered` | As strict. Its body moved into a function, with the same seed, members, cut, waits and assertion. |
 
 Someone who wrote neither the tests of large experts, shards and the count nor their fixes read these.
@@ -244,7 +244,7 @@ Someone who wrote neither the tests of the text and the commands nor their fixes
 
 | test | reading |
 | --- | --- |
-| `a_node_that_has_used_its_days_share_hands_over` | It was loosened after one failure, and was not wrong. It is restored, and [the handover is mended](bug-silent-holders.md). |
+| `a_node_that_has_used_its_days_share_hands_over` | It was loosened after one failure, and was not wrong. It is restored, and [the handover is mended](bugs/silent-holders.md). |
 | `the_loss_of_a_piece_of_a_corpus_of_eight_caches_is_reported` | The old one was wrong: it checked that its piece was gone by cutting the power, which brings back files that were deleted earlier. It failed so, with no copy before the cut and one after. The new one counts that very piece's files, where any piece did before, and has the same seed, time and demand for a warning. It is as strict. |
 | `volunteers_copy_the_pieces_that_only_liars_claim` | It has only lost its prefix. |
 | `a_ban_outlasts_a_replacement_of_the_key_through_a_node_that_missed_it` | One call became two, with the same arguments. It is as strict. |
@@ -256,7 +256,7 @@ Someone who wrote neither the network's tests nor its fixes read these.
 | --- | --- |
 | the large round, in three tests | The old one wasn't wrong in what it wanted, only in passing by its seed. Its assertion of all 18 answers on home links is kept, on seeds 1 to 60, as an expected failure with a row in the README. One seed in four loses a call, so that fails reliably. The other two tests are additions, and neither is as strict. We saw no fix either: a long path has time for one resend within 3 s, and random loss can take that too. |
 | `losing_every_copy_of_any_flight_of_a_handshake_costs_about_one_round_trip` | As strict. The seed and the outages are the same, and so are the bounds for two flights. For the third, the upper bound fell from 3 s to 2.5 s, and the lower one still shows that the flight was lost. |
-| the checker of joins, and `own.confirmed` | The old one was wrong: promise 5 excuses a time with no running owner, and an heir runs only once it has its certificate. The new one also stops excusing a fault on an heir that isn't yet the owner. It [catches planted misses](bug-unconfirmed-heir.md) as before. |
+| the checker of joins, and `own.confirmed` | The old one was wrong: promise 5 excuses a time with no running owner, and an heir runs only once it has its certificate. The new one also stops excusing a fault on an heir that isn't yet the owner. It [catches planted misses](bugs/unconfirmed-heir.md) as before. |
 | `any_number_of_keys_that_wait_in_twenty_kinds_of_handler_leave_room_in_another` | As strict. It has the same keys and calls. They share one origin's places in the new reserve with the flood, which fills those first, so the honest 32 still need room of their own. |
 | the four former expected failures of many keys and two liars | Each passes with its old seed, workload and assertion. The hidden sleep's witness and the closed node's liars are what they were. Each harder case, of many addresses, is a new expected failure. |
 
@@ -273,7 +273,7 @@ Someone who wrote none of this batch then went through every test, judge and har
 | `known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record` | As strict. Both cases have their old inputs. The first must now wait, where anything but going on would do. |
 | `a_swarm_that_never_stops_keeps_no_snapshot_past_its_time` | As strict. It asks `is_over` for `is_outlived`. That also allows a snapshot with 20 later ones of its kind, which this test never has, and refuses a stand-in. |
 | `a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s` | The old one was wrong: it wanted holders to take one save of seven times the expert's size, which noise would pass too. The steps, the bound and the 85 s in all are the same, and two stories hold whole nodes to 80 s. As strict. |
-| the `patient_wreck` attack | **Narrower.** It was changed after seed 7310012 failed, and that failure was a true one: a liar that saves nothing more keeps its part. This attack no longer reaches that case, which `known_bug_an_owner_that_pretends_its_work_is_held_back_loses_its_part` shows. Below 950,000 it is the same. **Since restored,** and [the node mended](bug-damaged-for-good.md). |
+| the `patient_wreck` attack | **Narrower.** It was changed after seed 7310012 failed, and that failure was a true one: a liar that saves nothing more keeps its part. This attack no longer reaches that case, which `known_bug_an_owner_that_pretends_its_work_is_held_back_loses_its_part` shows. Below 950,000 it is the same. **Since restored,** and [the node mended](bugs/damaged-for-good.md). |
 | the strict check's P43 | Stricter. The old rule was too lenient, and excused a resumed export's older parts. A planted test has that case. |
 | its P60 | As strict for every earlier story, since only `garbled` declares a liar. The promise is about honest members, and a planted test still catches one that is named beside a liar. |
 | its P27, which was new | The first form was wrong, since a node that rests at its cap must use no network. But the second excused any resting node, also one that rests by mistake. This reader made it excuse one only in a story that gave a cap, and planted both cases. |
@@ -324,7 +324,7 @@ Someone else has read both, [below](#the-last-reading).
 | `a_census_finds_the_saves_from_before_a_split_that_only_one_member_of_the_first_council_stands_up_for`, and `has_grown` | As strict. The first lost its expected failure and kept its seed and body. The second is the old closure as a function. |
 | the review's unit tests, and the liars in `hostile/review.rs` | As strict. No older unit test has a member above 24, so each gives the answer that it did. The liars now also claim one history, which can only help them. |
 
-**Changed since.** The story of an owner that serves on through a longer review is an expected failure with the same body, since [its fix was undone](bug-owners-stop-in-a-review.md). `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for` passes with its old body, under a name that says `of_the_first_council`. `has_grown` in `sole_voters.rs` became a function.
+**Changed since.** The story of an owner that serves on through a longer review is an expected failure with the same body, since [its fix was undone](bugs/owners-stop-in-a-review.md). `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for` passes with its old body, under a name that says `of_the_first_council`. `has_grown` in `sole_voters.rs` became a function.
 In the review's unit tests, members from 30 on say that they have had one history, and no older test has such a member. The liars in `hostile/review.rs` say so too.
 
 **Changed with the snapshots' fixes.** `a_snapshot_is_repaired_although_its_leader_neglects_that` and `a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again` lost their expected failures.

@@ -38,6 +38,6 @@ We lost the old run's machines before collecting its files. After [the new run](
 
 ## What we had wrong
 
-- **We predicted 75 tokens/s a node, and got 64 at the peak, 38 at 400 s and 21 by 1,300 s.** Half of the model made 83, and the stand-in says 75 to 109. The cause is not known, though [two faults](bug-backing-off-among-busy-peers.md#what-it-doesnt-show) that the stand-in couldn't show were mended later. `plan` is fitted to the stand-in, so it shares the error.
+- **We predicted 75 tokens/s a node, and got 64 at the peak, 38 at 400 s and 21 by 1,300 s.** Half of the model made 83, and the stand-in says 75 to 109. The cause is not known, though [two faults](bugs/backing-off-among-busy-peers.md#what-it-doesnt-show) that the stand-in couldn't show were mended later. `plan` is fitted to the stand-in, so it shares the error.
 - **Crowded machines were not why the old code made 13.** With room it made 8 to 14. Both codes lose most of their rate between the smaller swarms and this one.
 - The loss came to 1.845, where we predicted 1.70.

@@ -46,7 +46,7 @@ Hosts' allowances spaced 86% of the steps. Of 601 members that were sent rows, 9
 2. **The trunk takes half of the bytes.** Trainers still pull or borrow whole shards for a tenth of all bytes, so the trees don't keep them current. Half of all refusals are trainers' own limits on pushes.
 3. **The first three minutes are a storm.** A tenth of the bytes are dropped at downlinks, and in the third minute 8% of the rows meet a group that has moved.
 
-Only [the estimate of the uplink](estimates-past-the-link.md#peers-first-met-under-load) has a test that shows its gain by itself. [Hosts](a-thousand-hosts.md), [pushes](pushes-among-thousands.md) and [handovers](handovers-that-keep-learning.md) changed with it.
+Only [the estimate of the uplink](bugs/estimates-past-the-link.md#peers-first-met-under-load) has a test that shows its gain by itself. [Hosts](a-thousand-hosts.md), [pushes](pushes-among-thousands.md) and [handovers](handovers-that-keep-learning.md) changed with it.
 
 ## Four thousand, real
 

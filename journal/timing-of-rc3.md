@@ -190,12 +190,12 @@ $run scenarios/routers.toml --out out/routers --set train_s=70 --set faults.0.at
 
 We did not keep the histories, so neither finding is traced.
 
-- **The late calls** are probably of the fault that leaves 30 nodes a fiftieth of their 0.08 cores, which is beyond [the known limit](bug-sudden-starvation.md).
+- **The late calls** are probably of the fault that leaves 30 nodes a fiftieth of their 0.08 cores, which is beyond [the known limit](bugs/sudden-starvation.md).
 - **The stalls** must have begun in the first 25 s, before the crowd came. One run of the new code with 40 nodes and a crowd of 20, on a busy machine, had no stall and no late call.
 
 ## After the last fixes
 
-New is `8daf1863`, which has the fix of [the needless moves](bug-needless-moves.md). The method is the same, with a new seed and a shorter `home`.
+New is `8daf1863`, which has the fix of [the needless moves](bugs/needless-moves.md). The method is the same, with a new seed and a shorter `home`.
 No promise broke and no part stalled. `hot` and `hostile` were not timed again.
 
 ```sh

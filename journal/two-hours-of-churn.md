@@ -20,4 +20,4 @@ The first round's soak had 32 nodes, which would now be too many for eight cores
 Each cell is a median over its quarter of an hour, but for the largest and the most.
 
 The median node's memory has no trend, but swings by a factor of two. We think that it is a high-water mark of steps in flight, which a restart resets, and have not checked that.
-The loss turned up when the first snapshot was due, and so did the median's memory. **We don't know whether the snapshot caused either.** The next soak should be longer, and count the heap. [A later one counted it](bug-memory-under-churn.md).
+The loss turned up when the first snapshot was due, and so did the median's memory. **We don't know whether the snapshot caused either.** The next soak should be longer, and count the heap. [A later one counted it](bugs/memory-under-churn.md).

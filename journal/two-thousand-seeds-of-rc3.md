@@ -32,7 +32,7 @@ The simulator sets a liar's own forks aside for three other attacks, but not for
 ## 55000553: false alarms, and then a doubted one
 
 A node whose clocks all stood still learns of it when a peer's timestamp jumps. It believes four such alarms in five minutes at once, and
-[further ones only after 3 s](bug-false-sleep.md). We replayed the seed with a log line for each timestamp and each listing, and the same history digest.
+[further ones only after 3 s](bugs/false-sleep.md). We replayed the seed with a log line for each timestamp and each listing, and the same history digest.
 
 | time | host 2 |
 | --- | --- |

@@ -63,7 +63,7 @@ and is refused unless the part is waiting just then. The organiser also gets an 
 | timer | verdict |
 | --- | --- |
 | A caretaker (an owner with no leader) stopped after 10 minutes, and so did an old owner that awaited its heir | Neither lost a save. But a running owner then refused calls for as long as its council was off, which breaks the fifth promise. Both limits are gone. |
-| A handover goes unsaved after 45 s | It loses only unsaved steps, as a crash would. It has [since been kept](bug-handover-without-holders.md) for bad memory alone. |
+| A handover goes unsaved after 45 s | It loses only unsaved steps, as a crash would. It has [since been kept](bugs/handover-without-holders.md) for bad memory alone. |
 | `leave` goes after 60 s | The copies stay on its disk, and the council waits for them. |
 | An absent voter is removed after 45 or 120 s | That goes through the log, by joint consensus. |
 

@@ -20,7 +20,7 @@ While 200 nodes with eight councils formed, about 1,600 parts moved. Each counci
 
 ## Options
 
-- **Damp the old feedback further.** [That had been tried twice](bug-hosts-near-the-limit.md). A host alone can't tell its own lateness from everyone's.
+- **Damp the old feedback further.** [That had been tried twice](bugs/hosts-near-the-limit.md). A host alone can't tell its own lateness from everyone's.
 - **Place in exact proportion, always.** No link is measured until training starts, so much of the model would move in the first minutes. Among home links, biases steer rows for nothing. Not built.
 - **Test each link when a node joins.** It would make the first placement right, for some 10 MB and several seconds of every start. Not built, so fibre gets its experts two minutes late.
 - **Shares with hysteresis, kept by the leader.** Built. It replaced the host's cuts and trials, the cube rule, the weight for overloaded hosts, and ratings as shares of shards.
@@ -81,7 +81,7 @@ overloaded open hosts and the second cut. The leaders' logs showed neither.
 
 The last two rows can't be told apart by these runs. On seed 9 only an eighth of the bytes are relayed, and the delay probably comes from several busy peers at once. A lower limit would hide that case,
 but most members of a mixed swarm would then never find a link that really is slow. A needless move costs less than an expert that doesn't learn.
-[A later rule](bug-needless-moves.md) mended seed 9.
+[A later rule](bugs/needless-moves.md) mended seed 9.
 
 A link that had fallen to 1 Mbps also spent 15 s sending its shards whole to a fifth and a sixth holder, while their handover waited. Ending that save early when a
 handover waits gained only 1.2 s, and was dropped. Such a link now leaves those copies to the heir.

@@ -44,7 +44,7 @@ def test_the_first_list_of_live_experts_is_whole_on_a_slow_link(
 
 
 def test_a_pass_that_names_only_later_layers_leaves_the_experts_to_the_next(swarm: hivemesh.Swarm) -> None:
-    """As it does a local layer. See journal/bug-backward-with-chosen-inputs.md."""
+    """As it does a local layer. See journal/bugs/backward-with-chosen-inputs.md."""
     local, moe, head = nn.Linear(WIDTH, WIDTH), RemoteMoE(swarm), nn.Linear(WIDTH, 1)
     x = torch.randn(8, WIDTH)
     loss = head(local(x) + moe(x)).square().sum()
@@ -56,7 +56,7 @@ def test_a_pass_that_names_only_later_layers_leaves_the_experts_to_the_next(swar
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a step loads the parameters in place")
 def test_known_bug_a_thread_ends_its_pass_though_another_has_stepped() -> None:
-    """See journal/bug-threads-with-whole-steps.md."""
+    """See journal/bugs/threads-with-whole-steps.md."""
     with (
         hivemesh.local_swarm(3, layers=1, grid=[2, 2], dense_params=1024) as local,
         hivemesh.connect(local.invite) as swarm,

@@ -16,7 +16,7 @@ use crate::backpressure::BACKLOG_MAX;
 use crate::{CallError, Client};
 
 /// A call to a host that didn't answer the last one is repeated this often: longer than a router's queue,
-/// so that one overflow can't take two copies (journal/late-joins.md).
+/// so that one overflow can't take two copies (journal/bugs/late-joins.md).
 const HEDGE_EVERY: Duration = Duration::from_millis(300);
 /// Only calls of about a packet are hedged, such as one row of `loom`. At most twice a newcomer's eight are hedged at
 /// once, so that a client with thousands of late calls doesn't add to its own load.

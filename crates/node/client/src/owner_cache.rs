@@ -691,7 +691,7 @@ mod tests {
         assert_eq!(count([1e9, 4.0, 1e9, 0.0, 1e9, 0.0]), Some(13));
     }
 
-    /// To anyone else it looks the same as a lie. See `journal/bug-counts-too-low.md`.
+    /// To anyone else it looks the same as a lie. See `journal/bugs/counts-too-low.md`.
     #[test]
     fn a_python_model_that_uses_only_one_hosts_experts_is_counted_by_its_trainer() {
         let count = |claimed, taught| {
@@ -719,7 +719,7 @@ mod tests {
         assert_eq!([4400.0, 1e9, 4200.0].map(count), [1100, 1100, 1050].map(Some));
     }
 
-    /// See `journal/bug-counts-too-low.md`.
+    /// See `journal/bugs/counts-too-low.md`.
     #[test]
     #[should_panic(expected = "its rows are not counted")]
     fn known_bug_a_python_model_that_uses_only_one_hosts_experts_is_counted() {

@@ -241,7 +241,7 @@ mod tests {
         }
     }
 
-    /// An heir goes on from the count in its save. See `journal/bug-count-of-tokens.md`.
+    /// An heir goes on from the count in its save. See `journal/bugs/count-of-tokens.md`.
     #[test]
     #[should_panic(expected = "the count is inflated")]
     fn known_bug_an_owner_that_has_had_most_experts_in_turn_does_not_inflate_the_count() {

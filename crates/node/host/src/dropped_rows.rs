@@ -145,7 +145,7 @@ mod tests {
         assert!(Bench::new().run(60, &[(0, 100), (0, 100), (0, 100), (u32::MAX, 0)]) > Some(0.39));
     }
 
-    /// Two are left out, however many report. See `journal/bug-unproven-claims.md`.
+    /// Two are left out, however many report. See `journal/bugs/unproven-claims.md`.
     #[test]
     #[should_panic(expected = "three false reports count")]
     fn known_bug_three_trainers_of_seven_cannot_take_a_hosts_rows() {

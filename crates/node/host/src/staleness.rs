@@ -2,7 +2,7 @@
 //!
 //! A part's gradient turns within a few steps, so one from far older weights than the others' can steadily oppose
 //! them, though it is true. It counts for as little as a liar's, but its sender is not accused
-//! (`journal/bug-slow-trainer-accused.md`).
+//! (`journal/bugs/slow-trainer-accused.md`).
 
 use std::collections::VecDeque;
 

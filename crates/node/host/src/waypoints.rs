@@ -1,7 +1,7 @@
 //! Checkpoints from the way that a fast-growing expert has come since its last save.
 //!
 //! Holders believe a save only within a few times the size of the one before. An expert that grows further between two
-//! saves is saved by way of these, each of which holders check like any other (`journal/bug-held-back-saves.md`).
+//! saves is saved by way of these, each of which holders check like any other (`journal/bugs/held-back-saves.md`).
 
 use hivemesh_custody::PartState;
 use hivemesh_ids::Version;

@@ -1,7 +1,7 @@
 //! The saves of experts whose answers are too large to believe.
 //!
 //! Such an answer may be noise, or an honest expert's, which an export would use. A trainer needn't know which: it
-//! computes the expert's rows itself, from the save that the export is made of (`journal/bug-large-experts.md`).
+//! computes the expert's rows itself, from the save that the export is made of (`journal/bugs/large-experts.md`).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -22,7 +22,7 @@ pub const MARGIN_MAX: Duration = Duration::from_secs(2);
 /// Any busy machine shows this much, and whoever sets a deadline allows for it.
 const LAG_USUAL: Duration = Duration::from_millis(50);
 
-/// The longest turns that we have timed cost 22 ms (journal/bug-calls-that-had-not-begun.md).
+/// The longest turns that we have timed cost 22 ms (journal/bugs/calls-that-had-not-begun.md).
 const TURN_COST_MAX: Duration = Duration::from_millis(25);
 /// Whoever sets a deadline allows for a turn that takes this long.
 const TURN_TIME_USUAL: Duration = Duration::from_millis(300);

@@ -1,4 +1,4 @@
-//! Every result is checked before it is used (`journal/bug-card-between-checks.md`).
+//! Every result is checked before it is used (`journal/bugs/card-between-checks.md`).
 //!
 //! Each buffer has a **seal**, which is what its checksum should be. A kernel runs twice. Its **dry run** writes nothing, and
 //! moves the outputs' seals by what it would have changed. The second run writes. So a slip in either, or in the card's

@@ -1,4 +1,4 @@
-//! A cap on a machine's processor, as the lab enforces it (`journal/bug-the-labs-cap.md`).
+//! A cap on a machine's processor, as the lab enforces it (`journal/bugs/the-labs-cap.md`).
 //!
 //! Heavy jobs wait until the process has paid for all that it has spent. The node's own thread runs freely for a
 //! period, and is then frozen until it has paid for its own part.

@@ -220,7 +220,7 @@ fn run_as_measured(sets: &[&str]) -> Outcome {
     as_measured(sets).run()
 }
 
-/// Nobody relays here (journal/bug-slow-relays.md).
+/// Nobody relays here (journal/bugs/slow-relays.md).
 fn with_a_narrow_downlink(length: &str) -> [&str; 5] {
     let classes = "links.classes=[{ name = 'wide', share = 0.83, up_mbps = 50, down_mbps = 50 }, \
                    { name = 'narrow', share = 0.17, up_mbps = 25, down_mbps = 11 }]";
@@ -241,7 +241,7 @@ fn each_trainers_gradients_keep_reaching_every_shard_beside_a_narrow_downlink() 
     assert!(gap_s < 75.0, "a shard went without a trainer's gradients for {gap_s} s");
 }
 
-/// It has no faults. A thousand members fare as badly, and take minutes. See `journal/bug-needless-moves.md`.
+/// It has no faults. A thousand members fare as badly, and take minutes. See `journal/bugs/needless-moves.md`.
 const HUNDREDS: [&str; 4] = ["train_s=50", "swarm.nodes=320", "model.ballast=16", "swarm.disk_mb=1500"];
 
 #[test]
@@ -286,7 +286,7 @@ fn known_bug_full_size_experts_are_saved_within_85_s() {
     assert!(stalls.is_empty(), "{} parts stalled. {}", stalls.len(), stalls[0]);
 }
 
-/// Each member has one of `loom`'s experts. See `journal/bug-unsaved-around-a-crash.md`.
+/// Each member has one of `loom`'s experts. See `journal/bugs/unsaved-around-a-crash.md`.
 #[test]
 fn a_full_size_expert_is_saved_within_85_s_though_two_holders_crash() {
     let sets = [

@@ -25,7 +25,7 @@ async fn overspent(bed: &Testbed) -> (Machine, World) {
     (machine, world)
 }
 
-/// See `journal/bug-the-labs-cap.md`.
+/// See `journal/bugs/the-labs-cap.md`.
 #[test]
 fn a_simulated_thread_that_wants_more_than_the_cap_gets_just_the_cap() {
     run(1, async |bed| {

@@ -1,4 +1,4 @@
-//! What a replica tells a leader that misses members whom it still hears (`journal/bug-a-half-deaf-leader.md`).
+//! What a replica tells a leader that misses members whom it still hears (`journal/bugs/a-half-deaf-leader.md`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;

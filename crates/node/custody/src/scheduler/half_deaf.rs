@@ -1,5 +1,5 @@
 //! A leader that has stopped hearing owners whom its voters still hear hands over the lead, and deposes nobody
-//! (`journal/bug-a-half-deaf-leader.md`).
+//! (`journal/bugs/a-half-deaf-leader.md`).
 
 use std::collections::BTreeSet;
 use std::time::Duration;

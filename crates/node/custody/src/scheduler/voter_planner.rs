@@ -38,7 +38,7 @@ const LEADER_TENURE_MIN: Duration = Duration::from_secs(6);
 const BACKLOG_BORNE: Duration = Duration::from_secs(8);
 /// The uplink that a leader should have for each member. One of 500 sends 2.4 to 4.6 Mbps at rest (journal/ordinary-absences.md).
 const LEAD_BYTES_PER_S_AND_MEMBER: usize = 1500;
-/// A busy link under this, 16 Mbps in either direction, loses its experts' rows by leading (journal/bug-slow-relays.md).
+/// A busy link under this, 16 Mbps in either direction, loses its experts' rows by leading (journal/bugs/slow-relays.md).
 const NARROW_BYTES_PER_S: usize = 2_000_000;
 /// It leads for this long first, in case it is leading that makes any link seem narrow. A guess.
 const NARROW_TENURE_MIN: Duration = Duration::from_secs(60);

@@ -307,7 +307,7 @@ fn a_follower_catches_up_on_its_leaders_own_saves_with_no_other_replica_to_ask()
     });
 }
 
-/// A reading is not held against the last, though this node's clocks have run steadily since. See `journal/bug-clock-ahead.md`.
+/// A reading is not held against the last, though this node's clocks have run steadily since. See `journal/bugs/clock-ahead.md`.
 #[test]
 #[should_panic(expected = "the date has leapt")]
 fn known_bug_most_of_a_nodes_peers_cannot_move_the_date_that_it_has_read() {

@@ -567,7 +567,7 @@ fn two_replicas_together_cannot_erase_a_councils_parts() {
     });
 }
 
-/// Owners accuse a leader only after two minutes on end. See `journal/bug-unproven-claims.md`.
+/// Owners accuse a leader only after two minutes on end. See `journal/bugs/unproven-claims.md`.
 #[test]
 #[should_panic(expected = "it has delayed saves for 90 s four times")]
 fn known_bug_a_leader_that_keeps_delaying_saves_is_accused_or_replaced() {
@@ -592,7 +592,7 @@ fn known_bug_a_leader_that_keeps_delaying_saves_is_accused_or_replaced() {
     });
 }
 
-/// No follower asks the owner whether it has gone. See `journal/bug-unproven-claims.md`.
+/// No follower asks the owner whether it has gone. See `journal/bugs/unproven-claims.md`.
 #[test]
 #[should_panic(expected = "a sound owner has lost its part")]
 fn known_bug_a_leader_cannot_take_a_part_from_a_sound_owner() {

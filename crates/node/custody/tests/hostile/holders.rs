@@ -319,7 +319,7 @@ fn an_owner_and_one_holder_together_cannot_save_noise() {
     });
 }
 
-/// The time that an owner claims lifts the bound on its save. See `journal/bug-claims-of-time.md`.
+/// The time that an owner claims lifts the bound on its save. See `journal/bugs/claims-of-time.md`.
 #[test]
 #[should_panic(expected = "an honest holder has signed")]
 fn known_bug_an_owner_and_a_replica_together_cannot_claim_years_of_training() {

@@ -117,7 +117,7 @@ fn a_leader_that_shrinks_the_council_of_a_large_swarm_does_not_come_to_sign_alon
     });
 }
 
-/// Only the leader knows who is leaving, or slow to sign. See `journal/bug-witnesses-of-a-liars-choice.md`.
+/// Only the leader knows who is leaving, or slow to sign. See `journal/bugs/witnesses-of-a-liars-choice.md`.
 #[test]
 #[should_panic(expected = "the council has stopped")]
 fn known_bug_a_council_outlives_a_leader_that_has_shrunk_its_witnesses() {

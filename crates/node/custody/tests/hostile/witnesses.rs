@@ -156,7 +156,7 @@ async fn stall_between_two_lines(bed: Testbed) -> Swarm {
     swarm
 }
 
-/// Either line may have been confirmed, with the liar's signature. See `journal/bug-one-liar-forked-a-council.md`.
+/// Either line may have been confirmed, with the liar's signature. See `journal/bugs/one-liar-forked-a-council.md`.
 #[test]
 #[should_panic(expected = "the council has stopped")]
 fn known_bug_a_council_goes_on_though_its_leader_has_had_two_lines_signed() {

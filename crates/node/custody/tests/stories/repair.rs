@@ -254,7 +254,7 @@ fn saves_are_repaired_within_45_s_though_four_voters_have_a_backlog() {
     }
 }
 
-/// See `journal/bug-repair-without-an-owner.md`.
+/// See `journal/bugs/repair-without-an-owner.md`.
 #[test]
 #[should_panic(expected = "the repair was late")]
 fn known_bug_saves_are_repaired_within_half_a_minute_though_four_voters_have_a_backlog() {
@@ -264,7 +264,7 @@ fn known_bug_saves_are_repaired_within_half_a_minute_though_four_voters_have_a_b
     }
 }
 
-/// See `journal/bug-full-of-dropped-copies.md`.
+/// See `journal/bugs/full-of-dropped-copies.md`.
 #[test]
 fn saving_waits_and_no_save_is_dropped_while_the_needed_copies_fill_every_disk() {
     run(622, async |bed| {

@@ -1,5 +1,5 @@
 //! Few reads at a time, where more would only fill the downlink. Their replies reserve no room there, and a read that is
-//! slow asks more servers (`journal/bug-a-sweep-on-a-narrow-downlink.md`).
+//! slow asks more servers (`journal/bugs/a-sweep-on-a-narrow-downlink.md`).
 
 use hivemesh_ids::PeerId;
 

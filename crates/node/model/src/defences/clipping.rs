@@ -5,7 +5,7 @@
 //!
 //! An export has no filter, so a trainer computes from the expert's save what the filter has taken out. That is slow,
 //! and honest experts should stay within it. Nothing in the loss opposes a large output, since the next norm hides its
-//! size, so a penalty does (`journal/bug-large-experts.md`).
+//! size, so a penalty does (`journal/bugs/large-experts.md`).
 //!
 //! A sum doesn't show which of its experts is large. So an expert whose sums are large is called alone, until its own
 //! answers have shown that it isn't. A sum counts toward the quartile once for each of its experts, or a host whose experts
@@ -247,7 +247,7 @@ mod tests {
         assert!(answers[7][0] < 0.1);
     }
 
-    /// Its size is all that a trainer judges. See `journal/bug-needs-recomputing.md`.
+    /// Its size is all that a trainer judges. See `journal/bugs/needs-recomputing.md`.
     #[test]
     #[should_panic(expected = "a reversed gradient is used")]
     fn known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used() {

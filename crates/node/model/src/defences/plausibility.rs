@@ -382,7 +382,7 @@ mod tests {
     }
 
     /// It has moved by seven times its size, which a holder can't tell from noise. So it is saved by way of a checkpoint
-    /// from each doubling, and those saves share the time. See `journal/bug-held-back-saves.md`.
+    /// from each doubling, and those saves share the time. See `journal/bugs/held-back-saves.md`.
     #[test]
     fn a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s() {
         let spec = Arc::new(ModelSpec::tiny());
@@ -517,7 +517,7 @@ mod tests {
         }
     }
 
-    /// It begins at zero, so it has no size to go by. See `journal/bug-noise-in-a-small-bias.md`.
+    /// It begins at zero, so it has no size to go by. See `journal/bugs/noise-in-a-small-bias.md`.
     #[test]
     fn noise_of_30_times_its_size_is_refused_in_the_heads_bias_while_that_is_small() {
         let spec = ModelSpec::tiny();
@@ -565,7 +565,7 @@ mod tests {
         }
     }
 
-    /// With few trainers nothing bounds one of them. See `journal/bug-shard-owners.md`.
+    /// With few trainers nothing bounds one of them. See `journal/bugs/shard-owners.md`.
     #[test]
     fn a_trainer_that_swings_an_expert_cannot_make_its_owner_seem_to_lie() {
         let spec = Arc::new(ModelSpec::tiny());

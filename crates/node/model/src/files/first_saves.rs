@@ -16,7 +16,7 @@ use crate::kernels::matrix::root_mean_square;
 use crate::{ModelSpec, Sublayer};
 
 /// How far the heads' `D` may differ, as a share of their size, and still be folded into the matrix after them. Only
-/// the norm between the two then changes (journal/bug-a-fine-tune-barred-cards.md).
+/// the norm between the two then changes (journal/bugs/a-fine-tune-barred-cards.md).
 const SKIP_SPREAD_MAX: f32 = 0.2;
 
 pub struct FirstSaves {

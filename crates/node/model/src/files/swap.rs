@@ -373,7 +373,7 @@ mod tests {
         (left == 0).then_some(which)
     }
 
-    /// No rename changes both the config and the weights. See `journal/bug-swap-without-links.md`.
+    /// No rename changes both the config and the weights. See `journal/bugs/swap-without-links.md`.
     #[test]
     fn without_links_transformers_finds_no_model_rather_than_a_mixed_one_in_a_swap_to_another_config() {
         let folder = tempfile::tempdir().unwrap();

@@ -277,7 +277,7 @@ fn tell_all(from: &SharedEngine, message: &ControlMessage) {
     });
 }
 
-/// Any two reports that agree are believed, whatever the other peers see. See `journal/bug-unproven-claims.md`.
+/// Any two reports that agree are believed, whatever the other peers see. See `journal/bugs/unproven-claims.md`.
 #[test]
 #[should_panic(expected = "it advertises a false address")]
 fn known_bug_two_peers_of_eight_cannot_give_a_node_a_false_address() {
@@ -389,7 +389,7 @@ fn is_relay_after_offering(bytes_per_s: u32) -> bool {
     })
 }
 
-/// A relay is judged by its offer and its own answers, and not by what it passes on. See `journal/bug-unproven-claims.md`.
+/// A relay is judged by its offer and its own answers, and not by what it passes on. See `journal/bugs/unproven-claims.md`.
 #[test]
 #[should_panic(expected = "its false offer keeps it a relay")]
 fn known_bug_a_relay_that_passes_nothing_on_is_left_whatever_it_offers() {

@@ -1,5 +1,5 @@
 //! What relays can spare. A node whose traffic crosses relays weighs that with their distance, so that slow links are
-//! left for their own experts' rows (journal/bug-slow-relays.md). Any other node goes by distance alone, and asks nobody.
+//! left for their own experts' rows (journal/bugs/slow-relays.md). Any other node goes by distance alone, and asks nobody.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -1,4 +1,4 @@
-//! The most that the uplink's estimate may be (journal/estimates-past-the-link.md).
+//! The most that the uplink's estimate may be (journal/bugs/estimates-past-the-link.md).
 //!
 //! A connection that has never met empty queues makes a burst seem to have left early. In a crowd of peers some
 //! always do, so the best burst overstates the link. There the median one decides instead.

@@ -31,7 +31,7 @@ const LATE_DIALS_MAX: usize = 16;
 const DIAL_BACK_COPIES: usize = 6;
 
 /// Two peers favour the relay that has the lowest rank for them. This is rendezvous hashing: with one order for all
-/// pairs, a single relay would carry most of the swarm's relayed traffic (journal/bug-relayed-hosts-rows.md).
+/// pairs, a single relay would carry most of the swarm's relayed traffic (journal/bugs/relayed-hosts-rows.md).
 fn relay_rank(mut ends: [PeerId; 2], relay: SocketAddr) -> [u8; 32] {
     ends.sort();
     blake3::hash(&encode(&(ends, relay))).into()

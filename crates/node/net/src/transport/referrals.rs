@@ -1,4 +1,4 @@
-//! A node that a crowd is joining through sends newcomers on to other members (`journal/bug-a-crowd-and-a-slow-founder.md`).
+//! A node that a crowd is joining through sends newcomers on to other members (`journal/bugs/a-crowd-and-a-slow-founder.md`).
 //!
 //! A handshake costs it kilobytes, which a slow link loses and has to send again. A referral is one short packet.
 

@@ -77,7 +77,7 @@ fn a_node_that_has_noticed_a_download_backs_off_until_it_ends() {
     }
 }
 
-/// See `journal/bug-backing-off-lapsed.md`.
+/// See `journal/bugs/backing-off-lapsed.md`.
 #[test]
 #[should_panic(expected = "is not noticed")]
 fn known_bug_every_download_is_noticed_within_5_s() {

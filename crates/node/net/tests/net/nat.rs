@@ -117,7 +117,7 @@ fn a_relay_keeps_to_its_budget_and_a_transfer_still_gets_through() {
     });
 }
 
-/// A slow link that relays has too little left for its own experts' rows (journal/bug-slow-relays.md).
+/// A slow link that relays has too little left for its own experts' rows (journal/bugs/slow-relays.md).
 #[test]
 fn slow_links_leave_relaying_to_fast_ones_that_are_about_as_near() {
     let relayed_by_slow = |bed: Testbed| async move {

@@ -171,7 +171,7 @@ fn proofs_of_true_routes_earn_nothing_to_turn_on_a_forged_address() {
     });
 }
 
-/// See `journal/bug-reflection.md`.
+/// See `journal/bugs/reflection.md`.
 #[test]
 #[should_panic(expected = "forged bytes drew")]
 fn known_bug_new_connections_earn_nothing_to_turn_on_a_forged_address() {

@@ -531,7 +531,7 @@ mod tests {
         assert_eq!(Vec::from_iter(scores.since(0).map(|signed| signed.scorer)), [member]);
     }
 
-    /// Nothing tells one person's keys from three members. See `journal/bug-count-of-tokens.md`.
+    /// Nothing tells one person's keys from three members. See `journal/bugs/count-of-tokens.md`.
     #[test]
     #[should_panic(expected = "one person has set the count")]
     fn known_bug_one_persons_keys_make_no_point_on_an_open_runs_curve() {

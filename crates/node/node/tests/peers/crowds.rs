@@ -26,7 +26,7 @@ fn join_times(seed: u64, count: u32, founder_mbps: f64, limit: Duration) -> Vec<
     })
 }
 
-/// Their handshakes alone would fill the founder's link. See `journal/bug-a-crowd-and-a-slow-founder.md`.
+/// Their handshakes alone would fill the founder's link. See `journal/bugs/a-crowd-and-a-slow-founder.md`.
 #[test]
 #[should_panic(expected = "of 250 have joined")]
 fn known_bug_a_crowd_joins_through_a_slow_founder_in_the_end() {

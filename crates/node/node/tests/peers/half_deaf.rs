@@ -1,4 +1,4 @@
-//! A leader that stops hearing some members, whom everybody else hears. See `journal/bug-a-half-deaf-leader.md`.
+//! A leader that stops hearing some members, whom everybody else hears. See `journal/bugs/a-half-deaf-leader.md`.
 
 use futures::future::{join, join_all};
 

@@ -70,7 +70,7 @@ fn a_task_that_has_let_an_overdue_one_go_first_soon_has_its_turn() {
     });
 }
 
-/// Deadlines are kept on the thread that does that work. See `journal/bug-calls-that-had-not-begun.md`.
+/// Deadlines are kept on the thread that does that work. See `journal/bugs/calls-that-had-not-begun.md`.
 #[test]
 fn one_turn_of_20_ms_makes_no_call_late_at_a_fiftieth_of_a_core() {
     let took_s = time_of_a_call_s(async |bed, client, call| {
@@ -134,7 +134,7 @@ fn messages_whose_time_is_up_before_they_begin_end_in_one_turn_each() {
     assert_eq!(end_of_a_large_round(seconds(1), Duration::from_millis(2700)).1, 280);
 }
 
-/// Its own thread shows no lag. See `journal/bug-the-labs-cap.md`.
+/// Its own thread shows no lag. See `journal/bugs/the-labs-cap.md`.
 #[test]
 fn a_host_whose_arithmetic_gets_no_processor_loses_its_experts() {
     stop_a_hosts_arithmetic(false);

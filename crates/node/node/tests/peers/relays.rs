@@ -92,7 +92,7 @@ fn nearly_all_newcomers_reach_a_host_whose_relay_is_overloaded() {
     assert!(late <= 3, "{late} of 60 joins were late");
 }
 
-/// About one join in 200 is late. See `journal/bug-joins-through-a-full-relay.md`.
+/// About one join in 200 is late. See `journal/bugs/joins-through-a-full-relay.md`.
 #[test]
 #[should_panic(expected = "joins were late")]
 fn known_bug_newcomers_reach_a_host_whose_relay_is_overloaded() {

@@ -127,7 +127,7 @@ fn follows_a_thief(swarm: &Swarm, stolen: &Organiser) -> bool {
     )
 }
 
-/// Nothing tells its chain from the true one. See `journal/bug-rival-councils.md`.
+/// Nothing tells its chain from the true one. See `journal/bugs/rival-councils.md`.
 #[test]
 #[should_panic(expected = "the newcomer follows the thief")]
 fn known_bug_a_replaced_key_cannot_pose_as_a_council_that_has_no_anchor() {

@@ -108,7 +108,7 @@ fn the_curve_and_the_best_snapshot_follow_a_rollback_and_its_undoing() {
     roll_back_and_forth(25, true);
 }
 
-/// See `journal/bug-tests-that-passed-by-luck.md`.
+/// See `journal/bugs/tests-that-passed-by-luck.md`.
 #[test]
 fn one_lucky_reading_does_not_pin_the_best_once_the_loss_has_levelled_out() {
     roll_back_and_forth(60, false);
@@ -253,7 +253,7 @@ fn a_lone_trainers_best_snapshot_stays_when_a_second_trainer_comes() {
     });
 }
 
-/// See `journal/bug-best-snapshot-forgotten.md`.
+/// See `journal/bugs/best-snapshot-forgotten.md`.
 #[test]
 fn the_best_snapshot_outlasts_the_ban_of_its_only_scorer() {
     run(1, |bed| async move {

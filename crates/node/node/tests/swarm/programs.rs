@@ -21,7 +21,7 @@ fn few_of_a_programs_forward_calls_fail_in_a_rollback_on_home_links() {
     assert!(harm <= 20, "{harm} calls failed or were left out");
 }
 
-/// See `journal/bug-joins-during-a-rollback.md`.
+/// See `journal/bugs/joins-during-a-rollback.md`.
 #[test]
 #[should_panic(expected = "a call failed")]
 fn known_bug_a_programs_forward_calls_are_answered_all_through_a_rollback() {

@@ -273,7 +273,7 @@ fn a_fast_clock_takes_no_point_off_the_others_curve() {
     assert_the_curve_stands_beside_a_fast_clock(4);
 }
 
-/// See `journal/bug-scores-and-wrong-clocks.md`.
+/// See `journal/bugs/scores-and-wrong-clocks.md`.
 #[test]
 fn a_fast_clock_takes_no_point_off_the_curve_in_a_swarm_of_two() {
     assert_the_curve_stands_beside_a_fast_clock(2);
@@ -492,7 +492,7 @@ fn a_hosts_count_does_not_fall_while_it_is_away_and_catches_up_as_it_returns() {
     }
 }
 
-/// The client can reach the council and the heir. See `journal/bug-two-owners-took-gradients.md`.
+/// The client can reach the council and the heir. See `journal/bugs/two-owners-took-gradients.md`.
 #[test]
 #[should_panic(expected = "the deposed owner answers")]
 fn known_bug_a_client_that_enters_by_a_deposed_owner_is_not_answered_by_it() {

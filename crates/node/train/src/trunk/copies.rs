@@ -376,7 +376,7 @@ mod tests {
         assert!(!copy.doubts(&served(104, opposite), 0, now), "the owner serves what it has saved");
     }
 
-    /// An owner that saves true weights and serves false ones looks the same. See `journal/bug-shard-owners.md`.
+    /// An owner that saves true weights and serves false ones looks the same. See `journal/bugs/shard-owners.md`.
     #[test]
     #[should_panic(expected = "it trains on the false save")]
     fn known_bug_a_newcomer_does_not_train_on_a_false_save() {
@@ -389,7 +389,7 @@ mod tests {
         assert!(copy.version().is_none() || *copy.held.weights != opposite, "it trains on the false save");
     }
 
-    /// An honest shard must be believed then, and moves in the same way. See `journal/bug-shard-owners.md`.
+    /// An honest shard must be believed then, and moves in the same way. See `journal/bugs/shard-owners.md`.
     #[test]
     #[should_panic(expected = "it trains on false weights")]
     fn known_bug_an_owner_cannot_turn_a_shard_round_slowly_while_no_save_can_be_had() {

@@ -84,7 +84,7 @@ fn no_step_goes_without_a_large_expert_whose_save_takes_minutes() {
     assert_no_step_goes_without_the_expert(|states, member| slow_saves(states, member, 200));
 }
 
-/// A host's noise looks the same then. See `journal/bug-large-experts.md`.
+/// A host's noise looks the same then. See `journal/bugs/large-experts.md`.
 #[test]
 #[should_panic(expected = "a step goes without the expert")]
 fn known_bug_no_step_goes_without_a_large_expert_whose_save_cannot_be_had() {

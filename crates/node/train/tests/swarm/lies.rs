@@ -1,4 +1,4 @@
-//! What one member's word about loads, delays or distance can do. See `journal/bug-unproven-claims.md`.
+//! What one member's word about loads, delays or distance can do. See `journal/bugs/unproven-claims.md`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -287,7 +287,7 @@ fn a_client_on_two_mbps_that_calls_all_experts_at_once_reaches_three_quarters_an
     assert!(share > 0.75, "on 2 Mbps it reached {share}");
 }
 
-/// Some seeds pass. See `journal/bug-a-sweep-on-a-narrow-downlink.md`.
+/// Some seeds pass. See `journal/bugs/a-sweep-on-a-narrow-downlink.md`.
 #[test]
 #[should_panic(expected = "on 2 Mbps it reached")]
 fn known_bug_a_client_on_two_mbps_reaches_most_experts_when_it_calls_them_all_at_once() {

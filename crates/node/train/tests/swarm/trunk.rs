@@ -417,7 +417,7 @@ fn a_newcomer_doubts_a_shard_of_which_a_seventh_is_false_under_the_version_of_it
     a_newcomer_doubts_a_shard_whose_save_has_negated(is_in_a_seventh, 0);
 }
 
-/// Honest steps between two saves can move a shard as far. See `journal/bug-shard-owners.md`.
+/// Honest steps between two saves can move a shard as far. See `journal/bugs/shard-owners.md`.
 #[test]
 #[should_panic(expected = "it trains on weights that are unlike the save")]
 fn known_bug_a_newcomer_doubts_a_shard_of_which_a_seventh_is_false() {

@@ -49,7 +49,7 @@ fn a_wrong_bit_is_caught_though_its_buffer_is_used_for_something_else_before_any
     }
 }
 
-/// See `journal/bug-card-between-checks.md`.
+/// See `journal/bugs/card-between-checks.md`.
 #[test]
 #[should_panic(expected = "a wrong product is used")]
 fn known_bug_the_same_slip_in_both_runs_of_a_kernel_is_caught_before_the_result_is_used() {

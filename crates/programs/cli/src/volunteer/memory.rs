@@ -16,7 +16,7 @@ const HIGH_SHARE: f64 = 0.95;
 const CUT_FACTOR: f64 = 0.8;
 const CUTS_MAX: i32 = 5;
 /// The allocator usually keeps freed memory for a second, which is in no plan and can be as much as what is in use.
-/// Above each of these shares it does so only for that many milliseconds (journal/bug-unreserved-memory.md).
+/// Above each of these shares it does so only for that many milliseconds (journal/bugs/unreserved-memory.md).
 const KEEPING_MS: [(f64, u16); 2] = [(0.8, 0), (0.5, 25)];
 /// Keeping nothing halves `loom`'s speed, and spares only about 50 MB. So that is not done while this much is left
 /// (journal/a-cheaper-token.md).

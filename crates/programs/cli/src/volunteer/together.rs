@@ -1,5 +1,5 @@
 //! A swarm that stops together has nobody to hand over to. Once every member has saved and is stopping, none waits any
-//! longer, and each keeps its folder. The run goes on later as it does after a blackout (`journal/stopping-together.md`).
+//! longer, and each keeps its folder. The run goes on later as it does after a blackout (`journal/bugs/stopping-together.md`).
 
 use futures::StreamExt;
 use futures::stream;

@@ -140,7 +140,7 @@ fn an_edit_of_the_run_file_after_the_founding_is_pointed_out() {
     assert!(workspace.join("founder", "--key run").log().contains("and is ignored"));
 }
 
-/// The system lists arguments before the program can hide them. See `journal/bug-other-users.md`.
+/// The system lists arguments before the program can hide them. See `journal/bugs/other-users.md`.
 #[cfg(target_os = "linux")]
 #[test]
 #[should_panic(expected = "the invite was in the list of processes")]

@@ -142,7 +142,7 @@ fn a_second_addition_is_refused_until_the_first_has_been_ordered() {
     workspace.refuses("order --key run add-data more", "another `add-data`");
 }
 
-/// See `journal/bug-orders-through-stale-members.md`.
+/// See `journal/bugs/orders-through-stale-members.md`.
 #[test]
 fn an_order_from_a_backup_through_members_that_were_off_undoes_no_other() {
     let workspace = Workspace::new();

@@ -1,4 +1,4 @@
-//! Councils that seeds have stalled. `journal/bugs-from-the-simulator.md` tells how each was found.
+//! Councils that seeds have stalled. `journal/bugs/bugs-from-the-simulator.md` tells how each was found.
 
 use std::time::Duration;
 

@@ -123,7 +123,7 @@ fn no_noise_gets_in_under_cover_of_a_large_expert_whose_council_has_stopped() {
 }
 
 /// Steps then use a save that is some tens of seconds old, while their gradients go to the expert as it is now. It
-/// needs about as long as its limit, so several seeds are tried. See `journal/bug-large-experts.md`.
+/// needs about as long as its limit, so several seeds are tried. See `journal/bugs/large-experts.md`.
 #[test]
 #[should_panic(expected = "it is within every trainer's filter")]
 fn known_bug_a_large_expert_shrinks_while_steps_compute_it_from_an_old_save() {
@@ -139,7 +139,7 @@ fn known_bug_a_large_expert_shrinks_while_steps_compute_it_from_an_old_save() {
     }
 }
 
-/// Only its save tells its answers from noise. See `journal/bug-large-experts.md`.
+/// Only its save tells its answers from noise. See `journal/bugs/large-experts.md`.
 #[test]
 fn no_step_goes_without_a_large_expert_whose_save_is_slow_to_come() {
     play(&SETS, async |swarm| {

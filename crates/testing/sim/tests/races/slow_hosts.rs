@@ -57,7 +57,7 @@ fn slow_hosts_give_up_the_experts_that_they_cannot_serve() {
     assert_eq!(rows.iter().filter(|&&(sent, _)| sent > 100_000).count(), 3, "{rows:?}");
 }
 
-/// Their experts refuse gradients while they are handed over. See `journal/bug-neglected-hosts.md`.
+/// Their experts refuse gradients while they are handed over. See `journal/bugs/neglected-hosts.md`.
 #[test]
 #[should_panic(expected = "learn from too few of their rows")]
 fn known_bug_a_slow_hosts_experts_learn_from_their_rows_from_the_start() {
@@ -76,13 +76,13 @@ fn slow_hosts_give_up_their_experts_though_most_hosts_are_slow() {
     rows_counted_by(Swarm::rows_sent_and_taken, SLOW, &[THREE_OF_FIVE_SLOW], 150);
 }
 
-/// See `journal/bug-rows-learned-counted-discarded-rows.md`.
+/// See `journal/bugs/rows-learned-counted-discarded-rows.md`.
 #[test]
 fn experts_learn_from_most_of_their_rows_though_most_trainers_are_slow() {
     rows_by_host(SLOW, &[THREE_OF_FIVE_SLOW], 150);
 }
 
-/// See `journal/bug-rows-learned-counted-discarded-rows.md`.
+/// See `journal/bugs/rows-learned-counted-discarded-rows.md`.
 #[test]
 fn experts_learn_from_most_of_their_rows_though_slow_trainers_train_in_fits() {
     for seed in ["seed=5", "seed=6", "seed=7"] {

@@ -27,7 +27,7 @@ fn status_names_the_ban_that_has_stopped_a_council_and_saving_resumes_without_it
     });
 }
 
-/// See `journal/bug-a-ban-of-half-the-witnesses.md`.
+/// See `journal/bugs/a-ban-of-half-the-witnesses.md`.
 #[test]
 #[should_panic(expected = "the ban has stopped all saving")]
 fn known_bug_saving_goes_on_after_a_ban_of_half_the_members() {

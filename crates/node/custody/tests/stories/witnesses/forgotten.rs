@@ -143,7 +143,7 @@ fn latecomers_from_a_forgotten_higher_era_undo_no_save_and_report_their_own() {
 }
 
 /// The first five have gone, and the council has signers whom they never met. Then the five return with their first disks.
-/// See `journal/bug-forgotten-higher-era.md`.
+/// See `journal/bugs/forgotten-higher-era.md`.
 #[test]
 #[should_panic(expected = "until it is a witness")]
 fn known_bug_a_latecomer_joins_though_its_forgotten_history_shares_no_signer_with_the_present_one() {
@@ -191,7 +191,7 @@ fn latecomers_from_a_higher_era_that_have_joined_stop_no_restart_though_the_cale
     run(687, async |bed| restart_needs_a_latecomer(bed, 180).await);
 }
 
-/// See `journal/bug-forgotten-higher-era.md`.
+/// See `journal/bugs/forgotten-higher-era.md`.
 #[test]
 #[should_panic(expected = "waited 180 s until they are saved again")]
 fn known_bug_latecomers_from_a_higher_era_stop_no_restart_though_the_calendars_were_behind() {

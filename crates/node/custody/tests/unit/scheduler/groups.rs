@@ -351,7 +351,7 @@ fn a_group_fails_over_to_a_holder_though_all_of_them_are_late_and_then_moves_on(
     assert!(holders.iter().all(|&holder| harness.owned(holder).len() as u32 <= SIZE));
 }
 
-/// See `journal/bug-needless-moves.md`.
+/// See `journal/bugs/needless-moves.md`.
 #[test]
 fn no_shard_moves_when_the_last_of_a_crowd_has_tested_its_link() {
     for mbps in [14.0, 50.0] {

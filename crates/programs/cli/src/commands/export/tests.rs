@@ -76,7 +76,7 @@ fn an_export_of_a_run_at_rest_ends_though_every_attempt_is_cut_off() {
     assert!(ends_within_ten_brief_attempts(0));
 }
 
-/// Each attempt fetches again every part that has been saved since. See `journal/bug-exports.md`.
+/// Each attempt fetches again every part that has been saved since. See `journal/bugs/exports.md`.
 #[test]
 #[should_panic(expected = "it never ends")]
 fn known_bug_an_export_of_a_swarm_that_trains_ends_though_every_attempt_is_cut_off() {
