@@ -9,7 +9,7 @@
 | check | result |
 | --- | --- |
 | 500 seeds from 84000000 | 498 passed. In 84000235 a part stayed unsaved for 85 s after a blackout. In 84000424 a host's experts learned from 61 of 145 rows. Both resemble known issues, but were not traced. |
-| `modest --seed 5101`, [shortened](../docs/performance.md) | 855 of 3.5 million calls were late, by at most 0.03 s, as trainers were starved. Two joins of 72 took 10.5 and 11.3 s. No work was unsaved for over 65 s. |
+| `modest --seed 5101`, [shortened](figures-of-rc3.md#the-smallest-model) | 855 of 3.5 million calls were late, by at most 0.03 s, as trainers were starved. Two joins of 72 took 10.5 and 11.3 s. No work was unsaved for over 65 s. |
 | 166 reproductions of rc.3's bugs | 154 passed. Six show known issues. The other six are below. |
 | `rates --nodes 7 --seed 840020` | Held. It had found [a reader that asked dead signers](bugs/reader-asks-dead-signers.md). |
 

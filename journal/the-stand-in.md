@@ -43,7 +43,7 @@ Each figure is a node's, from one run.
 ## The baseline
 
 For 200 nodes it gives 23.3, 21.3 and 24.0 useful tokens/s a node on seeds 1 to 3, and 24.3, 22.0 and 24.5 from 240 s on
-([later code makes more](../docs/performance.md#the-stand-in)). At K = 16, seed 1 gives 19.5 and 19.0, so the coarser toy is a fifth lower. With a bench of
+([later code makes more](figures-of-rc3.md#the-stand-in)). At K = 16, seed 1 gives 19.5 and 19.0, so the coarser toy is a fifth lower. With a bench of
 35.4 ms in place of 31.1, it gives 20.0 from 240 s on: calls that take 17% longer cost 18% of the rate.
 
 ## What failed

@@ -1,6 +1,7 @@
 # Bugs
 
-One entry for each: how it showed, its cause, the fix, what that cost, and the test. [The ledger](ledger.md) says in one line how each stood at 1.0.0-rc.2, and [another entry](../changes-of-rc2.md) what the fixes cost.
+Each bug has one entry: how it showed, its cause, the fix, what the fix cost, and the test. [The known issues](../../docs/known-issues.md) list
+the bugs that are still open, and [the journal](../README.md) has the design decisions. [The ledger](ledger.md) says in one line how each bug stood at 1.0.0-rc.2, and [another entry](../changes-of-rc2.md) what the fixes cost.
 
 ## The export differed from the trained model, or learned wrongly
 
@@ -440,3 +441,53 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Five small wrong answers to volunteers](small-wrong-words.md)
 - [The board called sound members too slow](sound-members-called-too-slow.md)
 - [A paused run had a speed, and a resumed one almost none](speeds-around-a-pause.md)
+
+## Others
+
+- [Estimates that rose past the link](estimates-past-the-link.md): a peer's queue was taken for a new route.
+- [Late joins](late-joins.md): they were stuck, and not slow.
+- [Stopping together](stopping-together.md): why `leave` waited for a minute.
+- [Bugs from the simulator](bugs-from-the-simulator.md): every failure that it found.
+- [A ban of half the witnesses stops all saving](a-ban-of-half-the-witnesses.md)
+- [A crowd never got in through a slow founder](a-crowd-and-a-slow-founder.md)
+- [A clock that was set right gave a fresh month](a-fresh-month-after-a-power-cut.md)
+- [A newcomer that outlived its contacts hosted experts that no client found](a-host-that-nobody-finds.md)
+- [A restart was reported as one key in two places](a-restart-taken-for-a-stolen-key.md)
+- [A rollback for an earlier generation wiped the next one's saves](a-rollback-across-generations.md)
+- [A row that was broken in two gave another column](a-row-broken-in-two.md)
+- [A client on a narrow downlink reached few of the experts that it called](a-sweep-on-a-narrow-downlink.md)
+- [A CSV that was cut off was accepted](a-table-that-was-cut-off.md)
+- [One waiting part made a working council seem dead](a-waiting-part-hid-its-council.md)
+- [An early backup wrote initial weights over a whole export](an-early-backup-wiped-an-export.md)
+- [A node stopped backing off in the middle of a download](backing-off-lapsed.md)
+- [`backward(inputs=...)` taught no expert](backward-with-chosen-inputs.md)
+- [A member knew nothing of the councils that it doesn't serve](councils-that-a-member-does-not-serve.md)
+- [A crash started a diverged run again](crash-resumed-a-diverged-run.md)
+- [After `order recover` and a restart, members reported losses that didn't happen](false-losses-after-a-recovery.md)
+- [`export --from-folders` took both halves of a split](folders-of-a-refused-generation.md)
+- [Latecomers from a forgotten era outranked the council that worked](forgotten-higher-era.md)
+- [A GGUF dropped a text's last space](gguf-dropped-a-last-space.md)
+- [At a low rate, handovers undid all learning](handovers-at-a-low-rate.md)
+- [An archive of an export has the held-out text](held-out-text-in-an-archive.md)
+- [Joins were late during a rollback](joins-during-a-rollback.md)
+- [A kept model chose other experts](kept-model-chose-other-experts.md)
+- [A limit that was changed during a handover was ignored](limits-during-a-handover.md)
+- [`live_experts()` was empty at first](live-experts-empty-at-first.md)
+- [One lying voter could fork a council of any size](one-liar-forked-a-council.md)
+- [One bad line of JSONL hid half of the rows](one-line-hid-many-rows.md)
+- [Orders after a give-up lost saves and steps](orders-after-a-give-up.md)
+- [`pull` kept shards that had been rolled back](pull-kept-rolled-back-shards.md)
+- [A trainer's rate could wind down for no reason](rate-wound-down.md)
+- [On Windows a rename was not made durable](renames-on-windows.md)
+- [After a restore from backups, the newest key was called replaced](restored-members-and-the-new-key.md)
+- [A founder or a replaced key could sign a rival council](rival-councils.md)
+- [Some tables named `.txt` were read as prose](tables-named-txt-read-as-prose.md)
+- [Test splits below `training_data` were trained on](test-splits-below-training.md)
+- [The background node's log grew for ever, and couldn't be deleted](the-background-log.md)
+- [The monitor ended on a full disk, and its files were private](the-monitors-files.md)
+- [An honest Python trainer with other text was named, and its work dropped](trainer-with-other-text.md)
+- [Transfers that began together overflowed a busy downlink](transfers-among-calls.md)
+- [Two false scorers stopped a healthy run](two-false-scorers.md)
+- [Claims that nobody can check](unproven-claims.md)
+- [In a large swarm a leader could hide a snapshot's lost part](unsampled-snapshot-parts.md)
+- [`leave`, `pause` and Ctrl-C kept quiet about what was at stake](what-leave-and-pause-said.md)
