@@ -79,7 +79,7 @@ Since `41bb574` an open node tests again every two minutes. A result that contra
 
 ### The count after a pause
 
-In seed 4505 a node that had been told to `pause` and `resume` gave the curve's last count, 0.24 million, for about 6 s, while the others gave 2.7 million. That is [what a node does](../docs/guides/progress.md#the-schedule) until it has a count of its own.
+In seed 4505 a node that had been told to `pause` and `resume` gave the curve's last count, 0.24 million, for about 6 s, while the others gave 2.7 million. That is [what a node does](../docs/internals/progress.md#the-schedule) until it has a count of its own.
 The judge allowed it only after a crash or a restart. Since `c7c0dc0` it allows it after `pause` too, and finds nothing else in that record.
 
 ### Readings of the two fixes

@@ -17,7 +17,7 @@ without a look at the room, so snapshots took 4,502,159 bytes of a share of 4,50
 
 ## What we do now
 
-[The guide](../docs/guides/snapshots.md) has the protocol. A council closes its list of labels once, and the name has the hash of
+[The guide](../docs/internals/snapshots.md) has the protocol. A council closes its list of labels once, and the name has the hash of
 all councils' lists. All of the mechanisms above are gone. The options below were weighed by argument or arithmetic, and
 only the chosen ones were built.
 

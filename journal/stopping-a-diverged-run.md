@@ -2,7 +2,7 @@
 
 **Decision.** Every member stops training while the signed scores of the curve say that the loss has stayed far above its
 best. It is a function of the scores, with no vote, latch or file. The councils keep the last snapshot from before the loss
-left its best. [docs/guides/progress.md](../docs/guides/progress.md#divergence) has the rule.
+left its best. [docs/guides/progress.md](../docs/internals/progress.md#divergence) has the rule.
 
 ## The problem
 

@@ -16,4 +16,4 @@ keeps its room for as long as the snapshot that it replaces would have. A counci
 `every_council_keeps_the_same_stand_in_when_only_one_has_skipped_a_snapshot`.
 
 **Cost.** A council may keep two snapshots for one that was due. A swarm must run across a full hour, or a faster tier's date, to get an automatic snapshot at all.
-`snapshots` shows a stand-in with its own expiry, which it outlasts. That is no bug: the date is the earliest at which a snapshot may go, for all that are [kept past their time](../../docs/guides/snapshots.md#thinning).
+`snapshots` shows a stand-in with its own expiry, which it outlasts. That is no bug: the date is the earliest at which a snapshot may go, for all that are [kept past their time](../../docs/internals/snapshots.md#thinning).

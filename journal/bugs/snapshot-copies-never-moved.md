@@ -8,7 +8,7 @@ disk limit, and could stop all saving. Disks with room for two snapshots complet
 **The cause.** A copy could go only if five others came before its holder in a fixed order, and nobody made a sixth.
 
 **The fix.** A holder stops vouching for a copy, and then has the others read theirs, as a leaver does. So two never rely on each
-other, and the fixed order is gone. [The guide](../../docs/guides/snapshots.md#thinning) says how many must remain.
+other, and the fixed order is gone. [The guide](../../docs/internals/snapshots.md#thinning) says how many must remain.
 
 **Tests.** `a_snapshot_has_three_copies_that_are_not_with_the_saves_holders`, `a_holder_of_snapshots_comes_down_to_a_lowered_disk_limit`,
 `a_snapshot_gives_way_to_saves_when_a_disk_limit_is_lowered` and `snapshots_go_on_beside_an_old_best_on_disks_with_room_for_two`.

@@ -5,7 +5,7 @@
 **Cause.** A snapshot's age was the date less its id.
 
 **Fix.** No process need have seen the date jump, but the catalog has: the automatic snapshots' ids have a gap. Time in such
-gaps [doesn't count](../../docs/guides/snapshots.md#thinning) toward a lifetime. The same keeps the snapshots of a swarm that was off. No format changed.
+gaps [doesn't count](../../docs/internals/snapshots.md#thinning) toward a lifetime. The same keeps the snapshots of a swarm that was off. No format changed.
 
 **What can't be mended.** A swarm has no other date than its members', so a snapshot that is taken meanwhile bears the wrong
 one. A jump can't be told from an outage, so it must be believed in the end: here after 256 snapshots, which is ten days

@@ -1,4 +1,4 @@
-//! Every file says what it is and which version of its format it has. `docs/guides/upgrades.md` has the rules.
+//! Every file says what it is and which version of its format it has. `docs/internals/formats.md` has the rules.
 //!
 //! A binary file begins with one line of text, such as `hivemesh bundle 1 5e0c21d7`. The last word is a
 //! checksum of the line, so that a flipped bit is never taken for another version.

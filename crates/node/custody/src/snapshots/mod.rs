@@ -1,4 +1,4 @@
-//! Older states of the whole model, and going back to one. `docs/guides/snapshots.md` has the protocol.
+//! Older states of the whole model, and going back to one. `docs/internals/snapshots.md` has the protocol.
 //!
 //! A snapshot is one saved checkpoint of each part. Each council lists its own in a `manifest`, which it closes once, and
 //! the snapshot's `name` has a hash of those. The replicated `catalog` has the manifests. Where the copies are is not

@@ -1,4 +1,4 @@
-//! How far a run has come: its tokens, its held-out loss and its expected end. `docs/guides/progress.md` has the design.
+//! How far a run has come: its tokens, its held-out loss and its expected end. `docs/internals/progress.md` has the design.
 
 pub(crate) mod count;
 mod dating;

@@ -1,7 +1,7 @@
 //! Golden files: the bytes of every message and file format, on record in `golden/` at the project's root.
 //!
 //! A test fails if today's code writes anything else under the same version, or can't read what an
-//! earlier version wrote. `scripts/golden` records afresh. `docs/guides/upgrades.md` says when that is allowed.
+//! earlier version wrote. `scripts/golden` records afresh. `docs/internals/formats.md` says when that is allowed.
 
 mod sample;
 
@@ -61,7 +61,7 @@ pub fn check(
     assert!(
         fs::read_to_string(path(version)).is_ok_and(|recorded| recorded.lines().eq(written.lines())),
         "{name} is not what is on record for version {version}. If a release has had that version, give the \
-         change a new one, as docs/guides/upgrades.md says. Then run scripts/golden."
+         change a new one, as docs/internals/formats.md says. Then run scripts/golden."
     );
     for version in 0..=version {
         for line in fs::read_to_string(path(version)).unwrap_or_default().lines() {
