@@ -20,8 +20,9 @@ pub struct Choke {
     /// In bytes a second.
     limit: Option<f64>,
     bucket: LeakyBucket,
-    /// Any other peer is choked only while the uplink is seen to be clear. What this node sends of its own accord has
-    /// to show it a slow uplink. So this lapses once all replies have arrived and the losses have ended.
+    /// A peer that has had a long reply can be choked at any time, and any other only while the uplink is seen to be clear.
+    /// Otherwise choking would hide a slow uplink, which the node's own traffic must reveal. So this is cleared once all
+    /// replies have arrived and the losses have ended.
     pub has_had_long_reply: bool,
     lost_most: bool,
     good_seconds: u32,
@@ -92,7 +93,10 @@ impl Choke {
         self.was_late(now) || u64::from(self.seconds_without_loss) < LATELY.as_secs()
     }
 
-    /// It lapses soon enough for a ping to be answered before [`Witnesses::some_were_spared`] does.
+    /// Whether this peer has lately had no queue and no loss, and has answered promptly within the last second.
+    ///
+    /// A node pings idle peers when this is true of none. [`Witnesses::some_were_spared`] looks back three times as far, so the
+    /// answers can arrive before that turns false too.
     pub fn was_just_spared(&self, now: Instant) -> bool {
         self.prompt_at.is_some_and(|then| now < then + LATELY / 3) && !self.has_suffered(now)
     }
