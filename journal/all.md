@@ -200,6 +200,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 
 - [The layout](layout.md): folders, libraries and what was deleted.
 - [One place for syncs, and one hook for faults](one-place-each.md): and what a second reading found.
+- [A new reader's marks](a-new-readers-marks.md): the sentences that a newcomer couldn't follow, and why.
 - [Former names](former-names.md): for readers of old commits.
 
 ## Benchmarks
