@@ -31,7 +31,7 @@ The reader followed the organisers' page and the guides on growing and chat, wit
 | guide | result | what was missing |
 | --- | --- | --- |
 | organisers | Three nodes trained, saved and exported. With five, it was safe to leave. | `monitor` runs until it is stopped, and has no point for two minutes. |
-| growing | From 512 experts to 1,024. The export scored 2.49 bits a byte, and the grown run's 2.47 after two minutes. | The old node still has the usual port and folder. So the new run needs another port, and every command needs `--dir`. |
+| growing | From 512 experts to 1,024. The export scored 2.49 bits a byte, and the grown run's 2.47 after about 0.7M more tokens. | The old node still has the usual port and folder. So the new run needs another port, and every command needs `--dir`. |
 | chat | On made-up chats with five possible answers, the loss fell from 7.40 to 0.20, and the model answered and stopped. | Where the template comes from, and that the two commands are alternatives. A model of bytes needs `eos_token` in its template. |
 
 The chat templates were the reader's own, since its download of SmolLM2's failed. llama.cpp, `transformers` and TensorBoard were not tried.
