@@ -13,6 +13,7 @@ use rand::seq::IteratorRandom as _;
 
 use super::{Replica, ReplicaState};
 use crate::limits::{CALL_TIME, HOLDERS_MAX, LEADER_MISSED, MEMBERS_MAX, TICK};
+use crate::scheduler::do_many_complain;
 use crate::snapshots::SnapshotId;
 use crate::state_machine::{CouncilState, PartRecord};
 use crate::wire::{AskGiven, Ping, Unseat};
@@ -85,7 +86,7 @@ impl Neglect {
         let is_ignored = |&(&part, Complaints { owner, first, by }): &(&PartId, &Complaints)| {
             let lasted = by.values().max().map_or(Duration::ZERO, |&last| last - *first);
             let known: BTreeSet<_> = council_state.records.values().flat_map(members).collect();
-            let are_many = by.len() > 1 && 2 * by.len() >= known.len();
+            let are_many = do_many_complain(by, &known);
             council_state.records.get(&part).and_then(owner_of) == Some(*owner)
                 && ((are_many && lasted >= COMPLAINED_FOR) || lasted.min(unsaved_for(part)) >= UNHEARD_FOR)
         };

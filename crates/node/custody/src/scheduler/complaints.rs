@@ -3,7 +3,7 @@
 //!
 //! Its link may only be overloaded, so nobody is accused. It is given no shards for a while.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId};
@@ -57,7 +57,7 @@ impl MemberTable {
 
 impl Scheduler {
     /// A few trainers on slow links always lack something. So they are believed only of a shard that has stopped learning,
-    /// or if they are as many as half of the council's members. Returns the owner, if it is now shunned.
+    /// or if half of the council's own members are among them. Returns the owner, if it is now shunned.
     pub fn hear_complaint(
         &mut self,
         council_state: &CouncilState,
@@ -67,6 +67,7 @@ impl Scheduler {
         let is_served = self.layout.is_shard(part) && self.owners.is_running(part);
         let record = council_state.records.get(&part).filter(|_| is_served)?;
         let (owner, now) = (record.owner?.peer, self.members.now);
+        let members = BTreeSet::from_iter(self.members.available().map(|(peer, _)| peer));
         let Complaints { heard, shunned } = &mut self.members.complaints;
         shunned.retain(|_, since| now < *since + SHUNNED_FOR);
         let is_current = |(epoch, _, by): &(u32, Duration, BTreeMap<PeerId, Duration>)| {
@@ -75,21 +76,34 @@ impl Scheduler {
         let (epoch, first, mut by) =
             heard.remove(&part).filter(is_current).unwrap_or((record.epoch, now, BTreeMap::new()));
         by.retain(|_, when| now < *when + COUNTED_FOR);
-        if by.len() < MEMBERS_MAX {
+        if by.len() < MEMBERS_MAX || members.contains(&member) {
             by.insert(member, now);
         }
-        let (complainers, shunned) = (by.len(), shunned.len());
+        let (complainers, are_many, shunned) = (by.len(), do_many_complain(&by, &members), shunned.len());
         heard.insert(part, (epoch, first, by));
         let is_lone = complainers < COMPLAINERS_MIN;
         let heard_after = if is_lone { LONE_HEARD_AFTER } else { COUNTED_FOR / 2 };
         if now < first + heard_after || self.members.is_shunned(owner) {
             return None;
         }
-        let members = self.members.available().count();
-        let is_believed = unsaved_for >= UNSAVED_MAX || (!is_lone && 2 * complainers >= members);
-        (is_believed && shunned < members.div_ceil(SHUNNED_ONE_IN)).then(|| {
+        let is_believed = unsaved_for >= UNSAVED_MAX || are_many;
+        (is_believed && shunned < members.len().div_ceil(SHUNNED_ONE_IN)).then(|| {
             self.members.complaints.shunned.insert(owner, now);
             owner
         })
     }
+}
+
+/// Any trainer may complain, but only the council's `members` are counted. They are a fair sample of the swarm, whose
+/// slowest few in a hundred may outnumber them.
+pub fn do_many_complain<T>(complainers: &BTreeMap<PeerId, T>, members: &BTreeSet<PeerId>) -> bool {
+    let counted = members.iter().filter(|member| complainers.contains_key(member)).count();
+    counted >= COMPLAINERS_MIN && 2 * counted >= members.len()
+}
+
+#[test]
+fn the_slowest_fifth_of_a_large_swarm_are_not_taken_for_half_of_a_council() {
+    let council = BTreeSet::from_iter((0..25).map(|id| PeerId([id; 32])));
+    let one_in = |step| BTreeMap::from_iter((0..250).step_by(step).map(|id| (PeerId([id; 32]), ())));
+    assert_eq!([5, 2].map(|step| do_many_complain(&one_in(step), &council)), [false, true]);
 }

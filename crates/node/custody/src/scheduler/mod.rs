@@ -43,6 +43,7 @@ use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
+pub use complaints::do_many_complain;
 pub use members::SILENCES_MAX;
 pub use placement::ShardWeights;
 pub use salvage::SearchResults;
