@@ -10,6 +10,7 @@ use hivemesh_net::Signature;
 use hivemesh_protocol::feed::{Change, NEWS_AWAITED};
 use hivemesh_protocol::provenance::Served;
 
+use super::VERSION_TIME_MAX;
 use super::reference::{DISTANCE_MOVED, Reference, YOUNG_STEPS};
 
 /// A version's weights as its owner has given them, by a pull or down a tree.
@@ -35,8 +36,8 @@ pub struct ShardCopy {
     pub relayed: Option<Box<(Change, Signature)>>,
     /// When it was last known to be the newest version, by its owner's word or a relay's.
     pub heard: Instant,
-    /// Its source can't bring it up to date, or has not.
-    pub needs_pull: bool,
+    /// It is known to be out of date.
+    gap: Option<Gap>,
     /// A version that its owner is known to have reached, and since when.
     awaited: Option<(Version, Instant)>,
     /// The last of those did not come in time.
@@ -88,6 +89,14 @@ const LATE_AFTER: Duration = Duration::from_secs(4);
 /// An owner that has answered no pull in this time is complained of. It is longer than a failover.
 const UNANSWERED_MAX: Duration = Duration::from_secs(60);
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Gap {
+    /// A version has not come yet.
+    Late,
+    /// Following can't bring it up to date.
+    Broken,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Provenance {
     /// The run's initial weights. No step uses them unconfirmed, but an untrained owner confirms them with no bytes.
@@ -117,7 +126,7 @@ impl ShardCopy {
             served: None,
             relayed: None,
             heard: now,
-            needs_pull: false,
+            gap: None,
             awaited: None,
             was_late: false,
             needs_whole: false,
@@ -152,11 +161,28 @@ impl ShardCopy {
 
     /// Whether following keeps it up to date.
     pub fn is_current(&self, now: Instant) -> bool {
-        self.confirmed().is_some() && !self.needs_pull && !self.is_in_doubt && now < self.heard + CURRENT_FOR
+        self.confirmed().is_some()
+            && self.gap.is_none()
+            && !self.is_in_doubt
+            && now < self.heard + CURRENT_FOR
+    }
+
+    /// Why it must be pulled, if it must. A copy that is only late waits for its tree. Most often it is the owner that is
+    /// behind, and pulls would bring it sixteen times as many callers.
+    pub fn reason_to_pull(&self, now: Instant) -> Option<&'static str> {
+        match () {
+            () if self.confirmed().is_none() || self.is_in_doubt => Some("unconfirmed"),
+            () if self.gap == Some(Gap::Broken) => Some("broken"),
+            () => (now >= self.heard + VERSION_TIME_MAX).then_some("overdue"),
+        }
+    }
+
+    pub fn note_broken(&mut self) {
+        self.gap = Some(Gap::Broken);
     }
 
     pub fn note_unchanged(&mut self, now: Instant) {
-        if !self.needs_pull {
+        if self.gap.is_none() {
             (self.heard, self.missed) = (now, None);
         }
     }
@@ -172,7 +198,7 @@ impl ShardCopy {
         let has_come = self.version() >= Some(version);
         if has_come || now >= since + LATE_AFTER {
             (self.awaited, self.was_late) = (None, !has_come);
-            self.needs_pull |= !has_come;
+            self.gap = self.gap.max((!has_come).then_some(Gap::Late));
         }
     }
 
@@ -267,13 +293,13 @@ impl ShardCopy {
             self.take(answer, now);
             (self.needs_whole, self.is_in_doubt, self.asked) = (false, false, now);
         }
-        (self.heard, self.updated, self.needs_pull, self.missed) = (self.heard.max(asked), now, false, None);
+        (self.heard, self.updated, self.gap, self.missed) = (self.heard.max(asked), now, None, None);
     }
 
     /// Keeps a newer version that has come down a tree.
     pub fn take_change(&mut self, published: Published, served: Served, now: Instant) {
         self.take(published, now);
-        (self.served, self.needs_pull) = (Some(served.into()), false);
+        (self.served, self.gap) = (Some(served.into()), None);
         self.note_unchanged(now);
     }
 
@@ -336,6 +362,23 @@ mod tests {
             copy.is_current(now + waited)
         };
         assert_eq!([LATE_AFTER / 2, LATE_AFTER].map(is_current_after), [true, false]);
+    }
+
+    #[test]
+    fn a_late_copy_is_pulled_only_once_its_tree_has_had_time_to_bring_it() {
+        let now = Instant::now();
+        let mut copy = ShardCopy::initial(weights(0).into(), now, 0);
+        copy.take_answer(answer(5), now, now);
+        copy.note_owner_reached(answer(6).version, 0, now);
+        let reason_after = |waited: Duration| {
+            copy.check_lateness(now + waited);
+            copy.note_unchanged(now + waited);
+            copy.reason_to_pull(now + waited)
+        };
+        assert_eq!(
+            [LATE_AFTER, CURRENT_FOR, VERSION_TIME_MAX].map(reason_after),
+            [None, None, Some("overdue")]
+        );
     }
 
     #[test]

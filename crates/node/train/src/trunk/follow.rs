@@ -62,6 +62,7 @@ struct Asked {
 enum Fault {
     Full,
     Silent,
+    Lacking,
     Late,
     Forged,
 }
@@ -198,6 +199,7 @@ impl Follower {
             let reply =
                 net.call_expecting(relay, &FollowRelay(held), bytes as usize, began + REPLY_AWAITED).await;
             let pause = match self.note_reply(reply) {
+                Ok(Some(bundle)) if lacks_most(&bundle, parts.len()) => return Fault::Lacking,
                 Ok(Some(bundle)) => self.take(asked, bundle, false).await,
                 Ok(None) => return Fault::Full,
                 Err(CallError::Congested) => Some(PAUSE_MAX),
@@ -236,7 +238,9 @@ impl Follower {
             match news {
                 News::Unchanged => copy.note_unchanged(world.now()),
                 News::Changed(signed) if signed.0.version > version => changes.push((part, base, signed)),
-                _ => copy.needs_pull = true,
+                // A relay that lacks a version most often waits for it too.
+                _ if is_from_owner => copy.note_broken(),
+                _ => {}
             }
         }
 
@@ -259,13 +263,14 @@ impl Follower {
         for (part, signed, result) in applied {
             let (mut copy, version) = (exchange.shards[&part].copy.lock(), signed.0.version);
             let Some((weights, served)) = result else {
-                copy.needs_pull = true;
+                copy.note_broken();
                 // The shard may have had an heir meanwhile.
                 is_true &= exchange.client.owner_of_version(part, version).is_none();
                 continue;
             };
             let published = Published { output: weights.into(), version, weights: signed.0.weights };
-            if copy.confirmed().is_none_or(|ours| ours >= version)
+            // A pull may have brought the same version meanwhile, but nothing that a relay can pass on.
+            if copy.confirmed().is_none_or(|ours| ours > version)
                 || exchange.is_unlike_the_rest(part, &mut copy, &published)
             {
                 continue;
@@ -282,11 +287,17 @@ impl Follower {
     }
 }
 
+/// A crash or a slow owner leaves a relay without only a few of its shards.
+fn lacks_most(Bundle(all): &Bundle, shards: usize) -> bool {
+    2 * all.iter().filter(|news| matches!(news, News::Lacking)).count() > shards
+}
+
 impl Fault {
     fn name(self) -> &'static str {
         match self {
             Self::Full => "full",
             Self::Silent => "silent",
+            Self::Lacking => "lacking",
             Self::Late => "late",
             Self::Forged => "forged",
         }

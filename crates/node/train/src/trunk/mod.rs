@@ -183,10 +183,10 @@ impl TrunkExchange {
     /// A few copies that are behind are left to their repair. During a rollback only an owner's own answer shows which
     /// side a copy is from.
     fn is_followed(&self, stage: usize, now: Instant) -> bool {
-        let (parts, is_current) =
-            (&self.stages[stage], |part: &&PartId| self.shards[part].copy.lock().is_current(now));
+        let parts = &self.stages[stage];
+        let is_kept_up = |part: &&PartId| self.shards[part].copy.lock().reason_to_pull(now).is_none();
         self.is_following()
-            && 2 * parts.iter().filter(is_current).count() > parts.len()
+            && 2 * parts.iter().filter(is_kept_up).count() > parts.len()
             && self.side().is_some()
     }
 

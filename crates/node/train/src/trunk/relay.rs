@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_net::Class;
+use hivemesh_net::{Class, Connectivity};
 use hivemesh_protocol::feed::{Bundle, FollowRelay, Held, News, stripe_of, stripes};
 use hivemesh_protocol::trunk::delta_bytes_per_s;
 
@@ -87,9 +87,14 @@ impl TrunkExchange {
         Some(self.own_stripe().filter(|_| has_room && uplink.others < UPLINK_USED_MAX)? as u8)
     }
 
+    /// A member that is hard to reach has none: what it passed on would also cross open members' links, once each way.
     fn places(&self) -> usize {
-        let uplink = self.client.net().uplink_bytes_per_s() as f64;
-        if self.is_following() { places_for(uplink, self.client.world().cpu_share()) } else { 0 }
+        let (net, own) = (self.client.net(), self.client.net().connectivity());
+        let is_hard_to_reach = own.flows_max.is_some() || own.needs_relay_to(Connectivity::default());
+        match self.is_following() && !is_hard_to_reach {
+            true => places_for(net.uplink_bytes_per_s() as f64, self.client.world().cpu_share()),
+            false => 0,
+        }
     }
 
     fn relay(&self, follower: PeerId, held: &Held) -> Option<Bundle> {
@@ -102,9 +107,11 @@ impl TrunkExchange {
         }
         let news_of = |part: PartId, held: Version| {
             let copy = self.shards.get(&part).filter(|_| stripe_of(part) == stripe)?.copy.lock();
-            let current = copy.confirmed().filter(|_| copy.is_current(now))?;
+            let current = copy.confirmed().filter(|_| !copy.is_in_doubt)?;
             let (latest, signature) = copy.relayed.as_deref().map(|(change, it)| (change, *it)).unzip();
+            // A copy that is out of date itself may still be newer than the follower's.
             Some(News::since(held, current, latest, |_| signature.unwrap_or_default()))
+                .filter(|news| copy.is_current(now) || matches!(news, News::Changed(_)))
         };
         let bundle = Bundle::of(held, |part, version| news_of(part, version).unwrap_or(News::Lacking));
         self.followers.lock().note_sent(member, bundle.wire_bytes());

@@ -43,24 +43,24 @@ impl TrunkExchange {
             copy.check_lateness(now);
             // An owner that can't serve its relays is pulled by all their followers, so they back off.
             let in_vain_for = copy.asked.saturating_duration_since(copy.heard);
-            if !copy.is_current(now)
+            if let Some(reason) = copy.reason_to_pull(now)
                 && now >= copy.asked + (in_vain_for / 2).clamp(PULLED_AGAIN_AFTER, VERSION_TIME_MAX)
                 && !copy.is_behind(self.client.epoch(part))
             {
-                due.extend(self.client.round_trip(part).map(|_| (copy.asked, part)));
+                due.extend(self.client.round_trip(part).map(|_| (copy.asked, part, reason)));
             }
         }
         due.sort();
         let (mut room, mut pulls) =
             (REPAIR_RATE * delta_bytes_per_s() * REPAIR_EVERY.as_secs_f64(), Vec::new());
-        for (_, part) in due {
+        for (_, part, reason) in due {
             if room > 0.0 {
                 let pull = self.pull_of(part, now);
                 room -= pull.expected_bytes as f64;
                 pulls.push(pull);
+                world.meter().count("trunk_repairs", reason, 1);
             }
         }
-        world.meter().count("trunk_repairs", "", pulls.len() as u64);
         let parts = pulls.iter().map(|pull| pull.part).collect();
         let (exchange, replies) = (self.clone(), self.client.pull_streamed(pulls));
         world.spawn(async move {

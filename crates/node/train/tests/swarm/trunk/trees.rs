@@ -175,6 +175,23 @@ fn relays_that_forge_or_hold_back_versions_are_left() {
     });
 }
 
+/// So answers a relay whose own downlink is flooded.
+#[test]
+fn relays_that_have_fallen_behind_are_left_and_nothing_is_pulled() {
+    hivemesh_testbed::run(24, |bed| async move {
+        let forest = Forest::grow(&bed).await;
+        let pulls = counter(forest.trainer(), "requests", "Pull");
+        for relay in forest.relays() {
+            relay.client.net().serve(|_, FollowRelay(held)| {
+                std::future::ready(Some(Bundle(vec![News::Lacking; held.0.len()])))
+            });
+        }
+        forest.assert_it_keeps_up(&bed, 5).await;
+        assert_eq!(counter(forest.trainer(), "requests", "Pull"), pulls);
+        assert!(counter(forest.trainer(), "trunk_relays_left", "lacking") > 8);
+    });
+}
+
 #[test]
 fn a_follower_goes_on_with_a_shards_heir() {
     hivemesh_testbed::run(23, |bed| async move {
