@@ -10,7 +10,9 @@ use hivemesh_corpus::{Attachment, Digest, StreamFiles, Token};
 use hivemesh_dataset::{
     ChatTemplate, DatasetError, FetchError, Listing, Sampler, Shard, StreamJob, Tokenizer, Web, pin,
 };
+use parquet::basic::Compression;
 use parquet::data_type::ByteArrayType;
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterVersion};
 use parquet::file::writer::SerializedFileWriter;
 use serde_json::json;
 
@@ -46,9 +48,13 @@ fn jsonl(numbers: Range<usize>) -> Vec<u8> {
 
 /// Its other column is twice as large as the text.
 fn parquet(numbers: Range<usize>, group_rows: usize) -> Vec<u8> {
+    parquet_with(numbers, group_rows, WriterProperties::default())
+}
+
+fn parquet_with(numbers: Range<usize>, group_rows: usize, properties: WriterProperties) -> Vec<u8> {
     let schema = "message m { required binary page (UTF8); required binary text (UTF8); }";
     let schema = parquet::schema::parser::parse_message_type(schema).unwrap();
-    let mut file = SerializedFileWriter::new(Vec::new(), schema.into(), Default::default()).unwrap();
+    let mut file = SerializedFileWriter::new(Vec::new(), schema.into(), properties.into()).unwrap();
     for rows in Vec::from_iter(numbers).chunks(group_rows) {
         let mut group = file.next_row_group().unwrap();
         for times in [2, 1] {
@@ -157,6 +163,63 @@ fn a_pass_gives_each_document_once_and_whole_but_none_that_is_held_out_and_fetch
     assert!(numbers.into_iter().eq((0..DOCUMENTS).filter(|number| !held_out.contains(number))));
     assert!(server.bytes_sent.load(Ordering::Relaxed) < bytes * 3 / 2);
     assert!((bytes * 2 / 3..bytes * 3 / 2).contains(&tokens), "{tokens} for {bytes}");
+}
+
+/// A file of two row groups, each with 5 MB of text in pages of about a twentieth of that.
+fn server_of_large_groups(has_index: bool, version: WriterVersion, compression: Compression) -> Server {
+    let properties = WriterProperties::builder()
+        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_offset_index_disabled(!has_index)
+        .set_writer_version(version)
+        .set_compression(compression)
+        .set_dictionary_page_size_limit(200_000)
+        .set_data_page_size_limit(200_000);
+    let file = parquet_with(0..40_000, 20_000, properties.build());
+    Server { files: [("large.parquet".into(), file)].into(), ..Server::default() }
+}
+
+#[test]
+fn a_first_sample_of_a_large_row_group_fetches_a_few_pages_and_a_pass_gives_each_document_once() {
+    for (has_index, version, compression) in [
+        (false, WriterVersion::PARQUET_1_0, Compression::SNAPPY),
+        (true, WriterVersion::PARQUET_1_0, Compression::UNCOMPRESSED),
+        (false, WriterVersion::PARQUET_2_0, Compression::UNCOMPRESSED),
+    ] {
+        let server = server_of_large_groups(has_index, version, compression);
+        let Pinned { sampler, held_out, .. } = pinned(&server, None).unwrap();
+        for seed in 0..40 {
+            sampler.sample(&server, seed, &BTreeSet::new()).unwrap();
+            let sent = server.bytes_sent.swap(0, Ordering::Relaxed);
+            assert!(sent < 1_500_000, "{sent}");
+        }
+        let (mut numbers, bytes) = one_pass(&sampler, &server);
+        numbers.sort_unstable();
+        assert!(numbers.into_iter().eq((0..40_000).filter(|number| !held_out.contains(number))));
+        assert!(server.bytes_sent.load(Ordering::Relaxed) < bytes * 3 / 2);
+    }
+}
+
+/// It answers so many requests, and then goes away.
+struct Leaving<'a>(&'a Server, AtomicU64);
+
+impl Web for Leaving<'_> {
+    fn fetch(&self, shard: &Shard, range: Range<u64>) -> Result<Vec<u8>, FetchError> {
+        let left = self.1.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |left| left.checked_sub(1));
+        left.map_err(|_| FetchError::Unavailable("away".into()))?;
+        self.0.fetch(shard, range)
+    }
+}
+
+#[test]
+fn a_server_that_goes_away_between_pages_is_not_taken_for_damage() {
+    for has_index in [false, true] {
+        let server = server_of_large_groups(has_index, WriterVersion::PARQUET_1_0, Compression::SNAPPY);
+        let sampler = pinned(&server, None).unwrap().sampler;
+        let has_sample =
+            |&requests: &u64| sampler.sample(&Leaving(&server, requests.into()), 3, &BTreeSet::new()).is_ok();
+        assert!((0..200).find(has_sample).unwrap() > 3);
+        assert_eq!(sampler.bad_shards(), [""; 0]);
+    }
 }
 
 #[test]

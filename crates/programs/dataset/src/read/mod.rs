@@ -17,9 +17,10 @@ mod unpack;
 
 use std::fs::File;
 use std::io::{BufReader, Read, Seek};
-use std::ops::Range;
 
 use minijinja::Value;
+use parquet::column::page::Page;
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::ChunkReader;
 
 use self::bad_rows::BadRows;
@@ -98,10 +99,22 @@ pub(crate) fn contents(
 pub(crate) fn row_groups(
     data: &DataFile,
     file: impl ChunkReader + 'static,
-    groups: Range<usize>,
+    groups: &[usize],
     take: &mut dyn FnMut(Chunk) -> bool,
 ) -> Result<(), DatasetError> {
-    in_chunks(data, take, |chunker| tables::row_groups(file, groups, &data.column, chunker))
+    in_chunks(data, take, |chunker| tables::row_groups(file, Some(groups), &data.column, chunker))
+}
+
+/// The same for some pages of its column.
+pub(crate) fn pages(
+    data: &DataFile,
+    chunk: &ColumnChunkMetaData,
+    pages: Vec<Page>,
+    take: &mut dyn FnMut(Chunk) -> bool,
+) -> Result<(), DatasetError> {
+    let rows = pages.iter().filter(|page| page.is_data_page()).map(|page| i64::from(page.num_values())).sum();
+    let open = || Ok(Box::new(pages::InMemory(pages.clone().into_iter())) as _);
+    in_chunks(data, take, |chunker| tables::cells_of_pages(chunk, open, rows, |_| 0, chunker))
 }
 
 fn in_chunks(

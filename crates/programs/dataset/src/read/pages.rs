@@ -1,11 +1,41 @@
-//! Finds a download's holes in the pages of a parquet column that is not packed, where no unpacker notices them.
+//! The pages of a parquet column. Where they are not packed, no unpacker notices a download's holes, so those are looked for.
 
 use parquet::basic::Encoding;
-use parquet::column::page::{Page, PageReader};
+use parquet::column::page::{Page, PageMetadata, PageReader};
+use parquet::errors::Result as ParquetResult;
 
 use super::HOLE;
 use super::tables::HOLE_IN_CELLS_BYTES_MIN;
 use crate::error::Problem;
+
+/// Pages that have been fetched and unpacked.
+pub(super) struct InMemory(pub std::vec::IntoIter<Page>);
+
+impl Iterator for InMemory {
+    type Item = ParquetResult<Page>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.0.next().map(Ok)
+    }
+}
+
+impl PageReader for InMemory {
+    fn get_next_page(&mut self) -> ParquetResult<Option<Page>> {
+        Ok(self.0.next())
+    }
+
+    fn peek_next_page(&mut self) -> ParquetResult<Option<PageMetadata>> {
+        Ok(self.0.as_slice().first().map(|page| PageMetadata {
+            num_rows: None,
+            num_levels: Some(page.num_values() as usize),
+            is_dict: page.is_dictionary_page(),
+        }))
+    }
+
+    fn skip_next_page(&mut self) -> ParquetResult<()> {
+        self.get_next_page().map(drop)
+    }
+}
 
 pub(super) fn check(pages: Box<dyn PageReader>) -> Result<(), Problem> {
     for page in pages {

@@ -1,13 +1,14 @@
 //! One column of a parquet file, or of Arrow: a stream, as Hugging Face's `save_to_disk` writes, or a file (Feather).
 
 use std::io::{BufRead, BufReader, Read, Seek};
-use std::ops::Range;
 
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrayRef, RecordBatchReader};
 use arrow_ipc::reader::{FileReader as ArrowFileReader, StreamReader};
 use parquet::basic::Compression;
-use parquet::column::reader::ColumnReader;
+use parquet::column::page::PageReader;
+use parquet::column::reader::{ColumnReader, get_column_reader};
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 use parquet::schema::types::{ColumnDescPtr, Type, TypePtr};
 
@@ -30,24 +31,23 @@ fn find(column: &str, names: Vec<String>) -> Result<usize, Problem> {
 
 pub(super) fn parquet(file: Contents, column: &str, chunker: &mut Chunker) -> Result<(), Problem> {
     match file {
-        Contents::File(file) => row_groups(file, 0..usize::MAX, column, chunker),
-        Contents::Fetched(bytes) => {
-            row_groups(bytes.into_inner().into_inner(), 0..usize::MAX, column, chunker)
-        }
+        Contents::File(file) => row_groups(file, None, column, chunker),
+        Contents::Fetched(bytes) => row_groups(bytes.into_inner().into_inner(), None, column, chunker),
     }
 }
 
-/// Those of the `groups` that a parquet file has.
+/// These row groups of a parquet file, or else all.
 pub(super) fn row_groups(
     file: impl ChunkReader + 'static,
-    groups: Range<usize>,
+    groups: Option<&[usize]>,
     column: &str,
     chunker: &mut Chunker,
 ) -> Result<(), Problem> {
     let bytes = file.len();
     let reader = SerializedFileReader::new(file).map_err(Problem::damaged)?;
     let metadata = reader.metadata().file_metadata();
-    let columns = metadata.schema_descr().columns();
+    let (columns, all) = (metadata.schema_descr().columns(), Vec::from_iter(0..reader.num_row_groups()));
+    let groups = groups.unwrap_or(&all);
     if let Some(wanted) = columns_of_chats(metadata.schema(), column) {
         return chats(&reader, wanted, groups, bytes, chunker);
     }
@@ -61,37 +61,50 @@ pub(super) fn row_groups(
         found.dedup();
         Problem::NoColumn { wanted: column.into(), found }
     })?;
-    let not_null = columns[index].max_def_level();
-    for group in groups.start..groups.end.min(reader.num_row_groups()) {
+    for &group in groups {
         let group = reader.get_row_group(group).map_err(Problem::damaged)?;
-        let mut cells = match group.get_column_reader(index).map_err(Problem::damaged)? {
-            ColumnReader::ByteArrayColumnReader(cells) if columns[index].max_rep_level() == 0 => cells,
-            _ => return Err(Problem::ColumnNotText(column.into())),
-        };
-        let is_unpacked = group.metadata().column(index).compression() == Compression::UNCOMPRESSED;
-        if is_unpacked {
-            pages::check(group.get_column_page_reader(index).map_err(Problem::damaged)?)?;
+        let (chunk, rows) = (group.metadata().column(index), group.metadata().num_rows());
+        let position = |row| bytes.min((bytes as f64 * row as f64 / metadata.num_rows() as f64) as u64);
+        cells_of_pages(chunk, || group.get_column_page_reader(index), rows, position, chunker)?;
+    }
+    Ok(())
+}
+
+/// Reads so many `rows` from the pages that `open` gives. `position` says how far into its file a row is.
+pub(super) fn cells_of_pages(
+    chunk: &ColumnChunkMetaData,
+    open: impl Fn() -> parquet::errors::Result<Box<dyn PageReader>>,
+    rows: i64,
+    position: impl Fn(u64) -> u64,
+    chunker: &mut Chunker,
+) -> Result<(), Problem> {
+    let (column, open) = (chunk.column_descr_ptr(), || open().map_err(Problem::damaged));
+    let mut cells = match get_column_reader(column.clone(), open()?) {
+        ColumnReader::ByteArrayColumnReader(cells) if column.max_rep_level() == 0 => cells,
+        _ => return Err(Problem::ColumnNotText(column.path().string())),
+    };
+    let (not_null, is_unpacked) = (column.max_def_level(), chunk.compression() == Compression::UNCOMPRESSED);
+    if is_unpacked {
+        pages::check(open()?)?;
+    }
+    let end = chunker.rows.saturating_add_signed(rows);
+    while chunker.rows < end {
+        let (mut levels, mut values) = (Vec::new(), Vec::new());
+        let read = cells.read_records(ROWS_AT_ONCE, Some(&mut levels), None, &mut values);
+        let (rows, ..) = read.map_err(Problem::damaged)?;
+        if rows == 0 {
+            return Err(Problem::damaged("rows are missing"));
         }
-        let end = chunker.rows.saturating_add_signed(group.metadata().num_rows());
-        while chunker.rows < end {
-            let (mut levels, mut values) = (Vec::new(), Vec::new());
-            let read = cells.read_records(ROWS_AT_ONCE, Some(&mut levels), None, &mut values);
-            let (rows, ..) = read.map_err(Problem::damaged)?;
-            if rows == 0 {
-                return Err(Problem::damaged("rows are missing"));
+        chunker.position = position(chunker.rows);
+        let mut values = values.iter();
+        for row in 0..rows {
+            let value =
+                if levels.get(row).is_none_or(|&level| level == not_null) { values.next() } else { None };
+            if is_unpacked && value.is_some_and(|value| pages::has_hole(value.data())) {
+                return Err(Problem::damaged(HOLE));
             }
-            chunker.position =
-                bytes.min((bytes as f64 * chunker.rows as f64 / metadata.num_rows() as f64) as u64);
-            let mut values = values.iter();
-            for row in 0..rows {
-                let value =
-                    if levels.get(row).is_none_or(|&level| level == not_null) { values.next() } else { None };
-                if is_unpacked && value.is_some_and(|value| pages::has_hole(value.data())) {
-                    return Err(Problem::damaged(HOLE));
-                }
-                let text = value.map(|value| str::from_utf8(value.data())).transpose();
-                chunker.row(text.map_err(|_| Problem::NotText)?)?;
-            }
+            let text = value.map(|value| str::from_utf8(value.data())).transpose();
+            chunker.row(text.map_err(|_| Problem::NotText)?)?;
         }
     }
     Ok(())
@@ -109,14 +122,14 @@ pub(crate) fn columns_of_chats(schema: &Type, column: &str) -> Option<Vec<TypePt
 fn chats(
     reader: &impl FileReader,
     columns: Vec<TypePtr>,
-    groups: Range<usize>,
+    groups: &[usize],
     bytes: u64,
     chunker: &mut Chunker,
 ) -> Result<(), Problem> {
     let metadata = reader.metadata().file_metadata();
     let only = Type::group_type_builder(metadata.schema().name()).with_fields(columns).build();
     let only = only.map_err(Problem::damaged)?;
-    for group in groups.start..groups.end.min(reader.num_row_groups()) {
+    for &group in groups {
         let group = reader.get_row_group(group).map_err(Problem::damaged)?;
         for row in group.get_row_iter(Some(only.clone())).map_err(Problem::damaged)? {
             chunker.position =

@@ -1,6 +1,7 @@
 //! A dataset that stays on the web: its pinned list of shards, and how parts of them become tokens.
 //! `journal/streaming-a-dataset.md` has the design.
 
+mod pages;
 mod parts;
 mod pin;
 mod sampler;

@@ -10,6 +10,7 @@ use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::schema::types::ColumnPath;
 
+use super::pages::Column;
 use super::{Shard, ShardList, Web};
 use crate::DatasetError;
 use crate::error::Problem;
@@ -29,7 +30,7 @@ const TAIL_BYTES: u64 = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Layout {
-    /// A part is some of its row groups, of which only the one column is fetched.
+    /// A part is some of its row groups, or some pages of a large one, of which only the one column is fetched.
     Parquet,
     /// A part is the lines that begin in a range of bytes.
     Lines,
@@ -99,22 +100,11 @@ impl ShardList {
             documents.skipped.add(chunk.skipped);
             documents.text.len() <= TEXT_BYTES_MAX
         };
-        let share = |all: u64| {
-            let edge =
-                |part: u64| (u128::from(all) * u128::from(part) / u128::from(self.parts_of(shard))) as u64;
-            edge(part)..edge(part + 1)
-        };
         match self.layout(shard) {
-            Layout::Parquet => {
-                let (footer, metadata) = shard.footer(web)?;
-                let groups = share(metadata.num_row_groups() as u64);
-                let groups = groups.start as usize..groups.end as usize;
-                let mut ranges = column_of(web, shard, &metadata, groups.clone(), &self.column)?;
-                ranges.push((shard.bytes - footer.len() as u64, footer));
-                read::row_groups(&file, Ranges { bytes: shard.bytes, ranges }, groups, take)?;
-            }
+            Layout::Parquet => self.read_parquet(web, shard, part, &file, take)?,
             Layout::Lines => {
-                read::contents(&file, Contents::from(lines_in(web, shard, share(shard.bytes))?), take)?
+                let lines = lines_in(web, shard, self.share(shard, part, shard.bytes))?;
+                read::contents(&file, Contents::from(lines), take)?
             }
             Layout::Whole if shard.bytes > FETCH_BYTES_MAX => return Err(too_large(shard)),
             Layout::Whole => {
@@ -122,6 +112,50 @@ impl ShardList {
             }
         }
         if documents.text.len() > TEXT_BYTES_MAX { Err(too_large(shard)) } else { Ok(documents) }
+    }
+
+    /// The part's share of so many things that the shard has.
+    fn share(&self, shard: &Shard, part: u64, all: u64) -> Range<u64> {
+        let edge = |part: u64| (u128::from(all) * u128::from(part) / u128::from(self.parts_of(shard))) as u64;
+        edge(part)..edge(part + 1)
+    }
+
+    /// Each row group counts for the same number of places, over which its rows are spread. A part has the small groups that
+    /// begin in its share of the places, and the pages of large groups that do.
+    fn read_parquet(
+        &self,
+        web: &dyn Web,
+        shard: &Shard,
+        part: u64,
+        file: &DataFile,
+        take: &mut dyn FnMut(Chunk) -> bool,
+    ) -> Result<(), DatasetError> {
+        const PLACES: u64 = 1 << 32;
+        let (footer, metadata) = shard.footer(web)?;
+        let places = self.share(shard, part, metadata.num_row_groups() as u64 * PLACES);
+        let mut whole = Vec::new();
+        for number in places.start / PLACES..places.end.div_ceil(PLACES) {
+            let (group, first) = (metadata.row_group(number as usize), number * PLACES);
+            let is_large = group.compressed_size() as u64 > 2 * self.part_bytes;
+            match Column::of(web, shard, group, &self.column).filter(|_| is_large) {
+                Some(column) => {
+                    let row = |place: u64| {
+                        let place = u128::from(place.saturating_sub(first).min(PLACES));
+                        (place * u128::from(group.num_rows() as u64) / u128::from(PLACES)) as u64
+                    };
+                    read::pages(
+                        file,
+                        column.chunk(),
+                        column.pages(row(places.start)..row(places.end))?,
+                        take,
+                    )?;
+                }
+                None => whole.extend(places.contains(&first).then_some(number as usize)),
+            }
+        }
+        let mut ranges = column_of(web, shard, &metadata, &whole, &self.column)?;
+        ranges.push((shard.bytes - footer.len() as u64, footer));
+        read::row_groups(file, Ranges { bytes: shard.bytes, ranges }, &whole, take)
     }
 }
 
@@ -134,10 +168,10 @@ fn column_of(
     web: &dyn Web,
     shard: &Shard,
     metadata: &ParquetMetaData,
-    groups: Range<usize>,
+    groups: &[usize],
     column: &str,
 ) -> Result<Vec<(u64, Bytes)>, DatasetError> {
-    let chunks = metadata.row_groups()[groups].iter().flat_map(|group| group.columns());
+    let chunks = groups.iter().flat_map(|&group| metadata.row_group(group).columns());
     let mut ranges: Vec<Range<u64>> = Vec::new();
     let chats = read::columns_of_chats(metadata.file_metadata().schema(), column).unwrap_or_default();
     let is_wanted = |path: &ColumnPath| {

@@ -10,6 +10,7 @@ use hivemesh_world::Rng;
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 
+use super::pages::Column;
 use super::parts::{Documents, FETCH_BYTES_MAX, Layout, PART_BYTES_MIN, too_large};
 use super::sampler::Parts;
 use super::{FetchError, HubDataset, LIST, Shard, ShardList, Web};
@@ -23,6 +24,8 @@ use crate::{Built, ChatTemplate, DatasetError, END_OF_TEXT, SourceReport, Tokeni
 /// They give the held-out text and the estimate of the tokens. Fewer do if they are large.
 const SAMPLED_PARTS: usize = 16;
 const SAMPLED_TEXT_BYTES_MAX: usize = 64 << 20;
+/// Text is about so many times as large once it has been unpacked.
+const PACKING_USUAL: u64 = 3;
 /// Parts may be empty, and shards bad.
 const TRIES_MAX: usize = 16 * SAMPLED_PARTS;
 const SAMPLED_FOOTERS: usize = 4;
@@ -141,11 +144,8 @@ impl ShardList {
         }
         let mut sizes = Vec::new();
         for shard in of_layout(Layout::Parquet).choose_multiple(rng, SAMPLED_FOOTERS) {
-            match shard.footer(web) {
-                Ok((footer, metadata)) => {
-                    let group_bytes = shard.bytes / metadata.num_row_groups().max(1) as u64;
-                    sizes.push(group_bytes.max(PART_PER_FOOTER_MIN * footer.len() as u64));
-                }
+            match self.part_bytes_for(web, shard) {
+                Ok(bytes) => sizes.push(bytes),
                 Err(error @ DatasetError::Fetch(_, FetchError::Unavailable(_))) => return Err(error),
                 // Reading it will tell of that.
                 Err(_) => {}
@@ -154,6 +154,16 @@ impl ShardList {
         // A part that is too small costs only a footer when it is empty, but one that is too large may be too much to fetch.
         self.part_bytes = sizes.into_iter().min().unwrap_or(0).clamp(PART_BYTES_MIN, FETCH_BYTES_MAX / 2);
         Ok(())
+    }
+
+    /// What suits a parquet file: a page's share of it, or else a row group's.
+    fn part_bytes_for(&self, web: &dyn Web, shard: &Shard) -> Result<u64, DatasetError> {
+        let (footer, metadata) = shard.footer(web)?;
+        let column =
+            metadata.row_groups().first().and_then(|group| Column::of(web, shard, group, &self.column));
+        let pieces = column.map_or(Ok(1), |column| column.pieces())?;
+        let group_bytes = shard.bytes / metadata.num_row_groups().max(1) as u64;
+        Ok((group_bytes / pieces).max(PART_PER_FOOTER_MIN * footer.len() as u64))
     }
 
     /// Some parts that have text, and what share of all parts was read to find them. Where most shards are bad, the column
@@ -165,23 +175,36 @@ impl ShardList {
             && tried.len() < TRIES_MAX
             && bad.len() < sampled.len() + SAMPLED_FOOTERS
             && sampled.iter().map(|part| part.text.len()).sum::<usize>() < SAMPLED_TEXT_BYTES_MAX
-            && let Some(part) =
-                parts.pick(rng, |part| !tried.contains(&part) && !bad.contains_key(&parts.locate(part).0))
         {
-            tried.insert(part);
-            let (shard, place) = parts.locate(part);
-            match self.read(web, &self.shards[shard], place) {
-                Ok(documents) => {
-                    sound += 1;
-                    sampled.extend(Some(documents).filter(|documents| !documents.text.is_empty()));
+            // A part may take many small requests, so as many are read at once as could all be needed.
+            let (mut batch, mut bytes) = (Vec::new(), 0);
+            while sampled.len() + batch.len() < SAMPLED_PARTS
+                && bytes < SAMPLED_TEXT_BYTES_MAX as u64 / PACKING_USUAL
+                && let Some(part) =
+                    parts.pick(rng, |part| !tried.contains(&part) && !bad.contains_key(&parts.locate(part).0))
+            {
+                tried.insert(part);
+                batch.push(parts.locate(part));
+                let shard = &self.shards[parts.locate(part).0];
+                bytes += shard.bytes / self.parts_of(shard);
+            }
+            if batch.is_empty() {
+                break;
+            }
+            for (&(shard, _), outcome) in batch.iter().zip(self.read_at_once(web, &batch)) {
+                match outcome {
+                    Ok(documents) => {
+                        sound += 1;
+                        sampled.extend(Some(documents).filter(|documents| !documents.text.is_empty()));
+                    }
+                    Err(
+                        error @ (DatasetError::Fetch(_, FetchError::Unavailable(_))
+                        | DatasetError::NotStreamable(..)),
+                    ) => {
+                        return Err(error);
+                    }
+                    Err(error) => drop(bad.insert(shard, error)),
                 }
-                Err(
-                    error @ (DatasetError::Fetch(_, FetchError::Unavailable(_))
-                    | DatasetError::NotStreamable(..)),
-                ) => {
-                    return Err(error);
-                }
-                Err(error) => drop(bad.insert(shard, error)),
             }
         }
         if bad.len() >= sampled.len() {
@@ -189,6 +212,17 @@ impl ShardList {
         }
         bad.values().for_each(|error| eprintln!("Warning: members will skip a shard. {error}"));
         Ok((sampled, f64::from(sound) / parts.count() as f64))
+    }
+
+    /// Each part is a shard's number, and a place in that.
+    fn read_at_once(&self, web: &dyn Web, parts: &[(usize, u64)]) -> Vec<Result<Documents, DatasetError>> {
+        std::thread::scope(|scope| {
+            let read = |&(shard, place): &(usize, u64)| {
+                scope.spawn(move || self.read(web, &self.shards[shard], place))
+            };
+            let threads = Vec::from_iter(parts.iter().map(read));
+            threads.into_iter().map(|thread| thread.join().expect("a reader's panics are caught")).collect()
+        })
     }
 }
 
