@@ -94,6 +94,8 @@ pub enum Problem {
     NoAnswer,
     #[error("the chat template fails on this chat ({0})")]
     Template(String),
+    #[error("the chat template can't be used: {0}; give another with --chat-template")]
+    RunawayTemplate(String),
     #[error("several columns are named {0:?}; rename all but one")]
     SameColumns(String),
     #[error("this is not text; {KINDS}")]

@@ -203,3 +203,60 @@ fn added_chats_have_held_out_text_of_their_own_and_none_of_its_answers_is_learne
         assert!(again.is_same_text(&again.sources[1], &again.sources[2]));
     }
 }
+
+const RUNAWAYS: [(&str, &str); 5] = [
+    ("{% for a in range(100000) %}{% for b in range(100000) %}{% endfor %}{% endfor %}", "steps"),
+    ("{% for a in range(100000) %}{{ 'x' * 1000000 }}{% endfor %}", "64 MiB"),
+    (
+        "{% set n = namespace(s='x') %}{% for a in range(60) %}{%- set n.s = n.s ~ n.s -%}{% endfor %}",
+        "64 MiB",
+    ),
+    ("{% set n = namespace(s=[1]) %}{% for a in range(60) %}{% set n.s = n.s + n.s %}{% endfor %}", "64 MiB"),
+    ("{% set n = namespace(s=1) %}{% for a in range(60) %}{% set n.s = n.s, n.s %}{% endfor %}", "64 MiB"),
+];
+
+#[test]
+fn a_template_that_runs_away_is_refused_at_the_first_chat_for_which_it_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let chats = folder.path().join("chats.jsonl");
+    fs::write(&chats, row("a", "b").repeat(2) + &row("go", "b").repeat(2000)).unwrap();
+    for (runaway, limit) in RUNAWAYS {
+        let why = ChatTemplate::new(format!("{runaway}{TEMPLATE}")).unwrap_err();
+        assert!(why.contains(limit), "{why}");
+        let template = format!("{{% if messages[0].content == 'go' %}}{runaway}{{% endif %}}{TEMPLATE}");
+        let template = Arc::new(ChatTemplate::new(template).unwrap());
+        let why = read_chats(&chats, "messages", Some(&template)).unwrap_err().to_string();
+        assert!(why.contains("row 3") && why.contains(limit) && why.contains("--chat-template"), "{why}");
+    }
+}
+
+#[test]
+fn the_limits_change_nothing_that_a_template_says_of_a_long_chat() {
+    let template = "{% set a, b = 'é%}', '=' %}{% set c | replace('x', 'y') %}x{% endset %}\
+        {% raw %}{% set d = 1 %}{% endraw %}{{ a ~ b ~ c ~ '{% set e = 1 %}' }}{% set n = namespace(text='') %}\
+        {% for m in messages %}{% for later in messages[loop.index:] %}{% if later.role == 'tool' %}!{% endif %}{% endfor %}\
+        {% set n.text = n.text ~ m.content ~ ';' if m.content else '' %}{% endfor %}{{ n.text }}";
+    let turns =
+        [("user", "q"), ("assistant", "a")].map(|(role, text)| json!({ "role": role, "content": text }));
+    let folder = tempfile::tempdir().unwrap();
+    let chats = folder.path().join("chats.jsonl");
+    fs::write(&chats, json!({ "messages": Vec::from_iter(turns.iter().cycle().take(1000)) }).to_string())
+        .unwrap();
+    let template = Arc::new(ChatTemplate::new(template.into()).unwrap());
+    let ids = Tokenizer::Bytes.encode(&read_chats(&chats, "messages", Some(&template)).unwrap()).unwrap();
+    assert_eq!(
+        String::from_utf8(ids.into_iter().map(|id| id as u8).collect()).unwrap(),
+        format!("{{% set d = 1 %}}é%}}=y{{% set e = 1 %}}{}\x03", "q;a;".repeat(500))
+    );
+}
+
+/// It stops at 128 MiB, so that the test ends. See `journal/a-new-organisers-trial.md`.
+#[test]
+#[should_panic(expected = "it is not refused")]
+fn known_bug_a_template_whose_macro_doubles_a_text_is_refused() {
+    let doubles = "{% macro f(text, n) %}{% if n %}{{ f(text ~ text, n - 1) }}{% endif %}{% endmacro %}";
+    assert!(
+        ChatTemplate::new(format!("{doubles}{{{{ f('x' * 1048576, 7) }}}}{TEMPLATE}")).is_err(),
+        "it is not refused"
+    );
+}

@@ -14,7 +14,8 @@ pub(super) const NAME: &str = "template";
 
 pub(super) fn compile(source: &str) -> Result<Environment<'static>, Error> {
     let mut jinja = Environment::new();
-    jinja.set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
+    let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
+    jinja.set_syntax(syntax.clone());
     jinja.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
     jinja.add_filter("tojson", to_json);
     jinja.add_function("raise_exception", |why: String| Err::<Value, _>(failure(why)));
@@ -22,7 +23,8 @@ pub(super) fn compile(source: &str) -> Result<Environment<'static>, Error> {
         let mut now = String::new();
         write!(now, "{}", chrono::Local::now().format(format)).map(|()| now).map_err(failure)
     });
-    jinja.add_template_owned(NAME, without_generation_tags(source))?;
+    let source = super::limits::impose(&mut jinja, &without_generation_tags(source), syntax)?;
+    jinja.add_template_owned(NAME, source)?;
     Ok(jinja)
 }
 

@@ -4,6 +4,7 @@
 //! one, and each says how the text up to the next is used. They are Unicode's noncharacters, which are set aside for such uses.
 
 mod jinja;
+mod limits;
 mod row;
 mod template;
 mod tokens;

@@ -9,7 +9,7 @@ use minijinja::{Environment, Value, context};
 use serde_json::{Value as Json, json};
 
 use super::row::{Chat, is_learned};
-use super::{LEARNED, READ, jinja};
+use super::{LEARNED, READ, jinja, limits};
 use crate::error::Problem;
 use crate::read::decoded;
 use crate::{END_OF_TEXT, Tokenizer};
@@ -98,8 +98,12 @@ impl ChatTemplate {
         let template = Self { source, jinja, opening: String::new(), closing: String::new() };
         let question = context! { role => "user", content => "Hello" };
         let (turns, no_tools) = ([question.clone(), placeholder(), question], Value::from(()));
-        let [last, followed] = [&turns[..2], &turns].map(|turns| template.render(turns, &no_tools, false));
-        let (last, followed, prompt) = (last?, followed?, template.render(&turns[..1], &no_tools, true)?);
+        let render = |turns, is_prompt| {
+            let text = template.render(turns, &no_tools, is_prompt);
+            text.map_err(|why| limits::passed(&why).unwrap_or_else(|| why.to_string()))
+        };
+        let (last, followed) = (render(&turns[..2], false)?, render(&turns, false)?);
+        let prompt = render(&turns[..1], true)?;
         let halves = last.split_once(LEARNED).zip(followed.split_once(LEARNED));
         let ((before, after), (_, before_more)) = halves.ok_or("it leaves out what the assistant says")?;
         let opening = before[shared_start(before, &prompt)..].into();
@@ -121,11 +125,10 @@ impl ChatTemplate {
         messages: &[Value],
         tools: &Value,
         add_generation_prompt: bool,
-    ) -> Result<String, String> {
+    ) -> Result<String, minijinja::Error> {
         let (messages, documents) = (Value::from(messages.to_vec()), Value::from(()));
         let variables = context! { messages, add_generation_prompt, tools => tools.clone(), documents };
-        let text = self.jinja.get_template(jinja::NAME).and_then(|template| template.render(variables));
-        text.map_err(|why| why.to_string())
+        limits::render(&self.jinja.get_template(jinja::NAME)?, variables)
     }
 
     /// The chat as a document, without its end. It is empty if there are no messages.
@@ -138,11 +141,14 @@ impl ChatTemplate {
             if turn > 0 && is_learned(message) { placeholder() } else { Value::clone(message) }
         };
         let frame = Vec::from_iter(messages.iter().enumerate().map(without_answer));
-        let frame = self.render(&frame, tools, false).map_err(Problem::Template)?;
+        let problem = |why: minijinja::Error| {
+            limits::passed(&why).map_or_else(|| Problem::Template(why.to_string()), Problem::RunawayTemplate)
+        };
+        let frame = self.render(&frame, tools, false).map_err(problem)?;
         if !frame.contains(LEARNED) {
             return Err(Problem::NoAnswer);
         }
-        let text = self.render(messages, tools, false).map_err(Problem::Template)?;
+        let text = self.render(messages, tools, false).map_err(problem)?;
         let lost =
             || Problem::Template("the text around the assistant's turns depends on what they say".into());
         let (mut marked, mut done) = (String::new(), 0);

@@ -212,6 +212,8 @@ impl Chunker<'_> {
                 self.chunk.text.extend(marked.bytes());
                 self.end_document();
             }
+            // To skip such rows would take a second for each.
+            Err(problem @ Problem::RunawayTemplate(_)) => return Err(problem),
             Err(problem) => return self.skip(problem),
         }
         self.end_row()
