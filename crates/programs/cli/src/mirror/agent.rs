@@ -18,6 +18,8 @@ use super::metering::Metering;
 /// The time allowed for one file from a mirror.
 const MIRROR_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) const REDIRECTS_MAX: u32 = 5;
+/// Connections that are kept for later requests. `ureq` keeps three, so most of `init`'s many at once would make new ones.
+const IDLE_MAX: usize = 64;
 
 /// The system's, for a firewall that inspects TLS or a mirror on an intranet, and Mozilla's, since a container may have none.
 static AUTHORITIES: LazyLock<RootCerts> = LazyLock::new(|| {
@@ -29,7 +31,8 @@ static AUTHORITIES: LazyLock<RootCerts> = LazyLock::new(|| {
 pub fn for_mirror(url: &str, all_urls: &[String]) -> Agent {
     let proxy = proxy_of_scheme(url).or_else(Proxy::try_from_env);
     let named = Vec::from_iter(all_urls.iter().filter_map(|url| url.parse::<Uri>().ok()));
-    let mut config = Agent::config_builder();
+    let mut config =
+        Agent::config_builder().max_idle_connections(IDLE_MAX).max_idle_connections_per_host(IDLE_MAX);
     // A connection to a proxy would be used again for any plain URL, and so pass the guard by.
     if proxy.is_some() && named.iter().any(|uri| uri.scheme() != Some(&Scheme::HTTPS)) {
         config = config.max_idle_connections(0);

@@ -18,8 +18,9 @@ use crate::mirror::shards::{self, Client, below, text_of, version_named};
 const FORM: &str = "hf://datasets/OWNER/NAME[@REVISION][/GLOB]";
 const SOURCES: &str =
     "--stream takes hf://datasets/OWNER/NAME, or a text file with one shard's URL on each line";
-/// With round trips of 100 ms, so many get through 40,000 URLs in about a minute.
-const REQUESTS_AT_ONCE: usize = 64;
+/// With round trips of 200 ms, so many get through 40,000 URLs in 50 s. With the idle connections, they are within the 256
+/// open files that macOS allows.
+const REQUESTS_AT_ONCE: usize = 160;
 /// A dataset's description lists all its files.
 const REPLY_BYTES_MAX: u64 = 256 << 20;
 
