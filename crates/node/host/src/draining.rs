@@ -1,6 +1,6 @@
 //! A part that was handed over answers forward calls until its heir can be found, since the heir may die first.
 //! While others of its group are still here, it answers until every caller has had time to find the heir, since a visit that
-//! named it would be refused for them too. It goes sooner if its memory is needed.
+//! named it would be refused for them too. It goes sooner if its memory is awaited, or the node stays over its limit.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,15 +17,19 @@ const DRAINING_MIN: Duration = Duration::from_secs(6);
 /// It goes on for as long as no heir is listed in the DHT, and looks for one this often.
 const HEIR_SOUGHT_EVERY: Duration = Duration::from_millis(2800);
 const _: () = assert!(HEIR_SOUGHT_EVERY.as_millis() <= DRAINING_MIN.as_millis());
+/// A limit on memory that has just been lowered is passed for this much longer, so that a dead heir's successor can begin.
+const OVER_LIMIT_MAX: Duration = Duration::from_secs(45);
 
 impl Host {
     pub(crate) async fn await_heir(self: Arc<Self>, part: Arc<Part>) {
         let is_this = |other: &Arc<Part>| Arc::ptr_eq(other, &part);
         // Untrained parts move by the thousand while a swarm forms, and nobody is calling them.
         let is_trained = part.summary.lock().version.step > 0;
+        let (memory, began) = (self.world.memory(), self.world.now());
         let may_stay = || {
             let is_draining = self.draining.lock().get(&part.id).is_some_and(is_this);
-            is_draining && is_trained && !self.world.memory().is_short()
+            let must_make_room = memory.is_awaited() || self.world.since(began) >= OVER_LIMIT_MAX;
+            is_draining && is_trained && !(memory.is_short() && must_make_room)
         };
         let mut is_awaited = true;
         self.world.sleep(DRAINING_MIN - HEIR_SOUGHT_EVERY).await;

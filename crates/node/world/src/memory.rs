@@ -58,6 +58,11 @@ impl Memory {
         !usage.has_room(usage.awaited)
     }
 
+    /// Whether somebody waits for memory.
+    pub fn is_awaited(&self) -> bool {
+        self.0.usage.lock().awaited > 0
+    }
+
     /// Waits for as long as it takes, and goes before any [`Self::try_reserve`].
     pub async fn reserve(&self, bytes: u64) -> Reservation {
         self.0.usage.lock().awaited += bytes;

@@ -156,6 +156,25 @@ fn a_part_whose_heir_dies_with_the_council_is_still_answered_for() {
     }
 }
 
+/// A volunteer who lowers the limit on memory has more than fits until the handovers have ended.
+#[test]
+fn a_host_that_is_over_its_memory_limit_answers_for_a_part_until_the_dead_heirs_successor_does() {
+    race(async |swarm| {
+        let (part, owner) = an_heir_dies_as_it_inherits(swarm).await;
+        let memory = swarm.node(owner).unwrap().net().world().memory().clone();
+        memory.set_limit(Some(1));
+        swarm.until("its owner lets go", 5, || !swarm.parts_on(owner).contains(&part)).await;
+        swarm.wait(4).await;
+        assert!(memory.is_short() && swarm.owner(part) == Some(owner), "no heir must have begun");
+        swarm.a_newcomer_reaches(&[part], swarm.bystander(&[owner])).await;
+
+        // Nobody has room for the part, but the limit must come to be kept all the same.
+        swarm.wait(60).await;
+        assert_eq!(swarm.owner(part), Some(owner), "no heir must have begun");
+        assert!(swarm.client().forward(part, &ROW).await.is_err());
+    });
+}
+
 #[test]
 fn a_part_that_comes_back_to_its_old_owner_is_answered_for_while_the_council_is_gone() {
     race(async |swarm| {
