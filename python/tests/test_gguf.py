@@ -229,7 +229,7 @@ def test_known_bug_llama_cpp_cuts_hindi_as_gpt_4o_does(binary, tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a GGUF file can't say these")
-@pytest.mark.parametrize("text", [" The cat", "café", "a <mask> b"])
+@pytest.mark.parametrize("text", [" The cat", "café", "a <gap> b"])
 def test_known_bug_llama_cpp_follows_a_tokenizer_in_its_corners(
     binary: Path, tmp_path: Path, text: str
 ) -> None:
@@ -241,7 +241,7 @@ def test_known_bug_llama_cpp_follows_a_tokenizer_in_its_corners(
     else:
         tokenizer = Tokenizer(models.BPE(unk_token="[UNK]"))
         tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
-        special = [end, "[UNK]", AddedToken("<mask>", lstrip=True, special=True)]
+        special = [end, "[UNK]", AddedToken("<gap>", lstrip=True, special=True)]
         trainer = trainers.BpeTrainer(special_tokens=special, **small)
     tokenizer.train_from_iterator([gzip.decompress(CORPUS.read_bytes()).decode("ascii", "ignore")], trainer)
     space = prepared(binary, tmp_path, tokenizer, nemotron_h())
@@ -250,6 +250,24 @@ def test_known_bug_llama_cpp_follows_a_tokenizer_in_its_corners(
     with llama(tmp_path / "model/model.gguf") as ask:
         if ask("tokenize", content=text)["tokens"] != tokenizer.encode(text).ids:
             pytest.fail("the tokens differ")
+
+
+def test_llama_cpp_drops_the_spaces_before_robertas_mask(binary: Path, tmp_path: Path) -> None:
+    tokenizer = Tokenizer(models.BPE())
+    tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
+    trainer = trainers.BpeTrainer(
+        special_tokens=[END, AddedToken("<mask>", lstrip=True, special=True)],
+        initial_alphabet=pre_tokenizers.ByteLevel.alphabet(),
+        vocab_size=600,
+        show_progress=False,
+    )
+    tokenizer.train_from_iterator([SOURCE], trainer)
+    space = prepared(binary, tmp_path, tokenizer, nemotron_h())
+    with space.swarm("--host-only"):
+        space.run("export", "model", "--dir=founder", "--format=gguf")
+    with llama(tmp_path / "model/model.gguf") as ask:
+        for text in ["a <mask> b", "a \n  <mask><mask>  b", ODD, SOURCE]:
+            assert ask("tokenize", content=text)["tokens"] == tokenizer.encode(text).ids
 
 
 @pytest.mark.parametrize("name", ["gpt-4o", "tekken"])

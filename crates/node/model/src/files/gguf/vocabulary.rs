@@ -22,6 +22,8 @@ struct KnownSplits {
     name: String,
     /// llama.cpp cuts words at marks in that way, though it shouldn't. This one doesn't, and errs in rarer things.
     keeping_marks: Option<String>,
+    /// This one cuts in the same way, and drops the spaces before `<mask>`, as RoBERTa's tokenizer does.
+    stripping_before_mask: Option<String>,
     /// Whether a word that is a token is taken whole, whatever the merges would make of it.
     ignore_merges: bool,
     /// Regular expressions, in order. `ByteLevel` stands for the one that is built into that step.
@@ -183,8 +185,11 @@ fn byte_level(file: &Json, held_out: &[u8]) -> Result<Metadata, Why> {
     let found = known.iter().find(|known| known.ignore_merges == ignore_merges);
     let found = found.or_else(|| known.first().filter(|_| merges_reach_every_token(file, &merges)));
     let found = found.ok_or("which cuts text into words in a way of its own")?;
-    let name =
-        found.keeping_marks.as_ref().filter(|_| is_rich_in_marks(file, held_out)).unwrap_or(&found.name);
+    let keeping_marks = found.keeping_marks.as_ref().filter(|_| is_rich_in_marks(file, held_out));
+    let strips = |added: &Json| added["content"] == "<mask>" && added["lstrip"] == true;
+    let stripping =
+        found.stripping_before_mask.as_ref().filter(|_| list(&file["added_tokens"]).iter().any(strips));
+    let name = keeping_marks.or(stripping).unwrap_or(&found.name);
     let pairs = Vec::from_iter(merges.iter().map(|(left, right)| format!("{left} {right}")));
     Ok(vec![
         ("model", "gpt2".into()),
