@@ -259,11 +259,6 @@ impl Client {
         self.shared.owners.lock().rollback()
     }
 
-    /// How many experts [`Self::swarm_tokens`] can only guess at, since they have no owner.
-    pub fn experts_uncounted(&self) -> usize {
-        self.shared.owners.lock().uncounted(self.spec())
-    }
-
     /// Says whether a part has ever learned, by its council's word. That holds until an owner tells of it.
     /// Returns whether only its save can tell how much.
     pub fn note_has_learned(&self, part: PartId, has_learned: bool) -> bool {

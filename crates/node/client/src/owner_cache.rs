@@ -515,7 +515,7 @@ impl OwnerCache {
     }
 
     /// How many experts only their councils can tell of. Zero until some other has been heard of.
-    pub fn uncounted(&self, spec: &ModelSpec) -> usize {
+    fn uncounted(&self, spec: &ModelSpec) -> usize {
         let experts = &self.parts[..spec.experts() as usize];
         let has_begun = experts.iter().any(|entry| entry.rows_learned.is_some());
         experts

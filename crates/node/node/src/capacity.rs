@@ -44,11 +44,6 @@ impl Capacity {
         Self { budget_bytes, parts_bytes: by_memory.min(by_disk as u64), can_train }
     }
 
-    /// The limit on memory that leaves this much for parts and steps.
-    pub fn limit_for(spec: &ModelSpec, budget_bytes: u64) -> u64 {
-        ((budget_bytes + overhead(&Footprint::of(spec))) as f64 / PLANNED_SHARE) as u64
-    }
-
     /// About how many such nodes the run gathers before it starts. `None` if they have no room for an expert.
     pub fn members_needed(&self, run: &RunFile) -> Option<u32> {
         let footprint = Footprint::of(&run.model);

@@ -71,10 +71,6 @@ impl Chain {
         self.certificates().filter(|one| one.endorsements.len() < SIGNERS)
     }
 
-    pub fn has_signed_alone(&self, peer: PeerId) -> bool {
-        self.made_alone().flat_map(|one| &one.endorsements).any(|one| one.signer == peer)
-    }
-
     /// Whether the founder has been the council's only voter throughout.
     pub fn has_only_its_founder(&self) -> bool {
         let founder = self.founder();
