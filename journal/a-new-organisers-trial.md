@@ -44,11 +44,25 @@ Each time is of one run, on twelve cores that were about five times overloaded, 
 **A wrong first fix.** We parsed a message or a tool if it was JSON text. But `datasets` gives the type JSON to whatever has several shapes, at any depth, so a tool's `parameters`
 reached the template as one quoted string. Parsing every string that looks like JSON would have changed descriptions and defaults. So the readers now go by the column's type.
 
+## Mended later
+
+**A member fetched a whole row group of parquet** before its first step. It now [fetches pages](streaming-a-dataset.md#pages-of-parquet).
+
+**A list of URLs** still takes a request for each, since a shard's size and version must be pinned. Against a server that took 150 ms for a request and 300 ms for a new connection,
+40,000 took 109 s and 2,028 connections. With 160 requests at once in place of 64, and their connections kept, they take **41 s** and 161. Each was one run, on a crowded machine. Round trips of over 220 ms would still miss the minute.
+
+**A chat template had no limit on time or memory.** It may now take 20 million of Jinja's instructions for a chat, which is under a second, and write 64 MiB. Each value that it sets is measured too, so a loop that doubles a text or a list is stopped.
+Such a chat fails its file at once, since to skip a thousand as bad rows would take minutes. Our Jinja has no limit on memory, and these ways to make a complete one were only argued:
+
+| way | fault |
+| --- | --- |
+| An allocator that counts | It can't fail a render, but only end the process or park the thread. Every allocation of a node would pay for it. |
+| A process for rendering, with the system's limit | The wheel has no program to start, and each system limits memory otherwise. |
+
+So a macro that doubles its argument, or one filter with a huge result, is still not stopped (`known_bug_a_template_whose_macro_doubles_a_text_is_refused`).
+
 ## Not mended
 
-- A member fetches a whole row group of parquet before its first step. That was 30 MB for a file that `datasets` wrote, which is two days of one `loom` trainer. So a brief visitor fetches far more than twice what it trains on.
-  Parquet's page index would allow less, where files have one.
-- A list of 40,000 URLs needs 40,000 requests. We did not time it against a fast server.
 - A member that joins a grown run in a new folder has a new id, and so two entries of credit.
 - CSV has no `tools`.
 - Wording: `leave` can say twice that others did not take over, `status` calls a stream "the mirror", and a node that waits for the swarm's release shows a run with no name.

@@ -8,7 +8,7 @@
 
 | check | result |
 | --- | --- |
-| 500 seeds from 84000000 | 498 passed. In 84000235 a part stayed unsaved for 85 s after a blackout. In 84000424 a host's experts learned from 61 of 145 rows. Both resemble known issues, but were not traced. |
+| 500 seeds from 84000000 | 498 passed. In 84000235 a part stayed unsaved for 85 s after a blackout. In 84000424 a host's experts learned from 61 of 145 rows. Both are known issues, as [replays](#two-seeds-traced) showed later. |
 | `modest --seed 5101`, [shortened](figures-of-rc3.md#the-smallest-model) | 855 of 3.5 million calls were late, by at most 0.03 s, as trainers were starved. Two joins of 72 took 10.5 and 11.3 s. No work was unsaved for over 65 s. |
 | 166 reproductions of rc.3's bugs | 154 passed. Six show known issues. The other six are below. |
 | `rates --nodes 7 --seed 840020` | Held. It had found [a reader that asked dead signers](bugs/reader-asks-dead-signers.md). |
@@ -45,3 +45,12 @@ Sixteen such seeds pass with both rules in place.
 ## Not checked
 
 The drills, 2,000 seeds, and `deep`, `hot`, `hostile`, `modest`, `routers` and `thousand` at full length. No real graphics card, and no real Windows.
+
+## Two seeds, traced
+
+Both still fail with the node of `93c36baa`. They pass on `ca65693d`, where their timing differs, which proves no fix.
+
+- **84000235.** Enough witnesses were back 102 s into the log, but several had just started, and the founder had gone for good. The council restarted 66 s later, since it waits a minute for the absent.
+  That is `known_bug_work_is_saved_within_85_s_though_a_restart_misses_a_witness_that_has_gone`.
+- **84000424.** The host's only expert was moved for balance while rows were being counted. So the count ended after 145 rows, and never recovered from the gradients that a handover refuses.
+  That is the cause of `known_bug_a_slow_hosts_experts_learn_from_their_rows_from_the_start`. The move is in the log, and the refusals are our inference.

@@ -38,7 +38,7 @@ The tester is a model that wrote none of this code. The machine was shared, with
 **A new leader deposes an owner that only it misses.** It had led for 7 s when its packets from a host were dropped. Nine seconds later, 14 experts went back by 5 to 19 unsaved steps, in the middle of their handover. This was known, and now has a test.
 The same blow at an old leader moved the lead, and cost no step.
 
-**Two joins took 16 s when the heir was cut off.** Nobody answered for those experts, probably because the old host was short of memory, and so dropped each as it went. Another took 12 s, since a host of 16 experts on one core answered only `busy`. We traced neither further.
+**Two joins took 16 s when the heir was cut off.** Nobody answered for those experts, probably because the old host was short of memory, and so dropped each as it went. Another took 12 s, since a host of 16 experts on one core answered only `busy`. The first guess was right, and [that is mended](bugs/joins-after-a-lowered-limit.md). We did not trace the other.
 
 **Work waited over 85 s** on a host that was limited to 3 Mbps, for up to 122 s, and for up to 100 s on two others in that run. In 640014 nothing did, but the last exports broke the judge's stricter rule for experts under 2 MB, which is 60 s.
 An expert there is saved about once a minute. In the stand-in most parts stall, as they did before:
@@ -59,7 +59,11 @@ So they did in the lab with all nine nodes training (640003), by both judges, fo
 
 More changes then landed, so we repeated this on `0d105319`. `split_groups` (640016) had five rounds, and every promise held, for 33,000 calls, 938 sums and 823 input gradients.
 So they did in the lab (640004), by both judges, for 264 heirs. Of nearly 100 drawn seeds from 64002000, **one failed**: in 64002071 a part stayed unsaved for 85 s, while half of the swarm was cut off and others left the owner's side.
-We did not trace it. Nothing after that commit was checked.
+Nothing after that commit was checked.
+
+**We traced that seed later.** Six of a council's eleven witnesses stayed with its leader, which is enough. But within a second of the cut, the leader began to add a twelfth, who was on the other side. That change needed seven, so
+nothing was saved until the partition ended. This is the [limit](../docs/reference/limits.md) that half of the witnesses may not vanish at once. The judge sees only lists that have been confirmed, so it took the council for well.
+We left it so, since a judge that went by unconfirmed lists would excuse a leader that begins a hopeless change. A roll call before each addition would only move the moment at which a cut does this, so we didn't build one.
 
 ## Where the judges were blind
 

@@ -114,6 +114,22 @@ The third pair hardly waited, and there rc.5 was sooner in all three: by 8% in `
 
 In `full-size`, rc.5 is ahead in every run from 40 to 80 s, and rc.4 has caught up by 90. rc.5 makes about as many tokens with two fifths of the cores, in steps little over half as long.
 
+## Why the worst host is worse
+
+We played the shortened `hot` in the simulator, with 24 nodes and 256 experts, once for each row. **The worst host is the one that the storm is aimed at.** In rc.5 every other learned from 96% or more.
+
+| | the storm's host learned from | timeouts | useful tokens/s |
+| --- | --- | --- | --- |
+| rc.4 | 90% | 196 of 710,000 | 20,457 |
+| rc.5 (`ca65693d`) | 74% | 264 of 800,000 | 22,475 |
+| the same, with a greedy caller's queue cut from 200 to 100 ms | 78% | | 22,540 |
+
+- About two fifths of its loss comes during the storm. Its answers queue, and a round [no longer waits](one-rate.md#what-it-costs) for a late host. We guessed that the storm's 200 ms of queue was what made them late, but halving it gained little, so we left it.
+- The rest comes afterwards. It has been late for 20 s, so six of its eleven experts move just as the storm ends, and refuse gradients for up to 10 s. It then stays over the stricter limit of its probation, and loses the others.
+  rc.4's host lost rows in the same way, but fewer, since it had shed more of them by its biases.
+
+The simulator didn't show twice the timeouts, so those are not traced. Nor is `home`'s worst host.
+
 ## Not measured
 
 - **`thousand`,** whose shortened run takes four minutes by itself, **and `modest`,** which was to have no late call or join on three new seeds. Neither condition is shown to hold.

@@ -21,7 +21,24 @@ after a restart, and no held-out text in training.
 | **Pick one of `size / part_bytes` parts, and take whatever begins in it** | A part may be empty, which costs a footer or 256 KiB. |
 
 If all parts are equally likely and each is trained on whole, then so is every token, whatever the parts' sizes. A packed shard is one part, so
-that holds among mixed kinds too. For parquet, `part_bytes` is the smallest row group of four sampled footers, and at least four times a footer.
+that holds among mixed kinds too. For parquet, `part_bytes` is the smallest page or row group of four sampled files, and at least four times a footer.
+
+## Pages of parquet
+
+A part was at first one row group or more. With its defaults, `pyarrow` put 100 MB of text into one row group of 51 MB, which is days of one `loom` trainer, and larger ones were refused.
+A row group of over twice a part's size is now shared out by its pages: each belongs to the part in which its first row falls. So each document is still in exactly one part.
+
+A file's index says where its pages are. Most files have none, so we read the headers of the earlier pages, at 9 KiB and one request each. That is why a row group of over 128 pages with no index is still fetched whole.
+So is one of chats, whose columns begin their pages at different rows. The dictionary is fetched only for a page that needs it.
+
+| 100 MB of text in one row group, at 50 ms a request | a part before, MB | a part now, MB | requests for a part | `init` before, s | now, s |
+| --- | --- | --- | --- | --- | --- |
+| documents of 3,000 bytes | 51 | 1.7 | 26 | 3 | 3 |
+| of 600 bytes | 52 | 1.1 | 52 | 3 | 7 |
+| the same, with an index | 52 | 0.6 | 4 | 2 | 1 |
+
+The parts' figures are means over the 16 that `init` reads, which it now does side by side. Its estimate of the tokens was 4 to 8% low. It had been twice too high, since one of the file's two parts was empty.
+**We first counted a row group's pages by the first alone.** That page ends early when the dictionary fills, so twenty pages seemed to be over 128.
 
 ## Fetching no more than twice
 
@@ -53,7 +70,7 @@ shared machine with twice as much load as cores, in a build that is optimised bu
 | a dataset on the Hub | 0.7 s | 2.1 s | 153 |
 | a list of URLs | 2.6 s | 35.6 s | 40,056 |
 
-A list needs a request for each URL, 64 at once, so at round trips of 100 ms it would just miss the minute. The estimate of the tokens was 4.5% low.
+A list needs a request for each URL, and [was made faster later](a-new-organisers-trial.md#mended-later). The estimate of the tokens was 4.5% low.
 
 A node fetched one part of 351 KB at its start, and nothing more in its first 120,000 tokens. So the aim of twice is missed until a member is
 halfway through its first part. On virtual time it holds from the first 100 s on, through five power cuts, and no token comes twice.
@@ -62,7 +79,7 @@ Nothing was tried against the real Hub. The test server follows its documents on
 
 ## What is left
 
-- Packed shards and row groups of over 64 MiB are refused, which rules out C4 and other large JSONL in gzip or zstd.
+- Packed shards of over 64 MiB, and such row groups as must be fetched whole, are refused, which rules out C4 and other large JSONL in gzip or zstd.
 - A run has one streamed source, which `init` gives.
 - A skipped shard is reported on the member that found it, and not to the organiser.
 - Members don't lend streamed text, since nothing proves it. A newcomer waits while the source is away.

@@ -11,7 +11,7 @@ from strict.plug_stories import _pull_every_plug
 from strict.rig import Rig, each, together
 from strict.stories import _kill_as_it_writes, recover_if_stuck
 
-#: Too little for a group, so its host hands the experts over one at a time. Short of memory, it drops each at once.
+#: Too little for a group, so its host hands the experts over one at a time.
 SQUEEZES = {"memory": ("--memory-mb", 100), "upload": ("--upload-mbps", 3)}
 SPLIT_WITHIN_S = 120
 #: Who is struck, and how. `old` has the rest of the group, and `holder` keeps copies for it.

@@ -128,6 +128,7 @@ the bugs that are still open, and [the journal](../README.md) has the design dec
 
 - [Waits before the deadline](waits-before-the-deadline.md): the pacer and `RemoteMoE` held calls before their 3 s began.
 - [A suddenly starved node](sudden-starvation.md): late calls, and where the limit lies.
+- [Joins were late after a limit on memory was lowered](joins-after-a-lowered-limit.md): the old host dropped each part before a dead heir was replaced.
 - [Late joins through a flooded downlink](late-joins-and-floods.md): also in a rollback, and links of 2 Mbps.
 - [A reader on a slow link blamed the council](slow-reader-blames-the-council.md): its own fetches kept the answer out.
 - [A partial lookup](partial-lookup.md): a node that held some of a key's records called them all.

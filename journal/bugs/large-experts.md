@@ -148,4 +148,18 @@ The penalty needs no save, and shrinks these meanwhile (`an_expert_that_is_far_o
 We guessed that the loss's gradient held it up. But that is 0.3 to 3% of the penalty, and with a penalty of 4 or 16 times the size the other four seeds were done at most 61 s sooner. The optimizer's steps have one length whatever the gradient's size,
 and shorten with age. So the learning rate sets the pace. We didn't try having the owner scale the expert down.
 
-The original seed also fails with "Let no one host set its layer's usual size" reverted, so that change is not the cause. What tipped it was not found.
+The original seed also fails with "Let no one host set its layer's usual size" reverted, so that change is not the cause.
+
+**1.0.0-rc.4 has the bug too, and its test passed by the luck of its seed.** We played the story on twelve seeds of each build, and called the expert every 30 s with the same rows. These are the seconds until it was within every filter:
+
+| seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| rc.4 | 360 | 450 | over 900 | 450 | 510 | 570 | 480 | 840 | 630 | over 900 | 420 | 510 |
+| `ca65693d` | over 900 | 420 | over 900 | over 900 | 690 | 480 | 600 | 780 | 600 | over 900 | 510 | 750 |
+
+rc.4's own test, without those calls, fails on seed 3. The later build is slower on six seeds and sooner on four, so it may be somewhat worse, but twelve seeds don't show that.
+
+On the first seed both builds shrank the expert equally fast: from over 2,000 to 524 in 360 s, where a usual expert gave 4. rc.4 then let it in, at over a hundred times the usual size on our rows, and the later build still kept it out at 183.
+**So the filter's verdict doesn't follow the expert's size.** It goes by the rows that the gate happens to give it, and the penalty shrinks it only on those. The wait ends when the gate's choice and the expert's quiet rows meet.
+
+We built no fix. Scaling the weights down would end it in seconds, but the owner would do that on the word of trainers' gradients, which gives a liar a way to erase an expert, and holders would refuse so large a move.
