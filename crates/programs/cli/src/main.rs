@@ -16,6 +16,7 @@ macro_rules! tell {
 }
 
 mod address;
+mod allocator;
 mod arguments;
 mod autostart;
 mod commands;
@@ -49,10 +50,6 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use commands::{export, init, invite, join, key, local, monitor, open, order, sample, snapshots};
 use tracing_subscriber::EnvFilter;
-
-/// glibc's allocator made full-size experts several times slower.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The system's codes for a pipe that nobody reads any more.
 const CLOSED_PIPE: &[i32] = if cfg!(windows) { &[109, 232] } else { &[32] };
@@ -126,6 +123,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::set(allocator::Keeping::Usual);
     let has_arguments = std::env::args_os().len() > 1;
     let command = if has_arguments {
         Cli::parse_from(arguments::read())
@@ -146,7 +144,10 @@ fn main() -> ExitCode {
         #[cfg(feature = "demo")]
         Command::Demo(args) => return hivemesh_lab::demo::main(args),
         #[cfg(feature = "demo")]
-        Command::Lab(args) => return hivemesh_lab::main(args, commands::export::for_lab::export),
+        Command::Lab(args) => {
+            let favour_speed = || allocator::set(allocator::Keeping::Lavish);
+            return hivemesh_lab::main(args, commands::export::for_lab::export, favour_speed);
+        }
         Command::GpuDriver => graphics::serve(),
         Command::Open(args) => open::main(args),
         Command::Watch(home) => open::watch(&home),

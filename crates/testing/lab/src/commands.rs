@@ -101,8 +101,8 @@ struct SoloArgs {
     step_tokens: usize,
 }
 
-/// `export` is the `export` command, which the lab can't reach by itself.
-pub fn main(args: Args, export: ExportFn) -> ExitCode {
+/// The lab can't reach these by itself: the `export` command, and what lets the allocator spend memory on speed.
+pub fn main(args: Args, export: ExportFn, favour_speed: fn()) -> ExitCode {
     exit(match args.command {
         Command::Run(args) => run(args),
         Command::Solo(SoloArgs { inputs, step_tokens }) => inputs.load().and_then(|(scenario, text)| {
@@ -113,8 +113,12 @@ pub fn main(args: Args, export: ExportFn) -> ExitCode {
         }),
         Command::Check { dirs } => judge(&dirs),
         #[cfg(feature = "sim")]
-        Command::Sim(args) => Ok(hivemesh_sim::main(args)),
-        Command::Member => Ok(member::main(export)),
+        Command::Sim(args) => {
+            // It goes from node to node through gigabytes of heap, and so keeps missing the TLB.
+            favour_speed();
+            Ok(hivemesh_sim::main(args))
+        }
+        Command::Member => Ok(member::main(export, favour_speed)),
     })
 }
 

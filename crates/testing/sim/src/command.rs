@@ -65,7 +65,6 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 
 /// Exits 0 if every seed passed, 1 if one failed and 2 on bad input.
 pub fn main(args: Args) -> ExitCode {
-    crate::huge_pages::restart_with_them();
     let inputs = match args.inputs() {
         Ok(inputs) => inputs,
         Err(error) => {

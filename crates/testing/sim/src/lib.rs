@@ -14,7 +14,6 @@ mod fault_budget;
 mod growth;
 mod health;
 mod history;
-mod huge_pages;
 mod known_issues;
 mod life;
 mod limits;

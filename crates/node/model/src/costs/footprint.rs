@@ -28,6 +28,13 @@ pub struct Footprint {
     pub stage: u64,
 }
 
+impl ModelSpec {
+    /// Whether its arithmetic goes through buffers of megabytes, as that of `medium` and `loom` does.
+    pub fn has_large_buffers(&self) -> bool {
+        self.expert_params() >= 1 << 20
+    }
+}
+
 impl Footprint {
     pub fn of(spec: &ModelSpec) -> Self {
         // Three floats a weight: the master weights, the momentum and the gradient. And a byte each

@@ -8,6 +8,7 @@ use hivemesh_card::{Failure, Gpu, Trial};
 use hivemesh_model::device::DeviceSpeed;
 use hivemesh_model::{Bench, ModelSpec};
 
+use crate::allocator::{self, Keeping};
 use crate::graphics;
 
 /// A node's steps overlap, so the card works on one while the processor routes another.
@@ -26,6 +27,7 @@ pub fn main(args: Args) -> Result<()> {
     eprintln!(
         "Timing `loom` on the processor, and on the graphics card. This takes about a minute, and 2 GB of memory."
     );
+    allocator::set(Keeping::Lavish);
     let began = Instant::now();
     let mut bench = Bench::run(&ModelSpec::loom_nemotron_h(), || ProcessTime::now().as_duration())
         .with_serial_share(|| began.elapsed());

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use crate::allocator::Keeping;
 use crate::limits::MEMORY_DEFAULT_BYTES;
 
 /// How long a cut in planned memory is given to take effect before the next cut.
@@ -21,6 +22,8 @@ const KEEPING_MS: [(f64, u16); 2] = [(0.8, 0), (0.5, 25)];
 /// Keeping nothing halves `loom`'s speed, and spares only about 50 MB. So that is not done while this much is left
 /// (journal/a-cheaper-token.md).
 const AMPLE_BYTES: f64 = 300e6;
+/// A large model's node is lavish while this much is left. That leaves it ample room after it has stopped.
+const LAVISH_BYTES: f64 = 2.0 * AMPLE_BYTES;
 
 pub fn used_bytes() -> u64 {
     memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64)
@@ -37,23 +40,10 @@ pub fn default_limit_bytes() -> u64 {
     *LIMIT
 }
 
-/// Returns freed memory to the system. The allocator does that only while it is in use, and so never for an idle
-/// node.
-pub fn give_back() {
-    mimalloc::collect(true);
-}
-
-/// `None` is for as long as usual.
-pub fn keep_freed_for(milliseconds: Option<u16>) {
-    use mimalloc::sys::mi_option_purge_delay as DELAY;
-    static USUAL: LazyLock<std::ffi::c_long> = LazyLock::new(|| mimalloc::option_get(DELAY));
-    let usual = *USUAL;
-    mimalloc::option_set(DELAY, milliseconds.map_or(usual, Into::into));
-}
-
 pub struct MemoryGuard {
-    /// These two hold until the limit is changed.
+    /// These three hold until the limit is changed.
     peak_share: f64,
+    peak_drivers_bytes: u64,
     pub lacks_room_for_drivers: bool,
     limit_bytes: u64,
     cuts: i32,
@@ -62,7 +52,14 @@ pub struct MemoryGuard {
 
 impl MemoryGuard {
     pub fn new(now: Instant, limit_bytes: u64) -> Self {
-        Self { peak_share: 0.0, lacks_room_for_drivers: false, limit_bytes, cuts: 0, last_cut: now }
+        Self {
+            peak_share: 0.0,
+            peak_drivers_bytes: 0,
+            lacks_room_for_drivers: false,
+            limit_bytes,
+            cuts: 0,
+            last_cut: now,
+        }
     }
 
     /// What the node should plan for.
@@ -70,10 +67,13 @@ impl MemoryGuard {
         (self.limit_bytes as f64 * CUT_FACTOR.powi(self.cuts)) as u64
     }
 
-    pub fn keeping_ms(&self) -> Option<u16> {
-        let is_ample = (1.0 - self.peak_share) * self.limit_bytes as f64 > AMPLE_BYTES;
-        let applies = |&(share, ms): &(f64, u16)| self.peak_share > share && (ms > 0 || !is_ample);
-        KEEPING_MS.into_iter().find(applies).map(|(_, ms)| ms)
+    pub fn keeping(&self, has_large_buffers: bool) -> Keeping {
+        let left = (1.0 - self.peak_share) * self.limit_bytes as f64;
+        if has_large_buffers && left - self.peak_drivers_bytes as f64 > LAVISH_BYTES {
+            return Keeping::Lavish;
+        }
+        let applies = |&(share, ms): &(f64, u16)| self.peak_share > share && (ms > 0 || left <= AMPLE_BYTES);
+        KEEPING_MS.into_iter().find(applies).map_or(Keeping::Usual, |(_, ms)| Keeping::ForMs(ms))
     }
 
     pub fn must_rest(&self) -> bool {
@@ -98,6 +98,7 @@ impl MemoryGuard {
     /// The graphics card is the first thing to give up, since the processor can do all of its work.
     pub fn check_drivers(&mut self, own_bytes: u64, drivers_bytes: u64) {
         let is_high = (own_bytes + drivers_bytes) as f64 > HIGH_SHARE * self.limit_bytes as f64;
+        self.peak_drivers_bytes = self.peak_drivers_bytes.max(drivers_bytes);
         self.lacks_room_for_drivers |= drivers_bytes > 0 && is_high;
     }
 }
@@ -105,19 +106,20 @@ impl MemoryGuard {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::allocator;
 
     #[test]
     fn freed_memory_goes_back_sooner_as_the_limit_comes_near() {
         let mut guard = MemoryGuard::new(Instant::now(), 1000);
         let keeping_ms = [400, 600, 850, 400].map(|used| {
             guard.check_usage(Instant::now(), used, 1000);
-            guard.keeping_ms()
+            guard.keeping(false)
         });
-        assert_eq!(keeping_ms, [None, Some(25), Some(0), Some(0)]);
+        assert_eq!(keeping_ms, [Keeping::Usual, Keeping::ForMs(25), Keeping::ForMs(0), Keeping::ForMs(0)]);
 
-        let is_kept = [None, guard.keeping_ms()].map(|milliseconds| {
-            keep_freed_for(milliseconds);
-            give_back();
+        let is_kept = [Keeping::Usual, guard.keeping(false)].map(|keeping| {
+            allocator::set(keeping);
+            allocator::give_back();
             let before = used_bytes();
             drop(std::hint::black_box(vec![vec![1u8; 2_000_000]; 50]));
             used_bytes() > before + 50_000_000
@@ -130,9 +132,24 @@ mod tests {
         let mut guard = MemoryGuard::new(Instant::now(), 4_000_000_000);
         let keeping_ms = [3_500_000_000, 3_750_000_000].map(|used| {
             guard.check_usage(Instant::now(), used, 4_000_000_000);
-            guard.keeping_ms()
+            guard.keeping(false)
         });
-        assert_eq!(keeping_ms, [Some(25), Some(0)]);
+        assert_eq!(keeping_ms, [Keeping::ForMs(25), Keeping::ForMs(0)]);
+    }
+
+    #[test]
+    fn a_large_model_has_lavish_memory_until_its_node_first_comes_near_the_limit() {
+        let mut guard = MemoryGuard::new(Instant::now(), 4_000_000_000);
+        let keeping = [3_300_000_000, 3_500_000_000, 1_000_000_000].map(|used| {
+            guard.check_usage(Instant::now(), used, 4_000_000_000);
+            guard.keeping(true)
+        });
+        assert_eq!(keeping, [Keeping::Lavish, Keeping::ForMs(25), Keeping::ForMs(25)]);
+        assert_eq!(MemoryGuard::new(Instant::now(), 500_000_000).keeping(true), Keeping::Usual);
+
+        let mut beside_a_card = MemoryGuard::new(Instant::now(), 2_000_000_000);
+        beside_a_card.check_drivers(0, 1_500_000_000);
+        assert_eq!(beside_a_card.keeping(true), Keeping::Usual);
     }
 
     #[test]

@@ -25,7 +25,7 @@ use super::{Volunteer, calendar, memory};
 use crate::limits::TICK;
 use crate::organiser_folder::OrganiserFolder;
 use crate::status::{Phase, Rest};
-use crate::{address, mirror};
+use crate::{address, allocator, mirror};
 
 /// How often a node that has found nobody yet looks up its invite's host names again.
 const RESOLVE_EVERY: Duration = Duration::from_secs(30);
@@ -74,7 +74,7 @@ pub async fn supervise(volunteer: &Arc<Volunteer>, mut plan: NodePlan) -> Result
                 let _unless_they_hang = timeout(4 * TICK, last_jobs.finish()).await;
                 return Ok(());
             }
-            memory::give_back();
+            allocator::give_back();
             // Nobody dials a node that has never joined, and a port that it wasn't given may be another node's.
             let is_own_port = !plan.any_port_will_do || volunteer.state.lock().usage.totals().online_s > 0.0;
             idle_port.count_for_a_tick(Some(plan.address).filter(|_| has_cap && is_own_port)).await;
@@ -394,10 +394,11 @@ impl Volunteer {
         state.usage.save_if_due();
         let used_bytes = memory::used_bytes();
         if state.memory.check_usage(Instant::now(), used_bytes, limits.memory_bytes()) {
-            memory::give_back();
+            allocator::give_back();
         }
         state.memory.check_drivers(used_bytes, state.drivers.memory_bytes());
-        memory::keep_freed_for(state.memory.keeping_ms());
+        let has_large_buffers = state.node.as_ref().is_some_and(|node| node.run().model.has_large_buffers());
+        allocator::set(state.memory.keeping(has_large_buffers));
 
         let backing_off = state.node.as_ref().map(Node::net).filter(|net| net.is_backing_off());
         mirror::set_pace(backing_off.map(|net| net.downlink_bytes_per_s()));

@@ -54,18 +54,22 @@ struct LabMachine {
     leave: Notify,
 }
 
-pub fn main(export: ExportFn) -> ExitCode {
+pub fn main(export: ExportFn, favour_speed: fn()) -> ExitCode {
     os::die_with_parent();
     os::take_own_name();
-    let Err(error) = live(export) else { return ExitCode::SUCCESS };
+    let Err(error) = live(export, favour_speed) else { return ExitCode::SUCCESS };
     eprintln!("{error}");
     ExitCode::FAILURE
 }
 
-fn live(export: ExportFn) -> Outcome {
+fn live(export: ExportFn, favour_speed: fn()) -> Outcome {
     let first_line = io::stdin().lines().next().transpose()?.unwrap_or_default();
     let launch: Launch =
         serde_json::from_str(&first_line).map_err(|_| "only `hivemesh lab run` starts this command")?;
+    // As a volunteer's node does while it is well within its memory.
+    if launch.member.is_node() && !launch.setup.hollow && launch.setup.spec.has_large_buffers() {
+        favour_speed();
+    }
     if launch.crowded {
         os::be_nicer(MEMBER_NICENESS);
     }
