@@ -129,10 +129,16 @@ macro_rules! kernel {
             ) {
                 let mut row = 0;
                 while row < target.rows.len() {
-                    row += match (target.rows.len() - row).min($rows) {
+                    // A tile of under four rows waits for its own sums, so rows are shared out evenly.
+                    let rest = target.rows.len() - row;
+                    row += match if rest < 2 * $rows && rest > $rows { rest / 2 } else { rest }.min($rows) {
                         8.. => tile::<8>(&mut target, row, panel, strip, upcoming),
-                        4.. => tile::<4>(&mut target, row, panel, strip, upcoming),
-                        2.. => tile::<2>(&mut target, row, panel, strip, upcoming),
+                        7 => tile::<7>(&mut target, row, panel, strip, upcoming),
+                        6 => tile::<6>(&mut target, row, panel, strip, upcoming),
+                        5 => tile::<5>(&mut target, row, panel, strip, upcoming),
+                        4 => tile::<4>(&mut target, row, panel, strip, upcoming),
+                        3 => tile::<3>(&mut target, row, panel, strip, upcoming),
+                        2 => tile::<2>(&mut target, row, panel, strip, upcoming),
                         _ => tile::<1>(&mut target, row, panel, strip, upcoming),
                     };
                 }
@@ -140,7 +146,7 @@ macro_rules! kernel {
 
             #[inline(always)]
             fn broadcast<const ROWS: usize>(line: &Line, first_row: usize, row: usize) -> $register {
-                cast([line.0.as_flattened().as_chunks::<ROWS>().0[first_row % PANEL / ROWS][row]; LANES])
+                cast([line.0.as_flattened()[first_row.min(PANEL - ROWS) + row]; LANES])
             }
 
             /// Multiplies `ROWS` of the panel's rows by the whole strip, and returns that number.
