@@ -10,12 +10,11 @@ use hivemesh_rate::HostUse;
 use crate::admission::WAIT_MAX_FORWARD;
 use crate::{Host, UPKEEP_INTERVAL};
 
-/// What messages have asked for, in time.
+/// What refused messages would have taken. The link and the processor count the rest themselves.
 #[derive(Default)]
-pub struct WorkAsked {
-    /// Only of those that were refused, since the link counts the rest.
+pub struct WorkRefused {
     pub sending: Duration,
-    /// Of all the cores that hosting may use, whether they were refused or not.
+    /// Of all the cores that hosting may use.
     pub computing: Duration,
 }
 
@@ -28,7 +27,8 @@ impl Host {
     }
 
     pub(crate) fn review_rate(&self) {
-        let WorkAsked { sending, computing } = std::mem::take(&mut *self.asked.lock());
+        let WorkRefused { sending, computing } = std::mem::take(&mut *self.refused.lock());
+        let computing = computing + self.cpu.take_calls_time();
         // Among many small messages it is the network's thread that fills, which shows only as a wait.
         let waiting = self.net.read_backlog().div_duration_f64(WAIT_MAX_FORWARD).min(1.0);
         let [up, down] = self.net.link_loads().map(|load| load.others);

@@ -34,6 +34,8 @@ struct CpuAccount {
     shards: LaneAccount,
     optimizer: LaneAccount,
     core_speed: CoreSpeed,
+    /// What calls' jobs have taken by the clock, since it was last read.
+    calls_time: Duration,
     /// The time of the jobs that have run in place since one last gave way.
     inline_time: Duration,
     /// The cores that hosting may use.
@@ -121,8 +123,9 @@ impl Drop for RunningJob<'_> {
 impl CpuScheduler {
     pub fn new(world: World) -> Self {
         let [calls, shards, optimizer] = ["experts", "shards", "optimizer"].map(LaneAccount::new);
-        let (core_speed, inline_time, paid_at) = (CoreSpeed::default(), Duration::ZERO, world.now());
-        let account = CpuAccount { calls, shards, optimizer, core_speed, inline_time, cores: 1.0, paid_at };
+        let ((core_speed, calls_time, inline_time), paid_at) = (Default::default(), world.now());
+        let account =
+            CpuAccount { calls, shards, optimizer, core_speed, calls_time, inline_time, cores: 1.0, paid_at };
         Self { world, account: Mutex::new(account) }
     }
 
@@ -134,6 +137,13 @@ impl CpuScheduler {
     pub fn flops_per_s(&self) -> f64 {
         let account = self.account.lock();
         account.cores * account.core_speed.flops_per_s()
+    }
+
+    /// How long calls have filled all the cores that hosting may use, since this was last asked. It is less than the sum of
+    /// what they were admitted for, because the calls of a batch read their experts' weights only once.
+    pub fn take_calls_time(&self) -> Duration {
+        let mut account = self.account.lock();
+        std::mem::take(&mut account.calls_time).div_f64(account.cores)
     }
 
     pub fn time_for(&self, lane: Lane, flops: f64) -> Duration {
@@ -232,7 +242,9 @@ impl CpuScheduler {
         account.paid_at = account.paid_at.max(began) + spent.div_f64(account.cores);
 
         if lane == Lane::Calls {
-            account.core_speed.note(flops, took.min(JOB_TIME_MAX).max(spent));
+            let took = took.min(JOB_TIME_MAX).max(spent);
+            account.core_speed.note(flops, took);
+            account.calls_time += took;
         }
         let of_lane = account.lane(lane);
         meter.count("jobs", of_lane.label, 1);

@@ -51,7 +51,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use admission::{Admission, USAGE_HALF_LIFE};
-use allowance::WorkAsked;
+use allowance::WorkRefused;
 use cpu::CpuScheduler;
 use dropped_rows::DroppedRows;
 use fault_hook::FaultHook;
@@ -122,7 +122,7 @@ pub struct Host {
     admission: Mutex<Admission>,
     rate: Mutex<HostRate>,
     /// Since the last review of that.
-    asked: Mutex<WorkAsked>,
+    refused: Mutex<WorkRefused>,
     push_room: Mutex<PushRoom>,
     cpu: CpuScheduler,
     fault_hook: Box<dyn FaultHook>,
@@ -171,7 +171,7 @@ impl Host {
             changed: Notify::new(),
             admission: Mutex::default(),
             rate: Mutex::default(),
-            asked: Mutex::default(),
+            refused: Mutex::default(),
             push_room: Mutex::default(),
             cpu: CpuScheduler::new(world.clone()),
             fault_hook: fault_hook::new(&world, &spec),

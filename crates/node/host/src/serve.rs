@@ -126,14 +126,14 @@ impl Host {
         };
         let fits = reply_bytes <= CALL_BYTES_MAX;
         let member = self.net.member_behind(caller);
-        if fits && lane == Lane::Calls {
-            self.asked.lock().computing += Duration::from_secs_f64(flops / self.cpu.flops_per_s());
-        }
         if fits && self.admission.lock().admit(member, op, estimate) {
             return Some(self.cpu.enqueue(lane, flops));
         }
+        if fits && lane == Lane::Calls {
+            self.refused.lock().computing += Duration::from_secs_f64(flops / self.cpu.flops_per_s());
+        }
         if fits && self.net.uplink_backlog(Class::Call) > computing {
-            self.asked.lock().sending += sending;
+            self.refused.lock().sending += sending;
         }
         // The reason is the largest part of the time that the message would have taken.
         let reasons = [
