@@ -10,6 +10,7 @@ use hivemesh_ids::PartId;
 use hivemesh_model::ModelSpec;
 use hivemesh_model::{Bits, Quantized};
 use hivemesh_protocol::CALL_DEADLINE;
+use hivemesh_protocol::calls::{Forward, ForwardInput, ForwardItem, HostLimit, TrainerPace};
 use hivemesh_testbed::Links;
 use hivemesh_train::Instalments;
 use parking_lot::Mutex;
@@ -60,6 +61,49 @@ fn a_storm_is_refused_while_modest_callers_are_served() {
         assert!(served.share("ok") > 0.9, "{report}");
         assert!(stormed.share("ok") > 0.15, "{report}");
         assert!(stormed.share("busy") > 0.8 * (1.0 - stormed.share("ok")), "{report}");
+    });
+}
+
+/// Each call would read the expert's weights if it came alone.
+#[test]
+fn a_host_allows_the_rate_that_would_fill_its_processor_when_calls_share_batches() {
+    hivemesh_testbed::run(1, |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let spec = ModelSpec { expert_hidden: 32_768, grid: vec![2, 2, 2], ..small_spec() };
+        let swarm = Swarm::start(&bed, spec, 1, 1).await;
+        swarm.members.iter().for_each(|member| member.machine.set_mbps(1000.0, 1000.0));
+        let (host, caller) = (&swarm.members[0].client, &swarm.members[1]);
+        let call = async |first_number| {
+            let input = ForwardInput::Rows(Quantized::new(&rows(1), small_spec().expert_width, Bits::Four));
+            let forward = Forward {
+                client: caller.client.id(),
+                first_number,
+                fair_rows: Vec::new(),
+                outcomes: None,
+                pace: Some(TrainerPace { made: 100.0, wanted: 1e9, is_host: false }),
+                swarm_tokens: None,
+                reply_bits: Bits::Four,
+                items: vec![ForwardItem { part: EXPERT, input }],
+                certificates_wanted: Vec::new(),
+                bookmarks: Vec::new(),
+            };
+            let deadline = caller.client.world().now() + CALL_DEADLINE;
+            caller.client.net().call(host.net().id(), &forward, deadline).await.unwrap().notice
+        };
+        let (began, mut allowance) = (bed.now(), None);
+        for burst in 0..60 {
+            let notices = caller.run(join_all((32 * burst..32 * (burst + 1)).map(call))).await;
+            allowance = notices[0].allowance;
+            bed.sleep(seconds(9) / 10).await;
+        }
+        let (readings, allowance) = (host.world().meter().readings(), allowance.unwrap());
+        assert!(readings.counter("calls_batched", "") > 60 * 16);
+        let busy = readings.counter("job_cpu_us", "experts") as f32 / (bed.now() - began).as_micros() as f32;
+        let filled = busy / host.world().cores() * allowance.tokens_per_s / 100.0;
+        assert!(
+            allowance.limit == HostLimit::Processor && (0.7..0.95).contains(&filled),
+            "{allowance:?}: {filled}"
+        );
     });
 }
 
