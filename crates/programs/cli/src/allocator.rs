@@ -11,8 +11,8 @@ use mimalloc::sys::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The allocator waits four times this with large blocks, which outlasts the pause between two of a trainer's steps.
-const LAVISH_DELAY_MS: u16 = 4000;
+/// When four times this has passed, the allocator gives back all that is free, even what the next step will need.
+const LAVISH_DELAY_MS: u16 = 60_000;
 const HUGE_PAGE_KIB: u16 = 2048;
 const PAGE_KIB: u16 = 4;
 
@@ -20,7 +20,7 @@ const PAGE_KIB: u16 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Keeping {
     /// Blocks of any size are kept from one step to the next, in huge pages on Linux. That takes about a sixth off a large
-    /// model's processor time, for a tenth more memory. Huge pages that are given back sooner cost more than they gain
+    /// model's processor time, for up to a fifth more memory. Huge pages that are given back sooner cost more than they gain
     /// (journal/a-token-in-a-real-node.md).
     Lavish,
     /// It is kept for about a second.
