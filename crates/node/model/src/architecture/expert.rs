@@ -4,6 +4,8 @@ pub(crate) mod packed;
 
 use std::sync::OnceLock;
 
+use faer::Accum;
+
 use self::packed::{PackedExpert, PackedFactors};
 use crate::kernels::matrix::{dot, root_mean_square, view};
 use crate::kernels::product::{Group, Operand, Precision};
@@ -58,13 +60,16 @@ impl GradientFactors {
         let (width, hidden) = (spec.expert_width, spec.stored_hidden());
         if self.x.is_empty() && self.packed.x.is_empty() {
             return;
-        } else if gradient.is_empty() {
+        }
+        // Fresh memory that is read before it is written faults twice, and interrupts every other thread.
+        let accum = if gradient.is_empty() { Accum::Replace } else { Accum::Add };
+        if gradient.is_empty() {
             *gradient = vec![0.0; 2 * width * hidden];
         }
         let [x, dy, active, d_hidden] =
             [&mut self.x, &mut self.dy, &mut self.active, &mut self.d_hidden].map(std::mem::take);
         let (d_input, d_output) = gradient.split_at_mut(width * hidden);
-        self.packed.add_to(d_input, d_output, width, hidden);
+        self.packed.add_to([d_input, d_output], accum, width, hidden);
         if !x.is_empty() {
             Precision::Half.add_product(d_input, 1.0, view(&d_hidden, hidden).transpose(), view(&x, width));
             Precision::Half.add_product(d_output, 1.0, view(&dy, width).transpose(), view(&active, hidden));

@@ -108,7 +108,13 @@ impl PackedExpert {
 
 impl PackedFactors {
     /// Adds the buffered rows to the two matrices' gradients, and empties the buffer.
-    pub fn add_to(&mut self, d_input: &mut [f32], d_output: &mut [f32], width: usize, hidden: usize) {
+    pub fn add_to(
+        &mut self,
+        [d_input, d_output]: [&mut [f32]; 2],
+        accum: Accum,
+        width: usize,
+        hidden: usize,
+    ) {
         if self.x.is_empty() {
             return;
         }
@@ -121,8 +127,8 @@ impl PackedFactors {
                 let rows = &Vec::from_iter(buffers[which].chunks(units.len() / GROUP_SIZE));
                 packed(Operand::Codes { rows, is_transposed: side == Side::Left }, side)
             });
-            d_hidden.multiply(d_input.as_mut().get_mut(units.clone(), ..), Accum::Add, &x, [0, 0]);
-            dy.multiply(d_output.as_mut().get_mut(.., units), Accum::Add, &active, [0, 0]);
+            d_hidden.multiply(d_input.as_mut().get_mut(units.clone(), ..), accum, &x, [0, 0]);
+            dy.multiply(d_output.as_mut().get_mut(.., units), accum, &active, [0, 0]);
             buffers.iter_mut().for_each(Vec::clear);
         }
     }
