@@ -26,7 +26,10 @@ pub(super) fn pack(source: &Vectors, vectors: Range<usize>, depth: &Range<usize>
         for (index, vectors) in pieces(vectors, PANEL / 2).enumerate() {
             let (panel, half) = (&mut strips[index / 2 * panel_len..][..panel_len], index % 2);
             match &source.rows {
-                Rows::Floats(rows) => float_rows(eight(&rows[vectors], depth.clone()), panel, half),
+                Rows::Floats(rows) => {
+                    let next = eight(&rows[vectors.end.min(rows.len() - 1)..], depth.clone());
+                    float_rows(eight(&rows[vectors], depth.clone()), next, panel, half)
+                }
                 Rows::Codes(rows) => code_rows(
                     eight(&rows[vectors], depth.start / GROUP_SIZE..depth.end / GROUP_SIZE),
                     panel,
@@ -51,9 +54,10 @@ fn eight<'a, T>(rows: &[&'a [T]], part: Range<usize>) -> [&'a [T]; 8] {
     from_fn(|row| &rows[row.min(rows.len() - 1)][part.clone()])
 }
 
+/// The `next` rows are fetched meanwhile.
 #[inline]
 #[target_feature(enable = "avx2,fma")]
-fn float_rows(rows: [&[f32]; 8], panel: &mut [Line], half: usize) {
+fn float_rows(rows: [&[f32]; 8], next: [&[f32]; 8], panel: &mut [Line], half: usize) {
     let (scales, lines) = panel.split_at_mut(1);
     let mut squares = [_mm256_setzero_ps(); 8];
     for start in (0..rows[0].len()).step_by(16) {
@@ -73,6 +77,7 @@ fn float_rows(rows: [&[f32]; 8], panel: &mut [Line], half: usize) {
     for (index, lines) in lines.as_chunks_mut::<8>().0.iter_mut().enumerate() {
         let mut pairs = [_mm256_setzero_si256(); 8];
         for row in 0..8 {
+            _mm_prefetch::<_MM_HINT_T0>(next[row].as_ptr().wrapping_add(16 * index).cast());
             let [low, high] = cast(padded::<16>(rows[row], 16 * index));
             let inverse = _mm256_set1_ps(inverses[row]);
             pairs[row] = _mm256_packs_epi32(rounded(low, inverse), rounded(high, inverse));
