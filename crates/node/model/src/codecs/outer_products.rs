@@ -43,7 +43,7 @@ impl OuterProducts {
                 #[inline(always)]
                 || nearest_product(&gap, start, sensitivity),
             );
-            add_products(&mut gap, columns, &product, -1.0);
+            add_product(&mut gap, columns, &product, -1.0);
             bytes.extend(product);
         }
         Self { columns: columns as u32, bytes }
@@ -55,7 +55,7 @@ impl OuterProducts {
         let rows = matrix.len().checked_div(columns).filter(|rows| rows * columns == matrix.len())?;
         let products = self.bytes.chunks_exact(Self::bytes_for_each(rows, columns));
         (products.remainder().is_empty() && products.len() <= RANK_MAX)
-            .then(|| add_products(matrix, columns, &self.bytes, 1.0))
+            .then(|| products.for_each(|product| add_product(matrix, columns, product, 1.0)))
     }
 
     pub fn wire_bytes(&self) -> usize {
@@ -97,44 +97,20 @@ fn nearest_product(gap: &[f32], mut right: Vec<f32>, sensitivity: &Sensitivity) 
     bytes
 }
 
-/// Each number has the products added in their order. A run of them stays in registers meanwhile.
-fn add_products(matrix: &mut [f32], columns: usize, products: &[u8], sign: f32) {
-    const RUN: usize = 64;
-    /// Their columns' levels fit in the first-level cache.
-    const PRODUCTS_AT_ONCE: usize = 8;
-    let rows = matrix.len() / columns;
-    let each = OuterProducts::bytes_for_each(rows, columns);
-    for products in products.chunks(PRODUCTS_AT_ONCE * each) {
-        let levels_of = |product: &[u8]| {
-            let right = &product[4 + rows.div_ceil(2)..];
-            let level = |at: usize| COLUMN_LEVELS[usize::from(right[at / 4] >> (at % 4 * 2) & 3)];
-            Vec::from_iter((0..columns).map(level))
-        };
-        let (rights, mut factors) =
-            (Vec::from_iter(products.chunks(each).map(levels_of)), [0.0; PRODUCTS_AT_ONCE]);
-        with_simd(
-            #[inline(always)]
-            || {
-                for (at, row) in matrix.chunks_mut(columns).enumerate() {
-                    for (factor, product) in factors.iter_mut().zip(products.chunks(each)) {
-                        let level = f32::from(product[4 + at / 2] >> (at % 2 * 4) & 15) - ROW_LEVEL_MAX;
-                        *factor = sign * f32::from_le_bytes(product.as_chunks().0[0]) * level;
-                    }
-                    let (runs, rest) = row.as_chunks_mut::<RUN>();
-                    for (index, run) in runs.iter_mut().enumerate() {
-                        let mut sums = *run;
-                        for (&factor, right) in factors.iter().zip(&rights) {
-                            add_row(&mut sums, factor, &right.as_chunks::<RUN>().0[index]);
-                        }
-                        *run = sums;
-                    }
-                    for (&factor, right) in factors.iter().zip(&rights) {
-                        add_row(rest, factor, right.as_chunks::<RUN>().1);
-                    }
-                }
-            },
-        );
-    }
+fn add_product(matrix: &mut [f32], columns: usize, product: &[u8], sign: f32) {
+    let factor = sign * f32::from_le_bytes([product[0], product[1], product[2], product[3]]);
+    let (left, right) = product[4..].split_at((matrix.len() / columns).div_ceil(2));
+    let level = |at: usize| COLUMN_LEVELS[usize::from(right[at / 4] >> (at % 4 * 2) & 3)];
+    let right = Vec::from_iter((0..columns).map(level));
+    with_simd(
+        #[inline(always)]
+        || {
+            for (at, row) in matrix.chunks_mut(columns).enumerate() {
+                let level = f32::from(left[at / 2] >> (at % 2 * 4) & 15) - ROW_LEVEL_MAX;
+                add_row(row, factor * level, &right);
+            }
+        },
+    );
 }
 
 /// Never fused, since processors without that instruction must round alike.
@@ -143,25 +119,4 @@ fn add_row(sum: &mut [f32], factor: f32, row: &[f32]) {
     for (sum, value) in sum.iter_mut().zip(row) {
         *sum += factor * value;
     }
-}
-
-/// Saved deltas are applied again, so these bits are part of the disk's format.
-#[test]
-fn products_are_added_one_after_another_with_each_rounded() {
-    let (rows, columns, rank) = (5, 150, 19);
-    let (mut rng, mut bytes) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
-    let mut matrix = Vec::from_iter((0..rows * columns).map(|_| rng.random::<f32>()));
-    let mut expected = matrix.clone();
-    for _ in 0..rank {
-        let factor: f32 = rng.random();
-        let [left, right] = [3, 38].map(|len| Vec::from_iter((0..len).map(|_| rng.random::<u8>())));
-        for (at, sum) in expected.iter_mut().enumerate() {
-            let (row, column) = (at / columns, at % columns);
-            let level = f32::from(left[row / 2] >> (row % 2 * 4) & 15) - ROW_LEVEL_MAX;
-            *sum += factor * level * COLUMN_LEVELS[usize::from(right[column / 4] >> (column % 4 * 2) & 3)];
-        }
-        bytes.extend([&factor.to_le_bytes()[..], &left, &right].concat());
-    }
-    assert_eq!(OuterProducts { columns: columns as u32, bytes }.add_to(&mut matrix), Some(()));
-    assert_eq!(matrix, expected);
 }

@@ -55,13 +55,6 @@ pub(crate) fn flush_denormal(value: f32) -> f32 {
 
 #[inline(always)]
 pub(crate) fn dot(left: &[f32], right: &[f32]) -> f32 {
-    /// A large part's weights are so many, and no row is.
-    const WHOLE_MATRIX: usize = 1 << 16;
-    if left.len() >= WHOLE_MATRIX { long_dot(left, right) } else { short_dot(left, right) }
-}
-
-#[inline(always)]
-fn short_dot(left: &[f32], right: &[f32]) -> f32 {
     // Separate sums let the compiler use vector instructions.
     let mut sums = [0.0; 8];
     let ((left, left_rest), (right, right_rest)) = (left.as_chunks::<8>(), right.as_chunks::<8>());
@@ -71,22 +64,18 @@ fn short_dot(left: &[f32], right: &[f32]) -> f32 {
     sums.iter().sum::<f32>() + left_rest.iter().zip(right_rest).map(|(left, right)| left * right).sum::<f32>()
 }
 
+/// For a whole matrix, which it reads several times as fast as [`dot`] would.
 pub(crate) fn sum_of_squares(values: &[f32]) -> f32 {
-    long_dot(values, values)
-}
-
-/// For whole matrices, which it reads several times as fast as [`short_dot`] would.
-fn long_dot(left: &[f32], right: &[f32]) -> f32 {
     const LANES: usize = 64;
-    let ((left, left_rest), (right, right_rest)) = (left.as_chunks::<LANES>(), right.as_chunks::<LANES>());
+    let (runs, rest) = values.as_chunks::<LANES>();
     with_simd(
         #[inline(always)]
         || {
             let mut sums = [0.0; LANES];
-            for (left, right) in left.iter().zip(right) {
-                (0..LANES).for_each(|lane| sums[lane] += left[lane] * right[lane]);
+            for run in runs {
+                (0..LANES).for_each(|lane| sums[lane] += run[lane] * run[lane]);
             }
-            simd::sum(&sums) + short_dot(left_rest, right_rest)
+            simd::sum(&sums) + dot(rest, rest)
         },
     )
 }
