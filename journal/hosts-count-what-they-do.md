@@ -11,3 +11,7 @@ A short run of the whole `loom` has hosts that count the time that their batches
 
 1. What does a member make, and what spaces its steps then? *Our guess:* 165 tokens/s, and its own processor.
 2. Do those tokens bring the saved loss down sooner, or do longer steps eat the gain? *Our guess:* it passes 1.85 at 370 s, where that took 454.
+
+## What it gave
+
+Members made **165 tokens/s,** in one run. They also had more of their machines than in the run that made 115, so not all of that is this change's.
