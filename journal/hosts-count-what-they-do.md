@@ -1,5 +1,9 @@
 # Hosts count what they do
 
+**Finding.** Hosts took themselves for full with a third of their cores in use. With that mended, and with three whole cores each, members made **187 tokens/s, where they made 115.**
+The saved loss fell only 1.24 times as soon for it, so more tokens are now worth little.
+**Decision.** A host counts the time that its batches took, and adds only the work that it refused. Members with narrow links still host little.
+
 ## The problem
 
 [Among 200 real members](the-loom-with-quick-saves.md), hosts' processors spaced 47% of the steps, although a host's calls took only 0.7 of its three cores.
@@ -14,4 +18,32 @@ A short run of the whole `loom` has hosts that count the time that their batches
 
 ## What it gave
 
-Members made **165 tokens/s,** in one run. They also had more of their machines than in the run that made 115, so not all of that is this change's.
+The run lasted 440 s, on 100 machines for members, with the four slowest of 104 left out. It was not void, and broke no promise. [Its table](../docs/results/whole-loom-allowance-1601.txt) is in `docs/results`.
+
+| one run each | before, with three members on eight cores | after, with two on seven |
+| --- | --- | --- |
+| useful tokens/s a member | 115 | **187** |
+| steps that were spaced by hosts' processors; by the trainer's own; by its link | 47; 31; 15% | **0;** 30; 57% |
+| a step; its arithmetic, s | 11.3; 4.1 | 9.8; 2.2 |
+| a step's processor time, s | 3.4 | 2.2 |
+| a member's processor time for a token, ms | 15 | 10 |
+| the saved loss was 1.85 after, s | 454 | **365** |
+| served shards' lag behind their optimizers | about 10% | 18% |
+| the share of its rows that the worst host learned from | 76%, in 31 minutes | 74.7%, in 7 |
+
+**The two gains were not measured apart.** The same arithmetic took a third less processor time on the less crowded machines. By the old count, a host of two groups would then have been full at about 170 tokens/s,
+which is arithmetic and not a measurement. So most of the gain in this run is the machines', and the mended count is what lets it go further.
+
+Take off the 45 s of the start and about 85 s by which the saved model lags, and learning was 1.35 times as fast. The shorter step explains up to 1.15 of that. So 1.63 times the tokens gave about 1.2,
+which is a power of a third. [The study](sharing-the-bytes.md) had said 0.47.
+
+## What we left alone
+
+- **Narrow members as hosts.** We had blamed the rate on their hosting so little. But 256 groups on 200 members leave over a quarter of the hosts with two groups in any case, and those set the allowance.
+  In this run the narrow members made the most tokens, 233 a second, since their cores were free.
+- **Shorter forward rounds.** Round trips reach 1 s, and a round takes 1.26. Ending it with nine tenths of its rows would take about 7% off a step, but the worst host is already at its bound of three quarters.
+
+## Our guesses
+
+- **First: low** for the rate, and wrong about the limit, which is now mostly the trainer's link.
+- **Second: right.**
