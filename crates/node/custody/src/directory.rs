@@ -7,7 +7,7 @@ pub mod holdout;
 pub mod opinions;
 mod seals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -246,15 +246,27 @@ impl Directory {
         self.dht.announce_one(gathering_key(), (!own.is_empty()).then(|| encode(&*own).into()));
     }
 
-    /// What the council's leader says, if it has not started.
-    pub async fn gathering(&self, council: u16) -> Option<Gathering> {
+    /// What the leader of the one of these `councils` that is furthest from starting says. `None` if all have started.
+    ///
+    /// Only that leader is asked for its certificate. A founder leads all at first, and every newcomer would ask it for each.
+    pub async fn gathering(&self, councils: &[u16]) -> Option<Gathering> {
         let records = self.dht.refetch(gathering_key(), self.world().now() + SEARCH_TIME).await.ok()?;
-        let of_council = |value: &[u8]| decode::<BTreeMap<u16, Gathering>>(value)?.remove(&council);
-        if records.iter().any(|record| of_council(&record.value).is_some()) {
-            self.look_up(council).await;
+        let mut claims = Vec::new();
+        for record in records.iter().filter(|record| !self.net.is_silent(record.writer)) {
+            let all = decode::<BTreeMap<u16, Gathering>>(&record.value).into_iter().flatten();
+            claims.extend(all.filter(|one| councils.contains(&one.0)).map(|one| (record.writer, one)));
         }
-        let leader = self.leader(council)?;
-        of_council(&records.iter().find(|record| record.writer == leader)?.value)
+        claims.sort_by(|(_, (_, one)), (_, (_, other))| one.share().total_cmp(&other.share()));
+        let (mut asked, leads) = (BTreeSet::new(), |writer, council| self.leader(council) == Some(writer));
+        for (writer, (council, gathering)) in claims {
+            if !leads(writer, council) && asked.len() < RECORDS_CHECKED_MAX && asked.insert(writer) {
+                self.ask_for_leader(writer, council, false).await;
+            }
+            if leads(writer, council) {
+                return Some(gathering);
+            }
+        }
+        None
     }
 
     /// Asks `peer` who leads, and returns whether it named a newer leader.
@@ -434,7 +446,7 @@ fn one_read_tells_of_all_gathering_councils() {
 
         let queries = || world.meter().readings().counter("requests", "Find");
         let before = queries();
-        second.run(join_all((0..32).map(|council| newcomer.gathering(council)))).await;
+        second.run(newcomer.gathering(&Vec::from_iter(0..32))).await;
         assert!((1..8).contains(&(queries() - before)), "{} queries", queries() - before);
     });
 }

@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 pub use leave::LeftBehind;
 
 use self::starvation::Starvation;
+use crate::Gathering;
 use crate::context::Context;
 use crate::holder::CopyHolder;
 use crate::limits::MEMBER_TICK;
@@ -50,6 +51,8 @@ pub struct Member {
     starvation: Mutex<Starvation>,
     vouching: Mutex<vouching::Vouching>,
     link_test: Arc<Mutex<LinkTest>>,
+    /// What the DHT last said of the councils that this node doesn't serve.
+    gathering_elsewhere: Mutex<Option<Gathering>>,
 }
 
 /// What this node is willing to do, as it tells its leaders.
@@ -84,6 +87,7 @@ impl Member {
             starvation: Mutex::default(),
             vouching: Mutex::default(),
             link_test: Arc::default(),
+            gathering_elsewhere: Mutex::default(),
             memberships,
             context,
         })

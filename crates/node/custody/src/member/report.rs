@@ -25,10 +25,11 @@ impl Member {
         let (context, net, council) = (&self.context, &self.context.directory.net, membership.council);
         let leads =
             |membership: &CouncilMembership| membership.replica().is_some_and(|replica| replica.leads());
+        let place = |council| context.layout.preference(context.id(), council);
         let led = self
             .memberships
             .iter()
-            .filter(|other| leads(other) && !(leads(membership) && other.council > council));
+            .filter(|other| leads(other) && !(leads(membership) && place(other.council) > place(council)));
         let others = self.memberships.iter().filter(|other| other.council != council);
         let parts_elsewhere: usize = others.map(|other| self.owner.parts(other.council).len()).sum();
         let super::Preferences { parts_max, councils, is_leaving, .. } = *self.preferences.lock();

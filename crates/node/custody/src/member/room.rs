@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-
 use super::{Member, Preferences};
 use crate::Gathering;
 use crate::gathering::ROOM_SLACK;
-use crate::membership::CouncilMembership;
+use crate::limits::MEMBER_TICK;
 use crate::other_councils::{CouncilNews, LOST_NAMED_MAX};
 use crate::wire::{Notices, Room};
 
@@ -90,7 +88,8 @@ impl Member {
 
     /// The progress of the council that is furthest from starting.
     pub fn gathering(&self) -> Option<Gathering> {
-        Gathering::furthest(self.memberships.iter().filter_map(|membership| membership.gathering()))
+        let served = self.memberships.iter().filter_map(|membership| membership.gathering());
+        Gathering::furthest(served.chain(*self.gathering_elsewhere.lock()))
     }
 
     /// Tells of the councils that this node signs for, and hears of those that it doesn't serve.
@@ -116,8 +115,7 @@ impl Member {
             }
             was_short = short;
             other_councils.announce(own);
-            let unserved = self.memberships.iter().filter(|one| !one.is_active()).map(|one| one.council);
-            other_councils.read(&self.context.directory, &Vec::from_iter(unserved)).await;
+            other_councils.read(&self.context.directory, &self.unserved()).await;
             self.lend_room();
         }
     }
@@ -145,14 +143,31 @@ impl Member {
         preferences.councils = other_councils.councils_served(now);
     }
 
-    /// Asks the DHT about the councils that this node doesn't serve, until all have started.
+    fn unserved(&self) -> Vec<u16> {
+        self.memberships.iter().filter(|one| !one.is_active()).map(|one| one.council).collect()
+    }
+
+    /// Asks the DHT about the councils that this node doesn't serve, until all have started. They mostly start within seconds of
+    /// its own, and its trainer waits for the last. So it then asks often, and less so the longer they take.
     pub(super) async fn watch_gathering(self: Arc<Self>) {
-        let memberships = || self.memberships.iter().map(Arc::as_ref);
+        let (world, mut own_gathered) = (self.world(), self.world().now());
+        let is_own_gathering = || self.memberships.iter().any(|one| one.gathering().is_some());
         while self.memberships.len() > 1 {
-            self.world().sleep(GATHERING_SOUGHT_EVERY).await;
-            let was_polled = memberships().any(CouncilMembership::is_active);
-            join_all(memberships().map(CouncilMembership::look_up_gathering)).await;
-            if was_polled && self.gathering().is_none() {
+            let is_awaited = || !is_own_gathering() && self.gathering().is_some();
+            let (began, pause) = (world.now(), world.since(own_gathered) / 4);
+            while world.since(began) < GATHERING_SOUGHT_EVERY
+                && !(is_awaited() && world.since(began) >= pause)
+            {
+                own_gathered = if is_own_gathering() { world.now() } else { own_gathered };
+                world.sleep(MEMBER_TICK).await;
+            }
+            let unserved = self.unserved();
+            let seen = match unserved.is_empty() {
+                true => None,
+                false => self.context.directory.gathering(&unserved).await,
+            };
+            *self.gathering_elsewhere.lock() = seen;
+            if unserved.len() < self.memberships.len() && self.gathering().is_none() {
                 return;
             }
         }

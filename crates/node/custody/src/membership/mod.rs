@@ -81,8 +81,6 @@ struct LeaderView {
     outage: Option<Outage>,
     own_outage: Option<Outage>,
     announces_outage: bool,
-    /// What the DHT last said, if this node doesn't serve the council.
-    gathering_seen: Option<Gathering>,
 }
 
 impl CouncilMembership {
@@ -232,16 +230,10 @@ impl CouncilMembership {
         self.leader.lock().outage.clone()
     }
 
-    /// `None` once the council has started.
+    /// `None` once the council has started, and if this node doesn't serve it.
     pub fn gathering(&self) -> Option<Gathering> {
-        let (is_active, leader) = (self.is_active(), self.leader.lock());
-        if is_active { leader.assignment.notices.gathering } else { leader.gathering_seen }
-    }
-
-    /// A node that doesn't serve the council gets no polls, so it asks the DHT.
-    pub async fn look_up_gathering(&self) {
-        let seen = if self.is_active() { None } else { self.context.directory.gathering(self.council).await };
-        self.leader.lock().gathering_seen = seen;
+        let assignment = &self.leader.lock().assignment;
+        assignment.notices.gathering.filter(|_| !assignment.released)
     }
 
     fn world(&self) -> &World {

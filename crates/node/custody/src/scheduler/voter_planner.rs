@@ -9,10 +9,11 @@ use std::time::Duration;
 use hivemesh_ids::PeerId;
 use hivemesh_ids::stand_in::scaled;
 
+use super::MemberReport;
 use super::members::MemberTable;
 use super::placement::lottery_number;
 use super::voter_rank::VoterRank;
-use crate::config::VOTERS_OF_SEVERAL;
+use crate::config::{Layout, VOTERS_OF_SEVERAL};
 use crate::consensus::{ConfChange, Configuration, ReplicaId, Role};
 use crate::limits::{MEMBER_DOUBTED, MEMBER_LATE, REPLICAS_MAX, VOTERS_MIN, VOTERS_OUTVOTING};
 
@@ -49,6 +50,8 @@ const _: () =
 pub struct VoterPlanner {
     /// Mixed into the lottery for voters. Only the council knows it, so nobody can pick a key that wins.
     salt: u32,
+    layout: Layout,
+    council: u16,
     voters_wanted: usize,
     me: PeerId,
     /// How long this leader has led. Unlike the members' clock, this one doesn't slow down when the leader is
@@ -86,10 +89,12 @@ struct ReplicaGroups {
 }
 
 impl VoterPlanner {
-    pub fn new(salt: u32, voters_wanted: usize, me: PeerId) -> Self {
+    pub fn new(salt: u32, layout: Layout, council: u16, me: PeerId) -> Self {
         Self {
             salt,
-            voters_wanted,
+            layout,
+            council,
+            voters_wanted: layout.voters_wanted(),
             me,
             tenure: Duration::ZERO,
             behind_for: Duration::ZERO,
@@ -131,6 +136,11 @@ impl VoterPlanner {
         // A leader of several councils may be too busy ever to finish reconfiguring, so its transfer of leadership
         // comes first.
         let is_overworked = members.live(self.me).is_some_and(|mine| mine.councils_led > 1);
+        // For the same reason, once one of its replicas could take over, it leaves most of the learners to that one.
+        let peers = || configuration.replicas().map(|(_, peer, _)| peer);
+        if is_overworked && peers().any(|peer| self.is_better_leader(peer, members)) {
+            conf_change.add_learners.truncate(VOTERS_SAFE_MIN.saturating_sub(peers().count()));
+        }
         let successor =
             self.successor(configuration, members, &is_caught_up).map(VoterPlan::TransferLeadership);
         if conf_change == ConfChange::default() || (is_overworked && successor.is_some()) {
@@ -355,6 +365,7 @@ impl VoterPlanner {
     }
 
     /// The voter to transfer leadership to, if this leader is leaving, is behind a router, or leads several councils.
+    /// It should have this council early in its row, or it would have to pass the lead on again when the swarm grows.
     fn successor(
         &self,
         configuration: &Configuration,
@@ -367,12 +378,54 @@ impl VoterPlanner {
         let prompt =
             others.filter(|&(_, peer)| members.silence(peer) < MEMBER_LATE && !self.unseated.contains(&peer));
         let available = prompt.filter_map(|(replica, peer)| Some((replica, peer, members.live(peer)?)));
-        let (replica, _, theirs) = (available.filter(|(.., report)| !report.leaving && report.writable))
+        let (replica, peer, _) = (available.filter(|(.., report)| !report.leaving && report.writable))
             .min_by_key(|&(_, peer, report)| {
-                (!report.open, report.councils_led, lottery_number(peer, self.salt))
+                let place = self.layout.preference(peer, self.council);
+                (!report.open, report.councils_led, place, lottery_number(peer, self.salt))
             })?;
-        let better = (!theirs.open, theirs.councils_led.saturating_add(1)) < (!mine.open, mine.councils_led);
-        (mine.leaving || (better && self.tenure >= LEADER_TENURE_MIN)).then_some(replica)
+        let is_better = self.is_better_leader(peer, members) && self.tenure >= LEADER_TENURE_MIN;
+        (mine.leaving || is_better).then_some(replica)
+    }
+
+    /// Whether it is easier to reach than this leader, or would lead fewer councils.
+    fn is_better_leader(&self, peer: PeerId, members: &MemberTable) -> bool {
+        let is_fit =
+            |report: &&MemberReport| !report.leaving && report.writable && !self.unseated.contains(&peer);
+        members.live(peer).filter(is_fit).zip(members.live(self.me)).is_some_and(|(theirs, mine)| {
+            (!theirs.open, theirs.councils_led.saturating_add(1)) < (!mine.open, mine.councils_led)
+        })
+    }
+}
+
+#[cfg(test)]
+fn layout(councils: u16) -> Layout {
+    let councils = councils.into();
+    Layout {
+        parts: 64,
+        councils,
+        shards_from: 62,
+        expert_bytes: 2000,
+        memory_bytes: (100, 10),
+        is_imported: false,
+    }
+}
+
+#[test]
+fn a_founder_passes_a_council_to_the_voter_that_will_serve_it_longest() {
+    let peers =
+        Vec::from_iter((0..10).map(|first| PeerId(std::array::from_fn(|at| first * u8::from(at != 1)))));
+    let mut members = MemberTable::default();
+    for &peer in &peers {
+        let councils_led = if peer == peers[0] { 2 } else { 0 };
+        members.enrol(peer);
+        members.on_report(peer, MemberReport { councils_led, writable: true, ..Default::default() });
+    }
+    let configuration = Configuration::of_era(1, &peers).unwrap();
+    for council in 1..10 {
+        let planner =
+            VoterPlanner { tenure: LEADER_TENURE_MIN, ..VoterPlanner::new(0, layout(10), council, peers[0]) };
+        let successor = planner.successor(&configuration, &members, |_| true).unwrap();
+        assert_eq!(configuration.peer(successor), Some(peers[usize::from(council)]));
     }
 }
 
@@ -385,13 +438,11 @@ fn a_leader_whose_uplink_is_too_thin_for_its_members_passes_the_lead_to_a_much_f
             let capacity =
                 crate::wire::Capacity { up_bytes_per_s: mbps[number.min(2)] * 125_000, ..Default::default() };
             members.enrol(peer(number));
-            members.on_report(
-                peer(number),
-                super::MemberReport { capacity, writable: true, ..Default::default() },
-            );
+            members.on_report(peer(number), MemberReport { capacity, writable: true, ..Default::default() });
         }
         let configuration = Configuration::of_era(1, &[0, 1, 2].map(peer))?;
-        let planner = VoterPlanner { tenure: LEADER_TENURE_MIN, ..VoterPlanner::new(0, 3, peer(0)) };
+        let planner =
+            VoterPlanner { tenure: LEADER_TENURE_MIN, ..VoterPlanner::new(0, layout(1), 0, peer(0)) };
         configuration.peer(planner.relief(&configuration, &members, |_| true)?)
     };
     assert_eq!(successor(500, [3, 4, 10]), Some(peer(2)));
@@ -407,7 +458,7 @@ fn a_leader_whose_link_is_narrow_and_busy_passes_the_lead_to_a_voter_with_twice_
     let successor = |is_busy, mbps: [u64; 3]| {
         let mut members = MemberTable::default();
         for (number, mbps) in mbps.into_iter().enumerate() {
-            let mut report = super::MemberReport {
+            let mut report = MemberReport {
                 capacity: crate::wire::Capacity { up_bytes_per_s: 5_000_000, ..Default::default() },
                 writable: true,
                 ..Default::default()
@@ -417,7 +468,8 @@ fn a_leader_whose_link_is_narrow_and_busy_passes_the_lead_to_a_voter_with_twice_
             members.on_report(peer(number), report);
         }
         let configuration = Configuration::of_era(1, &[0, 1, 2].map(peer))?;
-        let planner = VoterPlanner { tenure: NARROW_TENURE_MIN, ..VoterPlanner::new(0, 3, peer(0)) };
+        let planner =
+            VoterPlanner { tenure: NARROW_TENURE_MIN, ..VoterPlanner::new(0, layout(1), 0, peer(0)) };
         configuration.peer(planner.relief(&configuration, &members, |_| true)?)
     };
     assert_eq!(successor(true, [10, 18, 30]), Some(peer(2)));

@@ -117,8 +117,8 @@ pub struct MemberReport {
     pub block: u16,
     /// How many councils it serves. Zero until one of them has said how many it should.
     pub councils_served: u16,
-    /// How many councils it leads, counting only those up to this one. So it keeps the first and gives away the
-    /// others. Otherwise two leaderships could move together for ever.
+    /// How many councils it leads, counting only those up to this one in its row. So it keeps the one that it is surest to go on
+    /// serving, and gives away the others. Otherwise two leaderships could move together for ever.
     pub councils_led: u16,
     /// In a run with groups, the experts that it has from the councils before this one in its row, and from those after.
     pub experts_elsewhere: [u16; 2],
