@@ -35,7 +35,8 @@ fn expected_bytes(total_bytes: u64, councils: u64, used_by_others: impl Iterator
 impl Member {
     /// Councils decide without each other, so each is offered only its share of what is free. Where that is too little
     /// for an expert they take turns. A group is too large to wait for a turn, so each is offered room for one, and seldom
-    /// do two take it. If the node has more than fits, only the council with most experts here is asked to take some away.
+    /// do two take it. If the node has more than fits, only one council is asked to take some away: the one
+    /// whose group has yet to start, or else the one with most experts here.
     pub(super) fn room_for(&self, council: u16) -> Option<Room> {
         let (total_bytes, councils) = {
             let preferences = self.preferences.lock();
@@ -56,7 +57,18 @@ impl Member {
         let placed = (0..).zip(&used).filter(|&(other, _)| has_placed(other));
         let expected_bytes = expected_bytes(total_bytes, councils, placed.map(|(_, &(_, bytes))| bytes));
         let Some(free) = total_bytes.checked_sub(all) else {
-            let must_shed = (0..used.len()).max_by_key(|&other| used[other]) == Some(council.into());
+            let unstarted = |other: u16| {
+                let running =
+                    self.owner.running(other).into_iter().filter(|&(part, _)| !layout.is_shard(part));
+                if layout.has_groups() {
+                    used[usize::from(other)].0.saturating_sub(running.count())
+                } else {
+                    0
+                }
+            };
+            // A single one may have been given in order to displace another.
+            let claim = |&other: &u16| (unstarted(other).max(1), used[usize::from(other)]);
+            let must_shed = (0..layout.councils()).max_by_key(claim) == Some(council);
             let offered_bytes = here.saturating_sub(if must_shed { all - total_bytes } else { 0 });
             return Some(Room { expected_bytes, offered_bytes, must_shed, can_displace: false });
         };

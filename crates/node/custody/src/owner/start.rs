@@ -115,7 +115,13 @@ impl PartOwner {
     async fn start(self: Arc<Self>, part: PartId, epoch: Version) -> Option<()> {
         let question = self.with_part(part, epoch, |owned| self.ownership_question(part, owned))?;
         let load_and_confirm = async {
+            let began = self.world().now();
             let saved = self.load_part(part, epoch).await?;
+            if let Some(saved) = &saved {
+                let is_own = saved.holders.contains(&self.context.id());
+                let name = if is_own { "heir_load_s" } else { "heir_fetch_s" };
+                self.world().meter().observe(name, self.world().since(began).as_secs_f64());
+            }
             self.with_part(part, epoch, |owned| owned.is_installed = true)?;
             Some((saved, self.confirm_with_leader(&question).await))
         };

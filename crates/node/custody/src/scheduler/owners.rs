@@ -89,6 +89,8 @@ enum Need {
     Stagnant(PeerId),
     HeldUp(PeerId),
     NeverStarted(PeerId),
+    /// Two councils have each given a group to an heir that has memory for one.
+    Crowded(PeerId),
 }
 
 impl Need {
@@ -102,6 +104,7 @@ impl Need {
             Self::Stagnant(_) => "stagnant",
             Self::HeldUp(_) => "starved",
             Self::NeverStarted(_) => "never_started",
+            Self::Crowded(_) => "no_room",
         }
     }
 }
@@ -270,9 +273,7 @@ impl OwnerPlanner {
                 });
             }
             // Where nobody has room for all of them, each host takes as many as it can.
-            while let Some((count, peer)) = (1..=parts.len()).rev().find_map(|count| {
-                Some((count, self.choose_owner(need, &parts[..count], council_state, members, &hosts)?))
-            }) {
+            while let Some((count, peer)) = self.choose_lot(need, &parts, council_state, members, &hosts) {
                 // One that a holder of the rest would have to fetch starts sooner on a holder of its own, and follows later.
                 let holds = |(_, record): &Part<'_>| record.holders().contains(&peer);
                 let is_holder = self.layout.has_large_experts() && parts[..count].iter().any(holds);
@@ -316,6 +317,8 @@ impl OwnerPlanner {
 
     fn need(&self, part: PartId, record: &PartRecord, members: &MemberTable) -> Option<Need> {
         let Some(owner @ Owner { peer, .. }) = record.owner else { return Some(Need::NoOwner) };
+        let must_shed =
+            || members.live(peer).and_then(|report| report.room).is_some_and(|room| room.must_shed);
         Some(match () {
             () if members.has_ended(owner) => Need::Ended(peer),
             () if members.withholds(peer, part, record.epoch) => Need::Withheld(peer),
@@ -324,8 +327,33 @@ impl OwnerPlanner {
             }
             () if self.is_held_up(part, record, peer, members) => Need::HeldUp(peer),
             () if self.is_stuck(part, record, members) => Need::NeverStarted(peer),
+            () if !self.is_running(part) && self.layout.group_size(part) > 1 && must_shed() => {
+                Need::Crowded(peer)
+            }
             () => return None,
         })
+    }
+
+    /// How many of a group's `parts` should go to one host, and to which. A holder with room for only some of a dead owner's large
+    /// experts comes before a host that would have to fetch them all.
+    fn choose_lot(
+        &self,
+        need: Need,
+        parts: &[Part<'_>],
+        council_state: &CouncilState,
+        members: &MemberTable,
+        hosts: &HostTable,
+    ) -> Option<(usize, PeerId)> {
+        let mut choices = (1..=parts.len()).rev().filter_map(|count| {
+            Some((count, self.choose_owner(need, &parts[..count], council_state, members, hosts)?))
+        });
+        let largest = choices.next()?;
+        let is_holder = |&(count, peer): &(usize, PeerId)| {
+            parts[..count].iter().any(|part| part.1.holders().contains(&peer))
+        };
+        let is_failover = matches!(need, Need::Ended(_)) && self.layout.has_large_experts();
+        let mut all = [largest].into_iter().chain(choices).take_while(|_| is_failover);
+        all.find(is_holder).or(Some(largest))
     }
 
     /// The host that should take all these `parts`, which are of one group.
@@ -367,6 +395,7 @@ impl OwnerPlanner {
             Need::NeverStarted(owner) => with_its_group(Some(owner))
                 .or_else(|| hosts.choose(lot, |peer| peer != owner && lot.holders.contains(&peer)))
                 .or_else(|| hosts.choose(lot, |peer| peer != owner)),
+            Need::Crowded(owner) => self.stopgap(lot, hosts).filter(|_| hosts.is_overfull(owner, false)),
         }
     }
 
