@@ -33,6 +33,9 @@ const STEPS_COMPUTING_ON_A_CARD: f64 = 3.0;
 const SMALL_STEPS_IN_FLIGHT: f64 = 2.0;
 /// A little over the worst planned round trip. It is also the guess at a round's time until one has been measured.
 const ROUND_TIME: Duration = Duration::from_millis(1100);
+/// Trainers that begin together spread their first steps over this long at most. It is `loom`'s forward pass, so their rounds
+/// go to all of its sites alike.
+const FIRST_STEPS_SPREAD: Duration = Duration::from_secs(4);
 
 /// One direction of the node's link, as it has lately been used.
 #[derive(Clone, Copy, Debug)]
@@ -128,6 +131,8 @@ pub struct TrainerRate {
     /// How much of the time to the next step has passed, as of `counted_at`. At 1 the step is due.
     progress: f64,
     counted_at: Instant,
+    /// The first step is due by then, however long the spacing.
+    first_due: Instant,
     last_step: Option<LastStep>,
     only_hosts: bool,
     is_host: bool,
@@ -177,6 +182,7 @@ impl TrainerRate {
             usual_rounds: [None; 2],
             progress: 1.0,
             counted_at: now,
+            first_due: now,
             last_step: None,
             only_hosts: false,
             is_host: false,
@@ -185,10 +191,11 @@ impl TrainerRate {
     }
 
     /// Training is to begin, or to go on after a pause, and so may all others'. The first step is due after this `share`
-    /// of the spacing, so that they don't all come at once.
+    /// of the spacing or of a few seconds, whichever is less, so that they don't all come at once.
     pub fn resume(&mut self, share: f64, now: Instant) {
         (self.only_hosts, self.steps_finished) = (false, 0);
         (self.progress, self.counted_at, self.last_step) = (1.0 - share, now, None);
+        self.first_due = now + FIRST_STEPS_SPREAD.mul_f64(share);
     }
 
     /// Call it about once a second while training. `allowed_by` gives what a host last said.
@@ -335,7 +342,8 @@ impl TrainerRate {
     pub fn time_to_step(&mut self, plan: &Plan, now: Instant) -> Duration {
         let elapsed = now - std::mem::replace(&mut self.counted_at, now);
         self.progress += elapsed.div_duration_f64(plan.spacing);
-        plan.spacing.mul_f64((1.0 - self.progress).max(0.0))
+        let left = plan.spacing.mul_f64((1.0 - self.progress).max(0.0));
+        if self.last_step.is_some() { left } else { left.min(self.first_due.saturating_duration_since(now)) }
     }
 
     /// What hosts are told.

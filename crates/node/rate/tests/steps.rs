@@ -121,3 +121,15 @@ fn each_direction_of_the_link_has_a_budget_of_its_own() {
     assert!((spacing([0.55, 0.0]) / spacing([0.25, 0.0]) - 2.0).abs() < 0.01);
     assert!(spacing([0.25, 0.55]) > 2.0 * spacing([0.25, 0.0]));
 }
+
+#[test]
+fn a_first_step_is_due_within_seconds_however_far_apart_the_steps_will_be() {
+    let (mut trainer, now) = (trainer(&ModelSpec::loom()), Instant::now());
+    trainer.resume(0.5, now);
+    trainer.review(resources(10.0, 3.0, 200), Duration::ZERO, |_| None);
+    let plan = trainer.plan(resources(10.0, 3.0, 200));
+    assert!(plan.spacing > Duration::from_secs(20), "{:?}", plan.spacing);
+    assert_eq!(trainer.time_to_step(&plan, now), Duration::from_secs(2));
+    trainer.note_begun(Duration::ZERO, now);
+    assert_eq!(trainer.time_to_step(&plan, now), plan.spacing);
+}
