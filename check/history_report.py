@@ -6,15 +6,15 @@ Counters cover every expert and the history may cover only a share, so most figu
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from functools import partial
-from itertools import accumulate, pairwise
+from itertools import accumulate, pairwise, product
 from math import inf, isclose, prod
 from typing import Any, NamedTuple
 
 from history_lines import grouped
 from verdict import Verdict
 
-#: Scoring a model with more weights than this can take longer than the time between samples.
-LARGE_WEIGHTS = 1e9
+#: Scoring can take longer than the time between samples. The longest on record is 195 s, for 12 billion weights.
+SCORING_S_PER_WEIGHT = 20e-9
 #: A killed process loses this much of its counters.
 COUNTER_LAG_S = 5
 #: Histograms round to a bucket.
@@ -29,14 +29,14 @@ class Run(NamedTuple):
     train_s: float
     score_every_s: float = 20
     group_size: int = 1
-    is_large: bool = False
+    weights: float = 0
 
     @classmethod
     def of(cls, setup: dict[str, Any], scenario: dict[str, Any]) -> "Run":
         spec = setup["spec"]
         groups = (spec.get("architecture") or {}).get("groups") or {"size": 1}
         weights = prod(spec["grid"]) * 2 * spec["expert_width"] * spec["expert_hidden"]
-        return cls(setup["train_s"], scenario["record"]["score_every_s"], groups["size"], weights > LARGE_WEIGHTS)
+        return cls(setup["train_s"], scenario["record"]["score_every_s"], groups["size"], weights)
 
 
 def in_time_order(events):
@@ -80,17 +80,38 @@ def failovers_s(events):
     return waits
 
 
-def unsaved_ages_s(events):
-    """For each save, the age of the oldest update that it is the first to hold."""
+def unsaved_ages_s(events, end_t):
+    """For each save, the age of the oldest update that it is the first to hold. No wait counts beyond the run's end."""
     steps, ages = grouped(events["step"], "part"), []
     for part, saves in grouped(in_time_order(events["saved"]), "part").items():
         made = sorted((e["version"], e["t"]) for e in steps[part] if e["gradients"])
         # A node that wakes from a pause may report a save again, long after newer ones.
         for old, new in zip(accumulate(saves, partial(max, key=lambda e: e["version"])), saves[1:], strict=False):
             index = bisect_right(made, max(old["version"], new["version"][:-1] + [0]), key=lambda step: step[0])
-            if index < len(made) and made[index][0] <= new["version"]:
-                ages.append(new["t"] - made[index][1])
+            if index < len(made) and made[index][0] <= new["version"] and max(old["t"], made[index][1]) < end_t:
+                ages.append(min(new["t"], end_t) - made[index][1])
     return ages
+
+
+def unreadable_spans(report, events, faults):
+    """When no model can be scored: a part's last save has no running holder, or the power is still cut."""
+    spans = []
+    for saves in grouped(in_time_order(events["saved"]), "part").values():
+        for save, until in zip(saves, [later["t"] for later in saves[1:]] + [inf], strict=True):
+            for downs in product(*(faults.down[node] + faults.paused[node] for node in save["holders"])):
+                spans.append((max(save["t"], *(a for a, _ in downs)), min(until, *(b for _, b in downs))))
+    # A part whose history is not recorded may have had all its copies on those nodes.
+    for cut in report.get("power_cuts", []):
+        ends = [b for downs in faults.down.values() for a, b in downs if abs(a - cut["t"]) < 1]
+        spans.append((cut["t"], max(ends, default=cut["t"])))
+    return sorted({(a, b) for a, b in spans if a < b})
+
+
+def longest_readable_s(t0, t1, spans):
+    longest = 0
+    for a, b in spans:
+        longest, t0 = max(longest, min(a, t1) - t0), max(t0, b)
+    return max(longest, t1 - t0)
 
 
 def first_ids_of_sums(events, group_size):
@@ -132,11 +153,11 @@ def judge(report, events, run):
         verdict.require(
             reached == report["time_to_target_s"], "time_to_target_s doesn't follow from saved_bpb", reached
         )
+    faults, gap_max_s = Faults(events), max(1.5 * run.score_every_s, SCORING_S_PER_WEIGHT * run.weights)
+    spans = unreadable_spans(report, events, faults)
     for a, b in pairwise(samples):
-        # No model is scored while a power cut leaves parts with no running holder.
-        is_cut = any(a[0] <= cut["t"] <= b[0] for cut in report.get("power_cuts", []))
-        gap_max_s = inf if run.is_large or is_cut else 1.5 * run.score_every_s
-        verdict.require(0 < b[0] - a[0] < gap_max_s, "saved_bpb misses a sample", a, b)
+        is_dense = a[0] < b[0] and longest_readable_s(a[0], b[0], spans) < gap_max_s
+        verdict.require(is_dense, "saved_bpb misses a sample", a, b)
     verdict.require(samples[-1][0] >= run.train_s, "saved_bpb ends early", samples[-1])
     first_save_t = min(e["t"] for e in events["saved"] if e["version"][-1] > 0)
     for t, bpb in samples:
@@ -146,8 +167,6 @@ def judge(report, events, run):
     mean = sum((b[0] - a[0]) * b[1] for a, b in pairwise(rates)) / (rates[-1][0] or 1)
     agrees = isclose(mean, report["useful_tokens_per_s"], rel_tol=ROUNDING)
     verdict.require(agrees, "useful_tokens_per_s isn't the mean of useful_tokens", mean)
-
-    faults = Faults(events)
 
     def counted(node, t):
         return 0 <= t <= run.train_s - 1 and not faults.crashed(node, t, t + COUNTER_LAG_S)
@@ -161,7 +180,7 @@ def judge(report, events, run):
         "join_s": [e["t1"] - e["t0"] for e in events["join"] if e["outcome"] == "ok"],
         "staleness": stalenesses(steps, events, run.group_size),
         "failover_s": failovers_s(events),
-        "unsaved_age_s": unsaved_ages_s(events),
+        "unsaved_age_s": unsaved_ages_s(events, run.train_s),
     }
     for key, found in spans.items():
         at_least(f"{key}.max", report[key]["max"], max(found, default=0))

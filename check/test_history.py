@@ -107,8 +107,8 @@ class Planted(unittest.TestCase):
         for group_size, expected in [(1, [0, 1, 2, 3, 4, 5]), (4, [1, 2, 3, 4, 5])]:
             self.assertEqual(history_report.stalenesses(self.events["step"], self.events, group_size), expected)
 
-    def test_a_flattering_report(self):
-        report = {
+    def sound_report(self):
+        return {
             **{key: {"n": 9, "max": 99} for key in history_format.SPREADS.split()},
             "saved_bpb": [[0, 8], [20, 8], [40, 8], [60, 2], [80, 2], [100, 2]],
             "target_bpb": 2.75,
@@ -117,6 +117,9 @@ class Planted(unittest.TestCase):
             "useful_tokens_per_s": 2,
             "calls": {"ok": 3},
         }
+
+    def test_a_flattering_report(self):
+        report = self.sound_report()
         for flattery, complaints in [
             ({}, 0),
             ({"time_to_target_s": 40}, 1),
@@ -128,3 +131,25 @@ class Planted(unittest.TestCase):
         ]:
             verdict = history_report.judge(report | flattery, self.events, history_report.Run(train_s=100))
             self.assertEqual(len(verdict.violations), complaints, flattery)
+
+    def test_a_gap_between_scores_needs_a_cause_that_lasts_as_long(self):
+        def misses(weights=0, **report):
+            report = self.sound_report() | {"saved_bpb": [[0, 8], [20, 8], [40, 8], [300, 2]], **report}
+            verdict = history_report.judge(report, self.events, history_report.Run(300, weights=weights))
+            return "saved_bpb misses a sample" in verdict.complaints()
+
+        self.assertEqual([misses(weights) for weights in (0, 12e9, 14e9)], [True, True, False])
+        back = self.add("fault", node="A", t=100, kind="up")
+        self.assertTrue(misses(power_cuts=[{"t": 50}]))
+        back["t"] = 290
+        self.assertFalse(misses(power_cuts=[{"t": 50}]))
+        self.add("fault", node="B", t=61, kind="down")
+        self.assertTrue(misses())
+        self.add("fault", node="C", t=62, kind="down")
+        self.assertFalse(misses())
+
+    def test_a_save_after_the_end_counts_only_until_the_end(self):
+        self.add("saved", t=0, version=[0, 1, 0], weights="w0", holders=list("ABC"))
+        self.add("saved", t=41, version=[0, 1, 35], weights="w35", holders=list("ABC"))
+        self.steps[37]["gradients"] = [["i", [0, 1, 30]]]
+        self.assertEqual([history_report.unsaved_ages_s(self.events, end_t) for end_t in (100, 40)], [[7, 4], [6]])
