@@ -119,7 +119,7 @@ def _run_program(rig: Rig, program: str) -> None:
 
 
 def _overstates_saves(program: str) -> bool:
-    """Up to 1.0.0-rc.3, an export from folders takes unconfirmed entries for saves. Only a running swarm can tell."""
+    """Up to 1.0.0-rc.3, an export from folders takes unconfirmed entries for saves."""
     return subprocess.check_output([program, "--version"], text=True).strip().endswith(("rc.1", "rc.2", "rc.3"))
 
 
@@ -142,15 +142,20 @@ def upgrade(rig: Rig, older: str, stale: str = "1", empty: str = "1", late: str 
     time.sleep(15)
     ways = ["stale"] * int(stale) + ["empty"] * int(empty) + ["late"] * int(late)
     way, invite = dict(zip(rig.voters(), ways, strict=False)), rig.fresh_invite()
-    folder = "model-before" if _overstates_saves(older) else "offline-model-before"
-    if folder == "model-before":
-        rig.take("--folder", folder)
+    rig.take("--folder", "model-before")
     each(lambda node: node.kill(), rig.nodes)
-    if folder == "offline-model-before":
-        # Every confirmed save is in several logs, so also in a sound one.
-        sound = [node.folder for node in rig.nodes if way.get(node) not in ("stale", "empty")]
-        rig.take("--folder", folder, "--from-folders", *sound)
-    saves = json.loads((rig.options.out / "record" / folder / "versions.json").read_text())
+    # Every confirmed save is in several logs, so also in a sound one.
+    read = [node for node in rig.nodes if way.get(node) not in ("stale", "empty")]
+    if _overstates_saves(older):
+        # The newer program reads them instead. It counts a witness that it can't read as a signer, so it is given all.
+        _run_program(rig, newer)
+        read = rig.nodes
+    rig.take("--folder", "offline-model-before", "--from-folders", *(node.folder for node in read))
+    running, offline = (
+        json.loads((rig.options.out / "record" / folder / "versions.json").read_text())
+        for folder in ("model-before", "offline-model-before")
+    )
+    saves = {part: max(version, offline[part]) for part, version in running.items()}
 
     def start(node: Node) -> None:
         how = way.get(node, "own")
