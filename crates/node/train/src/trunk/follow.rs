@@ -237,6 +237,8 @@ impl Follower {
             let mut copy = exchange.shards[&part].copy.lock();
             match news {
                 News::Unchanged => copy.note_unchanged(world.now()),
+                // No change leads out of its follower's epoch.
+                News::Changed(signed) if !signed.0.version.same_epoch(version) => return None,
                 News::Changed(signed) if signed.0.version > version => changes.push((part, base, signed)),
                 // A relay that lacks a version most often waits for it too.
                 _ if is_from_owner => copy.note_broken(),

@@ -6,8 +6,9 @@ use futures::future::join_all;
 use hivemesh_custody::PartHost;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::{Bits, ModelSpec, Quantized};
+use hivemesh_net::Signature;
 use hivemesh_protocol::calls::OutputBody;
-use hivemesh_protocol::feed::{Bundle, Change, FollowRelay, News};
+use hivemesh_protocol::feed::{Bundle, Change, FollowOwner, FollowRelay, Held, News};
 use hivemesh_protocol::provenance::Served;
 use hivemesh_protocol::trunk::Borrow;
 use hivemesh_testbed::Testbed;
@@ -190,6 +191,53 @@ fn relays_that_have_fallen_behind_are_left_and_nothing_is_pulled() {
         assert_eq!(counter(forest.trainer(), "requests", "Pull"), pulls);
         assert!(counter(forest.trainer(), "trunk_relays_left", "lacking") > 8);
     });
+}
+
+/// Every relay gets the true news of one shard from its owner, and answers with what `lie` makes of that. The trainer keeps
+/// up. Returns how many relays it has left as forgers.
+fn forgers_left(seed: u64, lie: fn(&Held, News) -> Vec<News>) -> u64 {
+    hivemesh_testbed::run(seed, |bed| async move {
+        let forest = Forest::grow(&bed).await;
+        for relay in forest.relays() {
+            let client = relay.client.clone();
+            relay.client.net().serve(move |_, FollowRelay(held)| {
+                let client = client.clone();
+                async move {
+                    let request = FollowOwner { held: Held(held.0[..1].into()), offer: None };
+                    let (owner, deadline) = (client.owner(held.0[0].0)?, client.world().now() + seconds(2));
+                    let truth = client.net().call(owner, &request, deadline).await.ok().flatten();
+                    Some(Bundle(lie(&held, truth.and_then(|mut it| it.0.pop()).unwrap_or(News::Unchanged))))
+                }
+            });
+        }
+        forest.assert_it_keeps_up(&bed, 12).await;
+        counter(forest.trainer(), "trunk_relays_left", "forged")
+    })
+}
+
+#[test]
+fn a_relay_that_sends_other_weights_under_the_owners_true_signature_is_left() {
+    let forged = forgers_left(25, |held, mut truth| {
+        if let News::Changed(signed) = &mut truth {
+            signed.0.body = OutputBody::Whole(false_weights(held.0[0].0));
+        }
+        vec![truth]
+    });
+    assert!(forged > 8, "it has left {forged}");
+}
+
+/// No signature of such a version can be checked, just as if the shard had had an heir.
+#[test]
+fn a_relay_that_forges_versions_of_an_epoch_to_come_is_left() {
+    let forged = forgers_left(26, |held, _| {
+        let forge = |&(part, held): &(PartId, Version)| {
+            let (lie, version) = (false_weights(part), Version { epoch: held.epoch + 1, ..held });
+            let change = Change { version, weights: lie.fingerprint(), body: OutputBody::Whole(lie) };
+            News::Changed(Box::new((change, Signature::default())))
+        };
+        held.0.iter().map(forge).collect()
+    });
+    assert!(forged > 8, "it has left {forged}");
 }
 
 #[test]
