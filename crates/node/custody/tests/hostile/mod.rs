@@ -10,6 +10,7 @@ mod coup;
 mod fake_host;
 mod give_up;
 mod guests;
+mod handovers;
 mod holders;
 mod labels;
 mod last_acts;

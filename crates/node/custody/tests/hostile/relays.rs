@@ -141,6 +141,50 @@ fn a_holder_that_passes_no_delta_on_costs_no_copy() {
     costs_no_copy(std::future::pending);
 }
 
+#[test]
+fn a_holder_that_passes_on_deltas_of_the_wrong_length_costs_no_copy() {
+    costs_no_copy(|| std::future::ready(Some(Bytes::new())));
+    costs_no_copy(|| std::future::ready(Some(vec![0; EXPERT_BYTES].into())));
+}
+
+/// One holder answers so whenever it is offered a copy, in all of the owner's lanes. The round of saves in which it begins
+/// may be as late as in `costs_no_copy`, but not the next. Three other members really have each save.
+fn is_replaced_in_every_lane<F: Future<Output = StoreReply> + Send + 'static>(answer: fn() -> F) {
+    run(4, async |bed| {
+        let (swarm, holders) = saved_once(bed).await;
+        let liar = holders.into_iter().find(|&holder| holder != swarm.voters()[0]).unwrap();
+        swarm.life(liar).net.serve(move |_, _: StoreCopies| answer());
+        swarm.save_all(180).await;
+        swarm.save_all(85).await;
+        swarm.train(false);
+        swarm.wait(120).await;
+        for (part, holders) in experts().map(|part| (part, swarm.holders(part))) {
+            assert!(!holders.contains(&liar) && holders.len() >= 3, "{part:?} is on {holders:?}");
+            let question = AskSaveStatus { council: 0, generation: 0, parts: [part].into() };
+            let label = call(&swarm, OWNER, swarm.voters()[0], &question).await.unwrap()[0].saved.unwrap();
+            for holder in holders {
+                let fetch = FetchCheckpoint { part, digest: label.digest };
+                assert!(call(&swarm, holder, holder, &fetch).await.is_some(), "{holder} lacks {part:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_holder_whose_receipts_are_false_is_replaced_in_every_lane() {
+    is_replaced_in_every_lane(|| std::future::ready(StoreReply::Signed(Default::default(), None)));
+}
+
+#[test]
+fn a_holder_that_always_asks_for_the_base_is_replaced_in_every_lane() {
+    is_replaced_in_every_lane(|| std::future::ready(StoreReply::NeedsBase));
+}
+
+#[test]
+fn a_holder_that_answers_no_offer_is_replaced_in_every_lane() {
+    is_replaced_in_every_lane(std::future::pending);
+}
+
 /// They don't wait for the repair of all the other parts.
 #[test]
 fn saves_that_travel_along_chains_turn_to_a_spare_when_two_of_their_holders_die() {

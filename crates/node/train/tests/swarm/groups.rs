@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hivemesh_client::{Answer, CallError, InputGradient, Ticket};
 use hivemesh_custody::PartHost;
-use hivemesh_ids::PartId;
+use hivemesh_ids::{Fingerprint, PartId, Version};
 use hivemesh_model::device::{Accelerator, Lease};
 use hivemesh_model::offload::ExpertJob;
 use hivemesh_model::{
@@ -12,8 +12,11 @@ use hivemesh_model::{
     TrainablePart, Trunk, Visit,
 };
 use hivemesh_protocol::STALENESS_MAX;
-use hivemesh_protocol::calls::{Refusal, Skipped, WereTaken};
+use hivemesh_protocol::calls::{
+    Forward, ForwardOutput, ForwardReply, HostNotice, OutputBody, Refusal, Skipped, Succeeded, WereTaken,
+};
 use hivemesh_testbed::{Links, Testbed};
+use hivemesh_trust::FoundingKey;
 use parking_lot::Mutex;
 
 use crate::harness::*;
@@ -204,6 +207,66 @@ fn no_experts_version_falls_within_a_sum() {
         let caller = &swarm.members[2];
         caller.client.note_seen(PartId(10), epoch(1, 5));
         assert_eq!(call(caller, visit(8)).await.err(), Some(CallError::Outdated));
+    });
+}
+
+/// The first host answers a visit so. Returns the sums that the caller takes from that. The second host's expert still answers.
+fn sums_taken_from(lowest: u32, sums: Vec<f32>, others: Vec<Version>) -> Result<Vec<f32>, CallError> {
+    hivemesh_testbed::run(6, |bed| async move {
+        let swarm = swarm(&bed).await;
+        let (caller, weights) = (&swarm.members[2], Fingerprint::default());
+        let others = others.into_iter().map(|version| (version, weights)).collect();
+        let body = OutputBody::Sums(Quantized::new(&sums, 32, Bits::Full), others);
+        let lie = ForwardOutput { version: epoch(1, 0), weights, ticket: 1, body };
+        swarm.members[0].client.net().serve(move |_, Forward { items, .. }| {
+            let results = vec![Ok(lie.clone()); items.len()];
+            std::future::ready(ForwardReply { results, notice: HostNotice::default() })
+        });
+        let answer = call(caller, visit(lowest)).await;
+        let true_answer = caller.run(caller.client.forward(PartId(3), &rows(1))).await;
+        assert_eq!(true_answer.unwrap().version, epoch(1, 0));
+        answer.and_then(|answer| caller.client.output_rows(&answer.output, &answer.ticket))
+    })
+}
+
+#[test]
+fn a_sum_is_refused_unless_it_is_well_formed_and_all_its_experts_are_its_hosts() {
+    let (now, last) = (epoch(1, 0), epoch(1, u64::MAX));
+    assert_eq!(sums_taken_from(8, rows(2), vec![now; 2]), Ok(rows(2)));
+    for (lowest, sums, others) in [
+        (8, rows(2), vec![now]),
+        (8, rows(2), vec![now; 3]),
+        (8, rows(1), vec![now; 2]),
+        (8, vec![f32::NAN; 64], vec![now; 2]),
+        (8, vec![1e20; 64], vec![now; 2]),
+        (8, rows(2), vec![now, epoch(2, 0)]),
+        // The last of these three is the second host's.
+        (1, rows(2), vec![now, last]),
+    ] {
+        let case = format!("{lowest}, {} numbers from {}, {others:?}", sums.len(), sums[0]);
+        assert!(sums_taken_from(lowest, sums, others).is_err(), "{case}");
+    }
+}
+
+#[test]
+fn the_heir_of_one_expert_cannot_silence_the_rest_of_its_group() {
+    hivemesh_testbed::run(7, |bed| async move {
+        let swarm = swarm(&bed).await;
+        let [owner, heir, caller] = &swarm.members[..] else { unreachable!() };
+        let (net, part) = (heir.client.net(), PartId(9));
+        let is_silenced_by = async |signer, to: &Member, granted, epoch| {
+            let certificate =
+                FoundingKey::founding(signer).ownership_certificate(to.client.net().id(), granted, epoch);
+            let news = Succeeded { part, version: Version { epoch: 2, ..Version::default() }, certificate };
+            heir.run(net.call(owner.client.net().id(), &news, net.world().now() + seconds(2))).await.unwrap();
+            call(caller, visit(8)).await.is_err()
+        };
+        let organiser = organiser();
+        assert!(!is_silenced_by(&organiser, heir, PartId(8), 2).await, "by another expert's certificate");
+        assert!(!is_silenced_by(&organiser, caller, part, 2).await, "by another member's");
+        assert!(!is_silenced_by(&organiser, heir, part, 1).await, "by one of an earlier epoch");
+        assert!(!is_silenced_by(net.identity(), heir, part, 2).await, "by one of its own making");
+        assert!(is_silenced_by(&organiser, heir, part, 2).await, "a true heir is not heeded");
     });
 }
 

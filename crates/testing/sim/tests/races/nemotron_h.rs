@@ -75,3 +75,16 @@ fn names_a_noisy_host(settings: &[&str]) {
         swarm.recovers().await;
     });
 }
+
+/// Its sums are of the usual size, so only a spot check can find it. The limit is that for reversed input gradients.
+#[test]
+fn a_host_that_reverses_only_its_sums_is_named() {
+    race_in(&with_groups(), async |swarm| {
+        let liar = swarm.owner(PART).unwrap();
+        swarm.turn(liar, Attack::FlipSums);
+        let is_named = || named(swarm, Some(liar)).len() >= 7;
+        swarm.until("the liar is named", 1500, is_named).await;
+        assert!(named(swarm, Some(liar)).iter().all(|(id, _)| *id == swarm.id(liar).to_string()));
+        swarm.recovers().await;
+    });
+}

@@ -1,13 +1,18 @@
 //! Promises 2 and 4, for a push that has no ticket.
 
+use std::sync::Arc;
+
 use hivemesh_client::CallError;
+use hivemesh_custody::PartHost;
 use hivemesh_ids::{CallId, PartId, Version};
 use hivemesh_model::{Bits, Quantized, ShardGradient};
 use hivemesh_protocol::STALENESS_MAX;
-use hivemesh_protocol::push::ShardPush;
+use hivemesh_protocol::push::{Pushes, PushesReply, ShardPush};
+use parking_lot::Mutex;
 
-use super::{HOSTS, largest_shard};
+use super::{HOSTS, largest_shard, wide_spec};
 use crate::harness::*;
+use crate::training::start_trainer;
 
 /// Pushes `value` for every weight, with a residual of that age.
 async fn push(
@@ -66,4 +71,39 @@ fn no_push_goes_to_an_owner_that_its_client_knows_to_be_deposed() {
         bed.sleep(seconds(5)).await;
         assert_eq!(swarm.times_applied(CallId { client: caller.client.id(), number: 0 }), 0);
     });
+}
+
+/// One owner states this room, and another a true one. Returns the last push's size at each, and the steps that a third has taken.
+fn beside_an_owner_that_states(room: f32) -> ([usize; 2], u64) {
+    const TRUE_ROOM: f32 = 10e6;
+    hivemesh_testbed::run(33, |bed| async move {
+        let (swarm, sizes) = (Swarm::start(&bed, wide_spec(), HOSTS, 1).await, Arc::new(Mutex::new([0; 2])));
+        let large = |host: usize| {
+            let mut parts = wide_spec().shard_parts().filter(|&part| wide_spec().is_low_rank(part));
+            parts.find(|part| part.0 as usize % HOSTS == host).map(|part| (&swarm.members[host], part))
+        };
+        let owners = Vec::from_iter((0..HOSTS).filter_map(large));
+        for (place, trunk_bytes_per_s) in [room, TRUE_ROOM].into_iter().enumerate() {
+            let ((owner, part), sizes) = (owners[place], sizes.clone());
+            owner.client.net().serve(move |_, Pushes { items, .. }| {
+                let ours = items.iter().filter(|push| push.part == part);
+                ours.for_each(|push| sizes.lock()[place] = push.gradient.wire_bytes());
+                std::future::ready(PushesReply { results: vec![Ok(0); items.len()], trunk_bytes_per_s })
+            });
+        }
+        let _trainer = start_trainer(&swarm.members[HOSTS]);
+        bed.sleep(seconds(25)).await;
+        (*sizes.lock(), owners[2].0.host.version(owners[2].1).unwrap().step)
+    })
+}
+
+#[test]
+fn an_owners_false_room_gets_it_no_more_than_an_idle_owner_and_costs_other_shards_nothing() {
+    let ([idle, other], steps) = beside_an_owner_that_states(10e6);
+    for room in [f32::INFINITY, f32::MAX, 0.0, -1.0, f32::NAN] {
+        let (sizes, steps_now) = beside_an_owner_that_states(room);
+        let report = format!("{room}: {sizes:?} and {steps_now} steps, for {:?} and {steps}", [idle, other]);
+        assert!((1..=idle + idle / 10).contains(&sizes[0]), "{report}");
+        assert!(sizes[1] >= other - other / 10 && 10 * steps_now >= 8 * steps && steps > 0, "{report}");
+    }
 }
