@@ -131,7 +131,7 @@ impl Evaluator {
         let archive = self.node.archive();
         let last_rollback = || self.node.orders(OrderSet::snapshot_orders).rollback_number();
         let (started, mut settling) = (world.now(), Settling::new(0, last_rollback()));
-        let mut reach = Reach::new(0);
+        let mut reach = None;
         loop {
             let interval = self.curve.interval() + 1;
             world.sleep(Duration::from_secs(interval * every_s).saturating_sub(self.curve.unix_time())).await;
@@ -152,6 +152,9 @@ impl Evaluator {
             if !(has_moved || progress.awaits_scores()) {
                 continue;
             }
+            // A run that has never had a loss has no outage to wait out. It may have begun with too little room.
+            let reach =
+                reach.get_or_insert_with(|| progress.latest().map_or_else(Reach::default, |_| Reach::new(0)));
             reach.note(now_s, self.share_in_reach());
             if !self.is_chosen(interval) {
                 continue;

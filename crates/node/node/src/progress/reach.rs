@@ -6,6 +6,7 @@ pub const WHOLE_SHARE: f32 = 0.9;
 const OUTAGE_S_MAX: u64 = 600;
 
 /// The shares of the experts that have lately been in reach, each with its time.
+#[derive(Default)]
 pub struct Reach(Vec<(u64, f32)>);
 
 impl Reach {

@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use hivemesh_ids::PartId;
 use hivemesh_model::Footprint;
 use hivemesh_node::Capacity;
-use hivemesh_run::Order;
+use hivemesh_run::{Order, Validation};
 use hivemesh_testbed::run;
 
 use super::*;
@@ -213,5 +213,21 @@ fn one_large_member_among_small_ones_starts_the_run() {
         swarm.add().await;
         bed.sleep(seconds(120)).await;
         assert_eq!(swarm.running().0.len(), EXPERTS);
+    });
+}
+
+#[test]
+fn a_run_that_begins_with_too_little_room_has_a_held_out_loss_from_the_start() {
+    run(6, |bed| async move {
+        let scored = RunFile { validation: Some(Validation { every_s: 10, tokens: 64 }), ..run_file() };
+        let mut swarm = Swarm::found(&bed, scored, allowance(8), small_steps()).await;
+        swarm.grow_to(4).await;
+        bed.sleep(seconds(30)).await;
+        swarm.order(&swarm.organiser, Order::Start).await;
+        swarm.members.iter().for_each(|member| member.node.set_training(true));
+        bed.sleep(seconds(120)).await;
+        assert!(swarm.running().0.len() < EXPERTS * 4 / 5);
+        let curve = swarm.progress().curve;
+        assert!(curve.iter().filter(|point| point.bits_per_token.is_some()).count() >= 5, "{curve:#?}");
     });
 }
