@@ -37,10 +37,10 @@ pub(super) fn save_interval(cost: Duration, age: Duration, took: Duration, load:
     young(cost, age).min(negligible).min(aim).max(INTERVAL_MIN)
 }
 
-/// The time in which each of a node's large parts has its turn. They are saved one after another from the start, so the
-/// first round is as long as a batch would wait for its first save, which is until its age reaches Young's interval.
+/// The time in which each of a node's large parts has its turn. They are saved one after another from the start, so it is
+/// never shorter than the node can afford for good.
 pub(super) fn round_of_turns(cost: Cost, age: Duration) -> Duration {
-    young(cost.all, age.max(4 * cost.all)).min(ROUND).max(shortest(cost.own))
+    young(cost.all, age).min(ROUND).max(usual(cost.all)).max(shortest(cost.own))
 }
 
 fn young(cost: Duration, age: Duration) -> Duration {
@@ -105,6 +105,6 @@ mod tests {
             let round = |age_s| round_of_turns(cost, Duration::from_secs(age_s));
             [0, 100, 3600].map(|age_s| round(age_s).as_secs_f64().round() as u64)
         };
-        assert_eq!([1, 20, 150].map(rounds_s), [[4, 20, 60], [60, 60, 60], [100, 100, 100]]);
+        assert_eq!([1, 20, 150].map(rounds_s), [[10, 20, 60], [60, 60, 60], [100, 100, 100]]);
     }
 }
