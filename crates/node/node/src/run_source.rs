@@ -34,10 +34,17 @@ pub fn is_bookkeeping(name: &str) -> bool {
 /// this one, and dropped.
 async fn make_way_for(signed: &SignedRunFile, disk: &dyn Disk) -> Result<(), JoinError> {
     let Some(file) = disk.read(FILE.name).await? else { return Ok(()) };
-    if FILE.format.decode(&file).is_ok_and(|stored| stored.is_unrelated_to(signed)) {
+    if is_of_another_run(&file, signed) {
         return Err(JoinError::OtherRun);
     }
     Ok(disk.set_aside(FILE.name, &file).await?)
+}
+
+/// A wrong bit in a length shifts every later field, so that none agrees with the run's. But bytes are then left over.
+fn is_of_another_run(file: &[u8], signed: &SignedRunFile) -> bool {
+    let Ok((_, body)) = FILE.format.split(file) else { return false };
+    postcard::take_from_bytes::<SignedRunFile>(body)
+        .is_ok_and(|(stored, rest)| rest.is_empty() && stored.is_unrelated_to(signed))
 }
 
 pub(crate) struct LoadedRun {
@@ -130,6 +137,23 @@ impl LoadedRun {
         });
         Ok(())
     }
+}
+
+#[test]
+fn no_wrong_bit_makes_a_stored_run_file_another_runs() {
+    let run = RunFile::new("loom", hivemesh_model::ModelSpec::tiny());
+    let [own, other] = [1, 2].map(|seed| {
+        let founding = FoundingId((u64::MAX - u64::from(seed)).try_into().unwrap());
+        hivemesh_run::Organiser::from_seed([seed; 32]).sign_run_file(&run, founding)
+    });
+    let (sound, mut shifted) = (FILE.format.encode(&own), 0);
+    for bit in 0..8 * sound.len() {
+        let mut file = sound.clone();
+        file[bit / 8] ^= 1 << (bit % 8);
+        assert!(!is_of_another_run(&file, &own), "bit {bit}");
+        shifted += u32::from(FILE.format.decode(&file).is_ok_and(|stored| stored.is_unrelated_to(&own)));
+    }
+    assert!(shifted > 0 && is_of_another_run(&sound, &other));
 }
 
 #[test]
