@@ -209,7 +209,11 @@ impl Swarm {
             };
             let (replicas, parts): (String, _) =
                 (custody.replicas.iter().map(replica).collect(), custody.owned.len());
-            Some(format!("    machine {}: {reachability:?}, {peers} peers, {parts} parts{replicas}", host.0))
+            let outages = String::from_iter(custody.outages.iter().map(|outage| format!("; {outage}")));
+            Some(format!(
+                "    machine {}: {reachability:?}, {peers} peers, {parts} parts{replicas}{outages}",
+                host.0
+            ))
         };
         self.plan().members.iter().filter_map(|member| describe(member.host)).collect::<Vec<_>>().join("\n")
     }
