@@ -127,3 +127,20 @@ fn a_witness_with_a_full_disk_is_not_said_to_be_away() {
         swarm.save_all(90).await;
     });
 }
+
+/// A running replica only appends to its log, so it never finds the damage, and its next start loses all that came after.
+/// See `journal/seeds-of-rc5.md`.
+#[test]
+#[should_panic(expected = "is saved")]
+fn known_bug_logs_that_were_damaged_minutes_before_a_blackout_stop_no_restart() {
+    run(666, async |bed| {
+        let mut swarm = Swarm::training(bed, 7, 12).await;
+        for node in swarm.up() {
+            swarm.machine(node).disk().corrupt_where(|name| name.starts_with("council-"));
+        }
+        swarm.wait(120).await;
+        crate::forks::black_out(&mut swarm).await;
+        let (part, before) = (PartId(0), swarm.saved(PartId(0)));
+        swarm.until("it is saved again", 180, |swarm| swarm.saved(part) > before).await;
+    });
+}
