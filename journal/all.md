@@ -171,6 +171,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 
 ## How we test
 
+- [New seeds on 1.0.0-rc.5](seeds-of-rc5.md): a damaged run file, and logs that were damaged long before a restart.
 - [The last checks of 1.0.0-rc.4](last-checks-of-rc4.md): seeds, stories, mutations, and what was not run.
 - [An outside check of deltas and placement](outside-check-of-deltas-and-placement.md): no lost work, but rounded answers and slower failovers.
 - [Rules lost in rewrites](rules-lost-in-rewrites.md): what a second reader put back.

@@ -130,6 +130,18 @@ We played the shortened `hot` in the simulator, with 24 nodes and 256 experts, o
 
 The simulator didn't show twice the timeouts, so those are not traced. Nor is `home`'s worst host.
 
+## A wrong guess about `full-size`'s saves
+
+A round of saves now costs at most a tenth of a node's time from the start, where rc.4's first saves came sooner. We took that for the cause, and tried rc.4's first interval ("Try Young's first interval as the least round of turns").
+The stand-in shows the long waits, with `--calm --set model.ballast=4 --set swarm.cores_per_node=2 --set train_s=120`:
+
+| unsaved age at p99, s | seed 84317 | 84318 | 84319 |
+| --- | --- | --- | --- |
+| as it is | 57 | 81 | 41 |
+| with rc.4's first interval | 53 | 80 | 41 |
+
+It gained almost nothing, and two stories of slow links failed with it, so we took it back. The cause is still unknown.
+
 ## Not measured
 
 - **`thousand`,** whose shortened run takes four minutes by itself, **and `modest`,** which was to have no late call or join on three new seeds. Neither condition is shown to hold.
