@@ -1,7 +1,7 @@
 # Hosts count what they do
 
 **Finding.** Hosts took themselves for full with a third of their cores in use. With that mended, and with three whole cores each, members made **187 tokens/s, where they made 115.**
-The saved loss fell only 1.24 times as soon for it, so more tokens are now worth little.
+The saved loss fell 1.24 times as soon, though that run had another schedule of rates.
 **Decision.** A host counts the time that its batches took, and adds only the work that it refused. Members with narrow links still host little.
 
 ## The problem
@@ -34,8 +34,8 @@ The run lasted 440 s, on 100 machines for members, with the four slowest of 104 
 **The two gains were not measured apart.** The same arithmetic took a third less processor time on the less crowded machines. By the old count, a host of two groups would then have been full at about 170 tokens/s,
 which is arithmetic and not a measurement. So most of the gain in this run is the machines', and the mended count is what lets it go further.
 
-Take off the 45 s of the start and about 85 s by which the saved model lags, and learning was 1.35 times as fast. The shorter step explains up to 1.15 of that. So 1.63 times the tokens gave about 1.2,
-which is a power of a third. [The study](sharing-the-bytes.md) had said 0.47.
+**The losses can't be compared closely either.** We shortened the run by its `train_s`, and forgot that the rates decay to the end of that time. So this run's rates were near zero at 440 s, where the
+long run's had three quarters left. Before we saw that, we had concluded that tokens now return only their cube root, where [the study](sharing-the-bytes.md) says the power is 0.47. This run doesn't show that.
 
 ## What we left alone
 
@@ -46,4 +46,4 @@ which is a power of a third. [The study](sharing-the-bytes.md) had said 0.47.
 ## Our guesses
 
 - **First: low** for the rate, and wrong about the limit, which is now mostly the trainer's link.
-- **Second: right.**
+- **Second: near,** but it was not a fair test.
