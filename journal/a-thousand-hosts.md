@@ -60,7 +60,7 @@ The first limit comes first. This replaces [the table from before there were gro
 
 | limit | why | reached at | what would lift it |
 | --- | --- | --- | --- |
-| **Hosts' cores** | There are 1,024 groups, and a token takes 5.4 ms of their hosts among 200 real members, and 7.5 among 1,000 hollow ones. | 330,000 to 450,000 tokens/s with three cores each, so **3,000 to 4,000 members** | Hosts with eight cores or a card carry a million. The best twentieth of 20,000 would have them. |
+| **Hosts' cores** | There are 1,024 groups, and a token takes 5.4 ms of their hosts among 200 real members, and 7.5 among 1,000 hollow ones. | 330,000 to 450,000 tokens/s with three cores each, so **3,000 to 4,000 members** | Hosts with eight cores carry a million if those are never idle, and [`plan`](planning-a-run.md#what-binds-at-20000) says 14. The best twentieth of 20,000 may have them. |
 | Owners' downlinks | [Pushes](pushes-among-thousands.md) shrink from about 6,000 trainers. At 20,000 they have rank 1 or 2. | 6,000 trainers | Relays that sum, or fewer and faster trainers. |
 | Connections, and owners' tables | A node keeps 8,000, at 30 KB each. | 8,000 trainers | Higher bounds, for 600 MB a host. |
 | The DHT's busiest servers | Each trainer reads 16 keys every 4 s, from 48 servers. | 5 to 32 Mbps each at 20,000 | Listings could come down the trees. |

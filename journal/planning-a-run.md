@@ -1,8 +1,8 @@
 # Planning a run
 
-**Decision.** `hivemesh plan` takes the lower of two limits, that of all members and that of the hosts, each times a measured efficiency
+**Decision.** `hivemesh plan` takes the lowest of three limits, those of all members, of the hosts and of the open hosts, each times a measured efficiency
 ([`Efficiency::MEASURED`](../crates/programs/cli/src/commands/plan/forecast.rs)). Arithmetic comes from the one recorded `bench`. It answers in 9 ms.
-**The efficiencies are from the one run of 200 below, so that run doesn't test them. The two runs of 1,000 do, and the forecast is 2 and 2.5 times too high.**
+**The efficiencies are from the one run of 200 below, and the third limit was made with a run of 1,000 in view, so neither tests them.** A later run of 200 does. No run has had more than 1,000 trainers.
 
 ## The problem
 
@@ -47,6 +47,23 @@ The forecast says that the hosts bind among 1,000, and so they did: hosts' links
 That run overloaded its relays, which the forecast leaves out, and had faults that were being mended. An efficiency of 0.18 for hosts would meet it, and change nothing at 200. We did not take it from a void run.
 The last row is off for another reason: a fifth of its calls were starved of processor, and the forecast has no cost in processor time for a message.
 
+## The open hosts
+
+Hosts set the rate, and a trainer passes over only the quarter of them that allow least. Over a quarter of the hosts are open, and they also carry whatever passes between a member behind symmetric NAT and a host behind
+another router. So the third limit is the rate that fills 70% of such a host's downlink, which is the share that hosts allow. With a quarter open and 15% symmetric, each open member relays 0.42 of one trainer's traffic.
+
+| tokens/s a member | measured | two limits | **three** |
+| --- | --- | --- | --- |
+| 200 real, 30% behind NAT, in two runs | 84; 103 | 88; 92 | the same |
+| 1,000 hollow, 75% behind NAT, from 180 s on | 72, and from 64 to 84 by the minute | 106 | **82** |
+| the stand-in for 400, with 30% symmetric, before and after [the mends](off-the-trees.md) | 70; 98 | 108 | **70** |
+| 4,000 real, of whom 67 trained | 125 to 150 a trainer | 53 | 53 |
+
+**The run of 4,000 can't test the forecast,** which is for a swarm in which all train, and so fill the hosts. Where hosts have room, it gives a member about 110, and that run's trainers made a seventh to two fifths more.
+
+Our first form fitted the share of the downlink to the run of 1,000, and counted saves as a fixed load. It gave 28 for 200 members with a quarter open, where saves would in truth give way.
+The second took the links of the hosts that there are. It fell where `init` halves the groups, since more hosts have narrower links.
+
 ## What binds at 20,000
 
 The hosts' processors do. `loom` has at most 1,024 groups, and their arithmetic takes 5.3 ms a token. Three cores each allow 575,000 tokens/s, and the forecast is 213,000 from 2,000 members on.
@@ -54,12 +71,17 @@ The hosts' processors do. `loom` has at most 1,024 groups, and their arithmetic 
 | among 20,000, by the forecast | tokens/s | then bound by the hosts' |
 | --- | --- | --- |
 | as they are | 213,000 | processors |
-| six cores each | 426,000 | processors |
+| six cores each | 425,000 | processors |
+| eight cores each, or any more | 487,000 | downlinks |
+| sixteen cores, and links of 10 to 200 Mbps | 1,130,000 | processors |
 | a quarter with cards | 237,000 | processors |
-| all with cards | 309,000 | processors |
-| four times the experts | 751,000 | processors |
+| all with cards | 312,000 | processors |
+| four times the experts | 767,000 | processors |
 
-None of these has been run, and all share the guess that was twice too high at 1,000. The forecast takes hosts to have cards no more often than others.
+The hosts' downlinks bind next. A token brings them 2 KB of rows and 4.5 KB of pushes, and the widest twentieth of the members have 3 MB/s each for that. Owners would make pushes smaller first, at some cost in learning.
+So a million tokens/s need 1,024 hosts with about 14 cores and 80 Mbps, or four times as many groups with four cores. [Other limits](a-thousand-hosts.md#what-binds-at-20000) come from 6,000 trainers on.
+
+None of these has been run, and the hosts' efficiency is a guess. The forecast takes hosts to have cards no more often than others.
 We first took a member with a card to be held back only by its link, which gave 2.2 million for all with cards. But cards take no backward calls, and those are two thirds of a host's arithmetic.
 
 ## Which model

@@ -55,6 +55,8 @@ fn an_impossible_plan_is_refused_with_its_cause() {
         ("--volunteers 9 --days NaN", "give a number"),
         ("--volunteers 9 --days 1 --tokens 1B", "cannot be used with"),
         ("--volunteers 9 --days 1 --up-mbps 50-10", "lower figure first"),
+        ("--volunteers 9 --days 1 --open 0", "at least 1"),
+        ("--volunteers 9 --days 1 --open 60 --symmetric 50", "over 100"),
     ] {
         let output = workspace.output(&format!("plan {flags}"));
         assert!(

@@ -14,13 +14,17 @@ pub struct Efficiency {
     pub processors: f64,
     /// Of a host's cores, where there are far more members than groups.
     pub hosts: f64,
+    /// Of the downlink of an open host, which also relays.
+    pub open_links: f64,
 }
 
 impl Efficiency {
-    /// From the whole run that `tests.rs` names. In its report's table by link, `processors` is the widest members' rate
-    /// over their limit, and `links` then makes the mean rate come out. `hosts` is a guess, since 200 members don't fill theirs.
-    pub const MEASURED: Self = Self { links: 0.8, processors: 0.37, hosts: 0.37 };
-    pub const PERFECT: Self = Self { links: 1.0, processors: 1.0, hosts: 1.0 };
+    /// From the runs that `tests.rs` names. In the table by link of the run of 200, `processors` is the widest members' rate
+    /// over their limit, and `links` then makes the mean rate come out. `open_links` is what hosts allow of a downlink,
+    /// and the run of 1,000 agrees.
+    /// `hosts` is a guess, since no run has filled theirs.
+    pub const MEASURED: Self = Self { links: 0.8, processors: 0.37, hosts: 0.37, open_links: 0.7 };
+    pub const PERFECT: Self = Self { links: 1.0, processors: 1.0, hosts: 1.0, open_links: 1.0 };
 }
 
 /// Headers and resends multiply a message's bytes by this.
@@ -32,6 +36,8 @@ const MESSAGE_BYTES: f64 = 800.0;
 /// Pushes take this for each number that a token sends to an expert, before the projection down. They keep to this share of a link.
 const PUSHED_BYTES_PER_NUMBER: f64 = 0.25;
 const PUSHES_SHARE_MAX: f64 = 0.2;
+/// Narrow links and full owners make pushes smaller. The runs of 200 and of 1,000 sent about this share.
+const PUSHES_SENT_SHARE: f64 = 0.5;
 /// The DHT and the councils.
 const UPKEEP_BYTES_PER_S: f64 = 40_000.0;
 /// The trunk's deltas take this for each weight, up to their allowance.
@@ -58,6 +64,9 @@ pub struct Volunteers {
     pub cores: f64,
     /// The share of them that have a graphics card, which does all of their arithmetic but the experts' backward calls.
     pub card_share: f64,
+    /// The shares that strangers can reach, and that are behind symmetric NAT. The rest are behind ordinary routers.
+    pub open_share: f64,
+    pub symmetric_share: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -96,12 +105,16 @@ impl Forecast {
 struct Swarm {
     online: u32,
     hosts: u32,
+    /// The same with the smallest groups.
+    hosts_max: u32,
     efficiency: Efficiency,
     /// Trainers send half of these, and hosts half.
     call_bytes: f64,
     push_bytes: f64,
     /// Deltas, saves and upkeep.
     steady_bytes_per_s: f64,
+    /// The deltas alone.
+    delta_bytes_per_s: f64,
     /// One core's time: all of it, the hosts' part, and the part of that which no card takes.
     token_s: f64,
     experts_s: f64,
@@ -117,7 +130,8 @@ impl Swarm {
         // A step has about a thousand tokens or more, and calls each expert once.
         let step_tokens = spec.context.max(1024) as f64;
         let calls = visits.min(experts / step_tokens);
-        // A larger swarm is given smaller groups. Messages are counted as for the smallest, so that no forecast falls there.
+        // A larger swarm is given smaller groups. Messages and open hosts' links are counted as for the
+        // smallest, so that no forecast falls there.
         let smallest_group = spec
             .groups()
             .map_or(1, |groups| spec.groups_for(usize::MAX).unwrap_or(groups).size.min(groups.size));
@@ -139,12 +153,14 @@ impl Swarm {
         Self {
             online,
             hosts: online.min(spec.experts() / spec.groups().map_or(1, |groups| groups.size as u32)),
+            hosts_max: online.min(spec.experts() / smallest_group as u32),
             efficiency,
             call_bytes: WIRE_OVERHEAD * rows.iter().sum::<f64>()
                 + calls * CALL_BYTES
                 + messages * MESSAGE_BYTES,
             push_bytes: WIRE_OVERHEAD * visits * spec.width as f64 * PUSHED_BYTES_PER_NUMBER,
             steady_bytes_per_s: UPKEEP_BYTES_PER_S + WIRE_OVERHEAD * (deltas + saves),
+            delta_bytes_per_s: WIRE_OVERHEAD * deltas,
             by_round_trips: if spec.context <= SHORT_CONTEXT_MAX {
                 SMALL_STEPS_TOKENS_PER_S
             } else {
@@ -161,7 +177,27 @@ impl Swarm {
         (self.efficiency.links * link - self.steady_bytes_per_s).max(TRAINING_SHARE_MIN * link)
     }
 
-    /// The lower of two limits: that of all members, who share all the work, and that of the hosts, who alone do the experts'.
+    /// The part of the sample of links that so many of the members have.
+    fn widest<'a>(&self, links: &'a [f64], members: u32) -> &'a [f64] {
+        &links[..(links.len() * members as usize).div_ceil(self.online as usize)]
+    }
+
+    /// The swarm's rate that fills the downlink of an open host. Beside its own rows and pushes, it takes in its share of all
+    /// that passes between members behind symmetric NAT and hosts behind other routers. Saves give way to that.
+    fn by_open_hosts(&self, volunteers: &Volunteers, links: &[f64]) -> f64 {
+        let widest = self.widest(links, self.hosts_max);
+        let link = widest.iter().sum::<f64>() / widest.len() as f64;
+        let push_bytes = PUSHES_SENT_SHARE * self.push_bytes;
+        let &Volunteers { open_share, symmetric_share, .. } = volunteers;
+        let relayed_for_each = symmetric_share * (1.0 - open_share / (1.0 - symmetric_share)) / open_share;
+        let steady = UPKEEP_BYTES_PER_S + (1.0 + relayed_for_each) * self.delta_bytes_per_s;
+        let hosted = (self.call_bytes / 2.0 + push_bytes) / f64::from(self.hosts);
+        let relayed = relayed_for_each * (self.call_bytes + push_bytes) / f64::from(self.online);
+        (self.efficiency.open_links * link - steady).max(TRAINING_SHARE_MIN * link) / (hosted + relayed)
+    }
+
+    /// The lowest of three limits: that of all members, who share all the work, that of the hosts, who alone do the experts',
+    /// and that of the open hosts, who also relay.
     fn forecast(&self, volunteers: &Volunteers, links: &[f64]) -> Forecast {
         // Members with these links, without a card and with one, of whose cores a token takes so long.
         let kinds = |links: &[f64], by_link: &dyn Fn(f64) -> f64, efficiency: f64, token_s: f64| {
@@ -181,7 +217,7 @@ impl Swarm {
         let mut all = kinds(links, &by_link, self.efficiency.processors, self.token_s);
         let most = MEDIANS_MAX * median_rate(&mut all);
         all.iter_mut().for_each(|kind| kind.rate = kind.rate.min(most));
-        let widest = &links[..(links.len() * self.hosts as usize).div_ceil(self.online as usize)];
+        let widest = self.widest(links, self.hosts);
         let hosts = kinds(
             widest,
             &|link| 2.0 * self.spare(link) / self.call_bytes,
@@ -191,13 +227,19 @@ impl Swarm {
 
         let by_members = f64::from(self.online) * mean(&all, |kind| kind.rate);
         let by_hosts = f64::from(self.hosts) * mean(&hosts, |kind| kind.rate);
-        let (useful_tokens_per_s, are_hosts_full) = (by_members.min(by_hosts), by_hosts < by_members);
+        let by_open_hosts = self.by_open_hosts(volunteers, links);
+        let useful_tokens_per_s = by_members.min(by_hosts).min(by_open_hosts);
+        let are_hosts_full = useful_tokens_per_s < by_members;
         let sent = |&Kind { link, rate, .. }: &Kind| {
             let rate = rate * useful_tokens_per_s / by_members;
             let steady = self.efficiency.links * link - self.spare(link);
             steady + rate * self.call_bytes + (rate * self.push_bytes).min(PUSHES_SHARE_MAX * link)
         };
-        let binding = if are_hosts_full { &hosts } else { &all };
+        let binding: &[Kind] = match () {
+            () if !are_hosts_full => &all,
+            () if by_hosts < by_open_hosts => &hosts,
+            () => &[],
+        };
         Forecast {
             online: self.online,
             hosts: self.hosts,

@@ -8,7 +8,7 @@ mod tests;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::builder::PossibleValuesParser;
 use forecast::{Efficiency, Forecast, Volunteers};
 use hivemesh_dataset::Tokenizer;
@@ -30,6 +30,9 @@ pub const VOLUNTEERS: RangeInclusive<i64> = 3..=1_000_000;
 const MBPS_DEFAULT: RangeInclusive<f64> = 10.0..=50.0;
 /// Half of an ordinary gaming PC's.
 const CORES_DEFAULT: f64 = 3.0;
+/// Guesses, as in the run of 1,000: a quarter are open, and this share of the rest are behind symmetric NAT.
+const OPEN_PERCENT_DEFAULT: f64 = 25.0;
+const SYMMETRIC_SHARE_DEFAULT: f64 = 0.2;
 
 #[derive(clap::Args, Default)]
 #[command(group = clap::ArgGroup::new("length").args(["tokens", "days"]).required(true))]
@@ -67,6 +70,12 @@ pub struct Args {
     /// The percentage of them that lend a graphics card [default: 0]
     #[arg(long, value_name = "PERCENT", value_parser = percent)]
     cards: Option<f64>,
+    /// The percentage of them that strangers can reach, which relay for the others [default: 25]
+    #[arg(long, value_name = "PERCENT", value_parser = percent)]
+    open: Option<f64>,
+    /// The percentage of them behind symmetric NAT, who need relays [default: a fifth of those that are not open]
+    #[arg(long, value_name = "PERCENT", value_parser = percent)]
+    symmetric: Option<f64>,
     /// The tokenizer that you will give `init`. A larger one takes more memory [default: one of the preset's size]
     #[arg(long)]
     tokenizer: Option<PathBuf>,
@@ -133,7 +142,13 @@ impl Args {
         let up_mbps = self.up_mbps.clone().unwrap_or(MBPS_DEFAULT);
         let hours = self.hours.filter(|_| !self.same_hours).unwrap_or(24);
         let caps_bytes = f64::from(self.volunteers) * self.monthly_gb.unwrap_or(f64::INFINITY) * 1e9;
+        let open = self.open.unwrap_or(OPEN_PERCENT_DEFAULT);
+        let symmetric = self.symmetric.unwrap_or((100.0 - open) * SYMMETRIC_SHARE_DEFAULT);
+        ensure!(open >= 1.0, "members find each other through open ones, so --open must be at least 1");
+        ensure!(open + symmetric <= 100.0, "--open and --symmetric add up to over 100");
         let volunteers = Volunteers {
+            open_share: open / 100.0,
+            symmetric_share: symmetric / 100.0,
             online: self.volunteers * u32::from(hours) / 24,
             traffic_bytes_per_s: caps_bytes / (MONTH_S * self.share_training()),
             down_mbps: self.down_mbps.clone().unwrap_or(up_mbps.clone()),
