@@ -71,8 +71,8 @@ pub struct TrainerPace {
     pub made: f32,
     /// What it would make if hosts set no limit.
     pub wanted: f32,
-    /// It hosts a group of experts as well.
-    pub is_host: bool,
+    /// Hosts may leave their training to it: it hosts no group of experts, and its rows need no relays.
+    pub relieves_hosts: bool,
 }
 
 /// The most that a host lets any one trainer make.
@@ -82,7 +82,7 @@ pub struct Allowance {
     pub limit: HostLimit,
     /// What the fastest quarter of the trainers want, and at least four of them. It is zero where there are fewer.
     pub usual_tokens_per_s: f32,
-    /// How full the host would be if only the members that host no group trained, as fast as they want. It is zero where they
+    /// How full the host would be if only the members that relieve hosts trained, as fast as they want. It is zero where they
     /// are too few to be left alone with the model.
     pub filled_by_others: f32,
 }

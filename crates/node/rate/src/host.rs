@@ -91,9 +91,9 @@ impl HostRate {
             Some(Allowance { tokens_per_s: rate as f32, limit, usual_tokens_per_s, filled_by_others });
     }
 
-    /// By the trainers that host no group. Each counts as their median, which a few liars can't set.
+    /// By the trainers that relieve hosts. Each counts as their median, which a few liars can't set.
     fn wanted_by_others(&self) -> f64 {
-        let others = self.trainers.values().filter(|(pace, _)| !pace.is_host);
+        let others = self.trainers.values().filter(|(pace, _)| pace.relieves_hosts);
         let mut wants = Vec::from_iter(others.map(|(pace, _)| f64::from(pace.wanted)));
         let count = wants.len();
         if count <= TRAINERS_FOR_MEDIAN_MIN || (count as f64) < OTHERS_SHARE_MIN * self.trainers.len() as f64
@@ -145,7 +145,7 @@ mod tests {
             let (made, wanted) = if member < 4 { (100.0, 1000.0) } else { (1e-9, 1e-9) };
             host.note_pace(
                 PeerId([member; 32]),
-                TrainerPace { made, wanted, is_host: false },
+                TrainerPace { made, wanted, relieves_hosts: true },
                 member < 4,
                 now,
             );

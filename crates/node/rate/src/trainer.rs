@@ -136,6 +136,7 @@ pub struct TrainerRate {
     last_step: Option<LastStep>,
     only_hosts: bool,
     is_host: bool,
+    is_hard_to_reach: bool,
     /// How long steps have lately had to wait after they were due, for memory or the processor.
     usual_delay: Duration,
 }
@@ -186,6 +187,7 @@ impl TrainerRate {
             last_step: None,
             only_hosts: false,
             is_host: false,
+            is_hard_to_reach: false,
             usual_delay: Duration::ZERO,
         }
     }
@@ -246,9 +248,10 @@ impl TrainerRate {
         self.hosts.retain(|_, called| self.steps_begun - *called <= HOST_REMEMBERED_STEPS);
     }
 
-    /// Whether the member hosts a group of experts.
-    pub fn note_hosting(&mut self, is_host: bool) {
-        self.is_host = is_host;
+    /// Whether the member hosts a group of experts, and whether it needs relays to most homes. Such a member's tokens take
+    /// three times as much of open hosts' links, so no host should stop training to make room for them.
+    pub fn note_place(&mut self, is_host: bool, is_hard_to_reach: bool) {
+        (self.is_host, self.is_hard_to_reach) = (is_host, is_hard_to_reach);
     }
 
     /// Its steps no longer wait for anything, and what the node now sends is not theirs.
@@ -353,7 +356,7 @@ impl TrainerRate {
         TrainerPace {
             made: tokens / self.last_step.as_ref().map_or(plan.spacing, spacing).as_secs_f32(),
             wanted: self.wanted(plan) as f32,
-            is_host: self.is_host,
+            relieves_hosts: !self.is_host && !self.is_hard_to_reach,
         }
     }
 

@@ -26,13 +26,14 @@ struct Kind {
     experts: f64,
     /// When it begins to train.
     from_s: usize,
+    is_hard_to_reach: bool,
     /// What it says in place of the truth, as a trainer and as a host.
     false_pace: Option<TrainerPace>,
     false_allowance: Option<f32>,
 }
 
 fn member(mbps: f64, experts: f64, from_s: usize) -> Kind {
-    Kind { mbps, experts, from_s, false_pace: None, false_allowance: None }
+    Kind { mbps, experts, from_s, is_hard_to_reach: false, false_pace: None, false_allowance: None }
 }
 
 fn host(mbps: f64) -> Kind {
@@ -107,7 +108,7 @@ impl Run {
             if second == kind.from_s {
                 trainer.resume((index as f64 * 0.618).fract(), now);
             } else if second > kind.from_s {
-                trainer.note_hosting(kind.experts > 0.0);
+                trainer.note_place(kind.experts > 0.0, kind.is_hard_to_reach);
                 trainer.review(resources, SECOND, |host| heard[usize::from(host.0[0])]);
                 let plan = trainer.plan(resources);
                 if member.role.review(trainer.worth(&plan), SECOND) {
@@ -209,7 +210,8 @@ fn a_fifth_of_the_hosts_cannot_set_the_rate_by_lying_or_by_being_slow() {
 #[test]
 fn a_trainer_that_lies_of_its_pace_hardly_changes_the_others() {
     for (made, wanted) in [(1e30, 1e30), (1e30, 1e-9), (1e-9, 1e30), (f32::NAN, -1.0)] {
-        let liar = Kind { false_pace: Some(TrainerPace { made, wanted, is_host: false }), ..trainer(50.0) };
+        let liar =
+            Kind { false_pace: Some(TrainerPace { made, wanted, relieves_hosts: true }), ..trainer(50.0) };
         Run::new([hosts_and_trainers(100, 99), vec![liar]].concat(), 200).assert_full(0..100, 80);
     }
 }
@@ -247,8 +249,19 @@ fn hosts_stop_training_once_the_others_can_fill_them_and_the_swarm_is_no_slower(
 }
 
 #[test]
+fn hosts_are_not_told_to_stop_for_trainers_that_need_relays_and_those_train_on() {
+    let is_told_to_stop = |is_hard_to_reach| {
+        let others = vec![Kind { is_hard_to_reach, ..trainer(50.0) }; 140];
+        let run = Run::new([vec![member(30.0, 1.0, 0); 60], others].concat(), 400);
+        assert!((60..200).all(|other| run.rate(other..other + 1, 300..400) > 0.0));
+        run.0[0].allowed.iter().flatten().any(|it| it.filled_by_others > 1.0)
+    };
+    assert_eq!([false, true].map(is_told_to_stop), [true, false]);
+}
+
+#[test]
 fn hosts_go_on_training_where_the_others_are_slow_or_only_a_boastful_fifth() {
-    let boast = TrainerPace { made: 1.0, wanted: 1e30, is_host: false };
+    let boast = TrainerPace { made: 1.0, wanted: 1e30, relieves_hosts: true };
     for (other, count) in [(trainer(10.0), 100), (Kind { false_pace: Some(boast), ..trainer(50.0) }, 25)] {
         let run = Run::new([vec![member(50.0, 1.0, 0); 100], vec![other; count]].concat(), 400);
         assert!((0..100).all(|host| run.rate(host..host + 1, 300..400) > 0.0), "beside {count}");

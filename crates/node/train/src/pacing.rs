@@ -190,7 +190,7 @@ impl Shared {
                 continue;
             }
             let (resources, is_host, mut rate) = (self.resources(), self.hosts_a_group(), self.rate.lock());
-            rate.note_hosting(is_host);
+            rate.note_place(is_host, client.net().connectivity().is_hard_to_reach());
             rate.review(resources, MEASURE_EVERY, |host| client.allowance(host));
             let plan = rate.plan(resources);
             only_hosts = role.review(rate.worth(&plan), MEASURE_EVERY);

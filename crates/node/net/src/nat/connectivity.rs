@@ -26,6 +26,11 @@ impl Default for Connectivity {
 }
 
 impl Connectivity {
+    /// Whether it may need relays to a member behind an ordinary router.
+    pub fn is_hard_to_reach(self) -> bool {
+        self.flows_max.is_some() || self.needs_relay_to(Self::default())
+    }
+
     pub fn needs_relay_to(self, other: Self) -> bool {
         use NatKind::{Open, Ordinary};
         let by_ipv4 = matches!(self.ipv4.zip(other.ipv4), Some((Open, _) | (_, Open) | (Ordinary, Ordinary)));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_net::{Class, Connectivity};
+use hivemesh_net::Class;
 use hivemesh_protocol::feed::{Bundle, FollowRelay, Held, News, stripe_of, stripes};
 use hivemesh_protocol::trunk::delta_bytes_per_s;
 
@@ -89,9 +89,8 @@ impl TrunkExchange {
 
     /// A member that is hard to reach has none: what it passed on would also cross open members' links, once each way.
     fn places(&self) -> usize {
-        let (net, own) = (self.client.net(), self.client.net().connectivity());
-        let is_hard_to_reach = own.flows_max.is_some() || own.needs_relay_to(Connectivity::default());
-        match self.is_following() && !is_hard_to_reach {
+        let net = self.client.net();
+        match self.is_following() && !net.connectivity().is_hard_to_reach() {
             true => places_for(net.uplink_bytes_per_s() as f64, self.client.world().cpu_share()),
             false => 0,
         }

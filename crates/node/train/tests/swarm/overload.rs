@@ -80,7 +80,7 @@ fn a_host_allows_the_rate_that_would_fill_its_processor_when_calls_share_batches
                 first_number,
                 fair_rows: Vec::new(),
                 outcomes: None,
-                pace: Some(TrainerPace { made: 100.0, wanted: 1e9, is_host: false }),
+                pace: Some(TrainerPace { made: 100.0, wanted: 1e9, relieves_hosts: true }),
                 swarm_tokens: None,
                 reply_bits: Bits::Four,
                 items: vec![ForwardItem { part: EXPERT, input }],
