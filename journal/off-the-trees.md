@@ -1,7 +1,7 @@
 # Why trainers fell off the trees, and what relays cost
 
 **Finding.** Among [1,000 hollow members](thousands-at-work.md), four faults fed each other: sound owners were shunned, one late shard made all its trainers pull, broken relays were never left, and hosts stopped training to make room for relayed trainers.
-**Decision.** All four are mended. **Symmetric NAT and small routers still keep only about half of the calm rate, where the aim is 85%.** No run of 1,000 real processes has had the mends.
+**Decision.** All four are mended. **Symmetric NAT and small routers still keep only 52 and 63% of the calm rate, where the aim is 85%.** No run of 1,000 real processes has had the mends.
 
 ## What the run's counters said
 
@@ -26,17 +26,21 @@ The records were not kept, so the first three causes below come from these count
 
 ## What each gains
 
-These are stand-ins at a scale of 16, with a quarter of the members open, the published bench and seed 7201. Each figure is one run, from 100 s to its end at 200 or 250 s. No stand-in has enough members to show the first fault.
+These are stand-ins at a scale of 16, with a quarter of the members open, the published bench and seed 7201. Each figure is one run, from 100 s to its end at 200 to 400 s. No stand-in has enough members to show the first fault.
 
-| tokens/s a member (repairs) | before | the trees mended | and hosts don't stop for relayed trainers |
-| --- | --- | --- | --- |
-| 400, with ordinary routers only | 191 (1,578) | 193 (3) | |
-| 400, 30% symmetric | 70 (3,129) | 84 (1,203), and falling | **98** |
-| 400, 30% with routers that hold half of the swarm | 98 (5,160) | 91 (1,859) | 97 |
-| 1,000, 15% symmetric | 126 (6,424) | 123 | **148** |
+| tokens/s a member (repairs) | before | the trees mended | and hosts don't stop for relayed trainers | as landed, with others' changes |
+| --- | --- | --- | --- | --- |
+| 200, of which 15% crash | 174 (656) | | | 175 (65) |
+| 400, with ordinary routers only | 191 (1,578) | 193 (3) | | 193 (3) |
+| 400, 30% symmetric | 70 (3,129) | 84 (1,203), and falling | **98** | 99 |
+| 400, 30% with routers that hold half of the swarm | 98 (5,160) | 91 (1,859) | 97 | 122 |
+| 1,000, 15% symmetric | 126 (6,424) | 123 (3,819) | **148** | 161 |
 
-The last column is of a trial build. For small routers it also had longer bursts at relays, and in the other rows no host stopped at all, as none does there under the rule that we kept.
+The third column is of a trial build. For small routers it also had longer bursts at relays, and in the other rows no host stopped at all, as none does there under the rule that we kept.
 With 30% symmetric, forward rows that timed out fell from 6.9% to 1.5%. Among 1,000 they fell from 2.1% to 0.8%, and the slowest join from 7.0 s to 4.5.
+
+**The worst host did not gain.** Before and as landed, it learned from 78 and 82% of its rows with symmetric NAT, from 79 and 53% with small routers, and from 54 and 37% among 1,000. The trials ranged from 59 to 93% on seed 7201.
+With small routers, relays still drop a fifth of what they are sent, and longer bursts stopped that in the trial. We had no time to test those against abuse.
 
 ## Who carries what is relayed
 

@@ -85,6 +85,8 @@ in a rollback, so this costs one condition. `hot` and `thousand` were not run.
 
 ## What is left
 
+Among 1,000, [trainers fell off these trees](off-the-trees.md).
+
 **Most of the lag is the interval between versions.** A large shard publishes every 11 s. A push waits half of that for its version, which is then half of that old when it is used. The tree adds under a second.
 The interval is long [so that residuals last](keeping-the-residual.md).
 

@@ -86,7 +86,7 @@ One run on the way gave 50%, with more groups on the wide hosts.
 | they know, and host all the same | 116; 101 | 39; 27% | 0; 16 |
 | **they know, and don't host** | 100; 121 | 80; 77% | **1;** 0 |
 
-With seed 7202 the swarm never formed once the nodes knew, with or without the rule: one member did not learn of every expert in time. That and the late join are not traced, and have no test yet.
+With seed 7202 the swarm never formed once the nodes knew, with or without the rule: one member did not learn of every expert in time. [A later entry](off-the-trees.md) traces that seed, and has newer figures.
 
 ## The tenth that seemed never to train
 
