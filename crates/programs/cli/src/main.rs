@@ -145,8 +145,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => return hivemesh_lab::demo::main(args),
         #[cfg(feature = "demo")]
         Command::Lab(args) => {
-            let favour_speed = || allocator::set(allocator::Keeping::Lavish);
-            return hivemesh_lab::main(args, commands::export::for_lab::export, favour_speed);
+            return hivemesh_lab::main(args, commands::export::for_lab::export, volunteer::favour_speed);
         }
         Command::GpuDriver => graphics::serve(),
         Command::Open(args) => open::main(args),

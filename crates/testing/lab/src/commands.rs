@@ -101,8 +101,9 @@ struct SoloArgs {
     step_tokens: usize,
 }
 
-/// The lab can't reach these by itself: the `export` command, and what lets the allocator spend memory on speed.
-pub fn main(args: Args, export: ExportFn, favour_speed: fn()) -> ExitCode {
+/// The lab can't reach these by itself: the `export` command, and what lets the allocator spend memory on speed
+/// within a limit of so many bytes.
+pub fn main(args: Args, export: ExportFn, favour_speed: fn(Option<u64>)) -> ExitCode {
     exit(match args.command {
         Command::Run(args) => run(args),
         Command::Solo(SoloArgs { inputs, step_tokens }) => inputs.load().and_then(|(scenario, text)| {
@@ -115,7 +116,7 @@ pub fn main(args: Args, export: ExportFn, favour_speed: fn()) -> ExitCode {
         #[cfg(feature = "sim")]
         Command::Sim(args) => {
             // It goes from node to node through gigabytes of heap, and so keeps missing the TLB.
-            favour_speed();
+            favour_speed(None);
             Ok(hivemesh_sim::main(args))
         }
         Command::Member => Ok(member::main(export, favour_speed)),

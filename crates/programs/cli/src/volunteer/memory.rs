@@ -40,6 +40,20 @@ pub fn default_limit_bytes() -> u64 {
     *LIMIT
 }
 
+/// For the lab, whose nodes have no supervisor: spends memory on speed as a volunteer's node of a large model would.
+#[cfg(feature = "demo")]
+pub fn favour_speed(limit_bytes: Option<u64>) {
+    let Some(limit_bytes) = limit_bytes else { return crate::allocator::set(Keeping::Lavish) };
+    let mut guard = MemoryGuard::new(Instant::now(), limit_bytes);
+    std::thread::spawn(move || {
+        loop {
+            guard.check_usage(Instant::now(), used_bytes(), limit_bytes);
+            crate::allocator::set(guard.keeping(true));
+            std::thread::sleep(crate::limits::TICK);
+        }
+    });
+}
+
 pub struct MemoryGuard {
     /// These three hold until the limit is changed.
     peak_share: f64,

@@ -68,6 +68,8 @@ use card::CardDemand;
 use contention::Contention;
 use drivers::Drivers;
 use memory::MemoryGuard;
+#[cfg(feature = "demo")]
+pub use memory::favour_speed;
 use records::{FOLDER_MOVED, Revisions};
 use slowness::RecentService;
 use swarm_view::SwarmWatcher;

@@ -54,7 +54,7 @@ struct LabMachine {
     leave: Notify,
 }
 
-pub fn main(export: ExportFn, favour_speed: fn()) -> ExitCode {
+pub fn main(export: ExportFn, favour_speed: fn(Option<u64>)) -> ExitCode {
     os::die_with_parent();
     os::take_own_name();
     let Err(error) = live(export, favour_speed) else { return ExitCode::SUCCESS };
@@ -62,13 +62,12 @@ pub fn main(export: ExportFn, favour_speed: fn()) -> ExitCode {
     ExitCode::FAILURE
 }
 
-fn live(export: ExportFn, favour_speed: fn()) -> Outcome {
+fn live(export: ExportFn, favour_speed: fn(Option<u64>)) -> Outcome {
     let first_line = io::stdin().lines().next().transpose()?.unwrap_or_default();
     let launch: Launch =
         serde_json::from_str(&first_line).map_err(|_| "only `hivemesh lab run` starts this command")?;
-    // As a volunteer's node does while it is well within its memory.
     if launch.member.is_node() && !launch.setup.hollow && launch.setup.spec.has_large_buffers() {
-        favour_speed();
+        favour_speed(launch.swarm.memory_mb.map(|mb| (mb * 1e6) as u64));
     }
     if launch.crowded {
         os::be_nicer(MEMBER_NICENESS);
