@@ -26,6 +26,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 - [Products in 8-bit integers](eight-bit-products.md): experts and the trunk, with the roofline for each instruction set.
 - [A cheaper token](a-cheaper-token.md): a sampled head, fewer passes in the optimizer, and why calls gained nothing.
 - [A token in a real node](a-token-in-a-real-node.md): huge pages that are kept, and the small changes that gained nothing.
+- [Hosts count what they do](hosts-count-what-they-do.md): the time that their batches take sets the rate that they allow.
 - [Calls in 32 bits are exact](exact-calls.md): floats for callers who ask for them.
 - [The trunk on a graphics card](gpu.md): hand-written shaders, in a process that may crash.
 - [On a real card](on-a-real-card.md): right at the first try, and limited by the processor's share.
