@@ -106,4 +106,5 @@ calls! {
     158: ShowReceipts [LIST] => () [SMALL], Control, Custody;
     159: AskReceipts [LIST] => Vec<Voucher> [LIST], Control, Custody;
     225: Unseat [SMALL] => bool [SMALL], Control, Custody;
+    226: MayTestLink [SMALL] => bool [SMALL], Control, Custody;
 }

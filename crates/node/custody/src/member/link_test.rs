@@ -3,6 +3,9 @@
 //! An idle link's estimate is only a guess. Small experts can wait until training has measured it, and move then. Large ones
 //! should go to the right hosts the first time. The bytes are ordinary transfers, so they give way to calls and keep to the
 //! volunteer's limits.
+//!
+//! A node that leads several councils takes no part. The first bytes of a transfer need no grant, so many tests at once flood a
+//! downlink, and a founder is a partner of the first members of all its councils (`journal/the-silent-start.md`).
 
 use std::pin::pin;
 use std::time::Duration;
@@ -13,10 +16,10 @@ use hivemesh_ids::PeerId;
 use hivemesh_ids::stand_in::scaled;
 
 use super::Member;
-use crate::directory::Directory;
+use crate::context::Context;
 use crate::limits::{CALL_TIME, COPIES_MIN, FILLER_BYTES};
 use crate::retrieve::transfer_time;
-use crate::wire::{Filler, LinkTest, Ping};
+use crate::wire::{Filler, LinkTest, MayTestLink, Ping};
 
 /// Time to connect, and for an estimate to rise from 10 Mbps to beyond what three cores can serve. A council waits as long
 /// after an arrival in any case, before it places large experts.
@@ -36,6 +39,7 @@ impl Member {
             || is_capped
             || !self.context.layout.has_large_experts()
             || partners.len() < COPIES_MIN
+            || !self.takes_part_in_tests()
         {
             return;
         }
@@ -43,7 +47,7 @@ impl Member {
         let (context, state, partners) = (self.context.clone(), self.link_test.clone(), partners.to_vec());
         self.world().spawn(async move {
             let (directory, world) = (&context.directory, context.world());
-            let mut filling = pin!(join_all(partners.iter().map(|&partner| fill(directory, partner))));
+            let mut filling = pin!(join_all(partners.iter().map(|&partner| fill(&context, partner))));
             let estimates = || [directory.net.uplink_bytes_per_s(), directory.net.downlink_bytes_per_s()];
             let (ends, first, mut best, mut is_over) = (world.now() + TEST_TIME, estimates(), [0; 2], false);
             while !is_over {
@@ -59,13 +63,18 @@ impl Member {
         });
     }
 
+    pub(super) fn takes_part_in_tests(&self) -> bool {
+        self.councils_led() <= 1
+    }
+
     pub(super) fn answer_filler(&self, asked: &Filler) -> Bytes {
         if asked.is_wanted_back && self.context.layout.has_large_experts() { filler() } else { Bytes::new() }
     }
 }
 
 /// Sends filler to the partner and has it send as much, both at once.
-async fn fill(directory: &Directory, partner: PeerId) {
+async fn fill(context: &Context, partner: PeerId) {
+    let directory = &context.directory;
     let keep_sending = async |request: Filler| {
         for _ in 0..FILLERS_MAX {
             // Through a relay it would measure the relay.
@@ -76,7 +85,11 @@ async fn fill(directory: &Directory, partner: PeerId) {
             }
         }
     };
-    if directory.call(partner, &Ping, CALL_TIME).await.is_ok() {
+    let is_ready = match context.layout.councils() {
+        1 => directory.call(partner, &Ping, CALL_TIME).await.is_ok(),
+        _ => directory.call(partner, &MayTestLink, CALL_TIME).await == Ok(true),
+    };
+    if is_ready {
         let up = Filler { bytes: filler(), is_wanted_back: false };
         join(keep_sending(up), keep_sending(Filler { bytes: Bytes::new(), is_wanted_back: true })).await;
     }

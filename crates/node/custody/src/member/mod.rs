@@ -237,13 +237,21 @@ impl Member {
         self.memberships.get(usize::from(council))
     }
 
+    fn councils_led(&self) -> usize {
+        self.memberships.iter().filter(|membership| membership.leads()).count()
+    }
+
     /// `None` if that depends on the size of the swarm, which this node doesn't know yet.
+    ///
+    /// A leader stays in its council when the swarm grows. A new one would first have to find the crowd, and every trainer waits for that.
     fn wants_to_serve(&self, council: u16) -> Option<bool> {
+        let is_its_leader =
+            self.membership(council).is_some_and(|one| one.leads()) && self.councils_led() == 1;
         let (preferences, place) =
             (self.preferences.lock(), self.context.layout.preference(self.context.id(), council));
         match preferences.councils {
             _ if preferences.is_leaving => Some(false),
-            Some(councils) => Some(place < councils),
+            Some(councils) => Some(place < councils || is_its_leader),
             None => (place == 0).then_some(true),
         }
     }

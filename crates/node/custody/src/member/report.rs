@@ -23,13 +23,11 @@ const STILL_HEARD_MAX: usize = 8;
 impl Member {
     pub(super) fn report(&self, membership: &CouncilMembership, revision: u64) -> MemberReport {
         let (context, net, council) = (&self.context, &self.context.directory.net, membership.council);
-        let leads =
-            |membership: &CouncilMembership| membership.replica().is_some_and(|replica| replica.leads());
         let place = |council| context.layout.preference(context.id(), council);
         let led = self
             .memberships
             .iter()
-            .filter(|other| leads(other) && !(leads(membership) && place(other.council) > place(council)));
+            .filter(|other| other.leads() && !(membership.leads() && place(other.council) > place(council)));
         let others = self.memberships.iter().filter(|other| other.council != council);
         let parts_elsewhere: usize = others.map(|other| self.owner.parts(other.council).len()).sum();
         let super::Preferences { parts_max, councils, is_leaving, .. } = *self.preferences.lock();

@@ -14,8 +14,8 @@ use crate::wire::{
     AskContents, AskDate, AskGiven, AskHeld, AskRecorded, AskSaveStatus, AskStance, Audit, BeginEra, Certify,
     CheckItems, CheckListing, CheckReplica, CheckSaves, Commit, Complain, Confirm, ConfirmOwner, Cosign,
     Countersign, CreateReplica, Discard, DiskInventory, Enrol, FetchState, Filler, FindLeader, GiveUp, Held,
-    List, ListWaiting, Opinion, Ping, Promise, RaftCall, RaftCallReply, ReclaimUpTo, Search, Second,
-    SignManifest, Survey, Unseat, Witness,
+    List, ListWaiting, MayTestLink, Opinion, Ping, Promise, RaftCall, RaftCallReply, ReclaimUpTo, Search,
+    Second, SignManifest, Survey, Unseat, Witness,
 };
 
 impl Member {
@@ -40,6 +40,7 @@ impl Member {
             |member, from, request| async move { member.create_replica(from, request).unwrap_or_default() },
         );
         self.on(|_, _, Ping| async {});
+        self.on(|member, _, MayTestLink| std::future::ready(member.takes_part_in_tests()));
         self.on(|member, _, filler: Filler| std::future::ready(member.answer_filler(&filler)));
         self.on(|member, _, AskDate| async move { Some(own_date_s(member.world())) });
     }

@@ -149,6 +149,10 @@ impl CouncilMembership {
         self.is_led() && self.idle_for() < LEADER_MISSED
     }
 
+    pub fn leads(&self) -> bool {
+        self.replica().is_some_and(|replica| replica.leads())
+    }
+
     pub fn is_witness(&self) -> bool {
         self.leader.lock().assignment.is_witness
     }

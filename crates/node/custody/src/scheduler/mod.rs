@@ -133,7 +133,7 @@ impl Scheduler {
             half_deaf: HalfDeaf::default(),
             deposed: Deposed::default(),
             owners: OwnerPlanner::new(layout, me),
-            voter_planner: VoterPlanner::new(salt, layout, council, me),
+            voter_planner: VoterPlanner::new(salt, layout.voters_wanted(), me),
             voters_settled: false,
             is_barred_from_hosting: false,
             is_needed_as_host: false,

@@ -13,7 +13,7 @@ use super::MemberReport;
 use super::members::MemberTable;
 use super::placement::lottery_number;
 use super::voter_rank::VoterRank;
-use crate::config::{Layout, VOTERS_OF_SEVERAL};
+use crate::config::VOTERS_OF_SEVERAL;
 use crate::consensus::{ConfChange, Configuration, ReplicaId, Role};
 use crate::limits::{MEMBER_DOUBTED, MEMBER_LATE, REPLICAS_MAX, VOTERS_MIN, VOTERS_OUTVOTING};
 
@@ -50,8 +50,6 @@ const _: () =
 pub struct VoterPlanner {
     /// Mixed into the lottery for voters. Only the council knows it, so nobody can pick a key that wins.
     salt: u32,
-    layout: Layout,
-    council: u16,
     voters_wanted: usize,
     me: PeerId,
     /// How long this leader has led. Unlike the members' clock, this one doesn't slow down when the leader is
@@ -89,12 +87,10 @@ struct ReplicaGroups {
 }
 
 impl VoterPlanner {
-    pub fn new(salt: u32, layout: Layout, council: u16, me: PeerId) -> Self {
+    pub fn new(salt: u32, voters_wanted: usize, me: PeerId) -> Self {
         Self {
             salt,
-            layout,
-            council,
-            voters_wanted: layout.voters_wanted(),
+            voters_wanted,
             me,
             tenure: Duration::ZERO,
             behind_for: Duration::ZERO,
@@ -365,7 +361,6 @@ impl VoterPlanner {
     }
 
     /// The voter to transfer leadership to, if this leader is leaving, is behind a router, or leads several councils.
-    /// It should have this council early in its row, or it would have to pass the lead on again when the swarm grows.
     fn successor(
         &self,
         configuration: &Configuration,
@@ -380,8 +375,7 @@ impl VoterPlanner {
         let available = prompt.filter_map(|(replica, peer)| Some((replica, peer, members.live(peer)?)));
         let (replica, peer, _) = (available.filter(|(.., report)| !report.leaving && report.writable))
             .min_by_key(|&(_, peer, report)| {
-                let place = self.layout.preference(peer, self.council);
-                (!report.open, report.councils_led, place, lottery_number(peer, self.salt))
+                (!report.open, report.councils_led, lottery_number(peer, self.salt))
             })?;
         let is_better = self.is_better_leader(peer, members) && self.tenure >= LEADER_TENURE_MIN;
         (mine.leaving || is_better).then_some(replica)
@@ -397,38 +391,6 @@ impl VoterPlanner {
     }
 }
 
-#[cfg(test)]
-fn layout(councils: u16) -> Layout {
-    let councils = councils.into();
-    Layout {
-        parts: 64,
-        councils,
-        shards_from: 62,
-        expert_bytes: 2000,
-        memory_bytes: (100, 10),
-        is_imported: false,
-    }
-}
-
-#[test]
-fn a_founder_passes_a_council_to_the_voter_that_will_serve_it_longest() {
-    let peers =
-        Vec::from_iter((0..10).map(|first| PeerId(std::array::from_fn(|at| first * u8::from(at != 1)))));
-    let mut members = MemberTable::default();
-    for &peer in &peers {
-        let councils_led = if peer == peers[0] { 2 } else { 0 };
-        members.enrol(peer);
-        members.on_report(peer, MemberReport { councils_led, writable: true, ..Default::default() });
-    }
-    let configuration = Configuration::of_era(1, &peers).unwrap();
-    for council in 1..10 {
-        let planner =
-            VoterPlanner { tenure: LEADER_TENURE_MIN, ..VoterPlanner::new(0, layout(10), council, peers[0]) };
-        let successor = planner.successor(&configuration, &members, |_| true).unwrap();
-        assert_eq!(configuration.peer(successor), Some(peers[usize::from(council)]));
-    }
-}
-
 #[test]
 fn a_leader_whose_uplink_is_too_thin_for_its_members_passes_the_lead_to_a_much_faster_voter() {
     let peer = |number: usize| PeerId(blake3::hash(&number.to_le_bytes()).into());
@@ -441,8 +403,7 @@ fn a_leader_whose_uplink_is_too_thin_for_its_members_passes_the_lead_to_a_much_f
             members.on_report(peer(number), MemberReport { capacity, writable: true, ..Default::default() });
         }
         let configuration = Configuration::of_era(1, &[0, 1, 2].map(peer))?;
-        let planner =
-            VoterPlanner { tenure: LEADER_TENURE_MIN, ..VoterPlanner::new(0, layout(1), 0, peer(0)) };
+        let planner = VoterPlanner { tenure: LEADER_TENURE_MIN, ..VoterPlanner::new(0, 3, peer(0)) };
         configuration.peer(planner.relief(&configuration, &members, |_| true)?)
     };
     assert_eq!(successor(500, [3, 4, 10]), Some(peer(2)));
@@ -468,8 +429,7 @@ fn a_leader_whose_link_is_narrow_and_busy_passes_the_lead_to_a_voter_with_twice_
             members.on_report(peer(number), report);
         }
         let configuration = Configuration::of_era(1, &[0, 1, 2].map(peer))?;
-        let planner =
-            VoterPlanner { tenure: NARROW_TENURE_MIN, ..VoterPlanner::new(0, layout(1), 0, peer(0)) };
+        let planner = VoterPlanner { tenure: NARROW_TENURE_MIN, ..VoterPlanner::new(0, 3, peer(0)) };
         configuration.peer(planner.relief(&configuration, &members, |_| true)?)
     };
     assert_eq!(successor(true, [10, 18, 30]), Some(peer(2)));

@@ -65,6 +65,10 @@ pub enum LinkTest {
     Done(u64, u64),
 }
 
+/// Member to partner, before that test: will you take part?
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MayTestLink;
+
 /// Member to partner, in that test: take these bytes, and send me some if I ask.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Filler {

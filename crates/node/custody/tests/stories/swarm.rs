@@ -120,11 +120,16 @@ impl Swarm {
     }
 
     pub async fn grow_behind(&mut self, nat: Nat) {
+        self.add(nat).await;
+        self.bed.sleep(Duration::from_millis(30)).await;
+    }
+
+    /// It returns once the node has read its disk, which takes about 20 ms.
+    pub async fn add(&mut self, nat: Nat) {
         let (node, identity) = (self.nodes.len(), Identity::generate(&mut self.bed.rng()));
         self.nodes.push(Node { machine: self.bed.machine(), identity, life: None });
         self.machine(node).set_nat(nat);
         self.boot(node, (node == 0).then(|| FoundingKey::founding(&self.organiser))).await;
-        self.bed.sleep(Duration::from_millis(30)).await;
     }
 
     pub async fn restart(&mut self, node: usize) {
