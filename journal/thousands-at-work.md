@@ -66,7 +66,7 @@ No promise broke. Two parts had no running holder at the end. Trainers' own proc
 
 **The silent start has another cause than [the one that we mended](a-thousand-hosts.md).** Five councils' worth of parts, 1,280 experts and 352 shards, had no owner until 170 s. Training began about 20 s later.
 Members sent almost nothing until their tests of their links, which came between 120 and 180 s, so minutes after their launch. Before that, a tenth of the bytes were searches for leaders.
-We don't know what those councils waited for. The record was not kept.
+The record was not kept. [A later entry](the-silent-start.md) finds that they probably waited for their founder.
 
 ## Our guesses
 
