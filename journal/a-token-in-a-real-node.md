@@ -1,7 +1,7 @@
 # A token in a real node: huge pages that are kept
 
 **Decision.** A node of a large model takes its memory in huge pages, and keeps what it frees for minutes, while it has 600 MB to spare.
-By `bench` a token then takes 15% less, and a member up to a fifth more memory. **The arithmetic gives the same bits as before.** The record is now 7.1 ms a token, so the aim of 6 is still missed.
+A token then takes 15% less by `bench`, and a tenth less among 200 real members, who use an eighth more memory. **The arithmetic gives the same bits as before.** The record is now 7.1 ms a token, so the aim of 6 is still missed.
 
 ## The problem
 
@@ -54,6 +54,19 @@ A step's gain is uncertain: `bench` shows 11%, and this load none.
 
 **In real nodes.** Four members of `loom`, with 32 experts each, made 1.75 million page faults each in their first 135 s. With huge pages they made 6,000 to 310,000, the more when a quarter of their memory didn't come in huge pages.
 Their peaks rose from 4.0 GB to between 4.6 and 5.2. **Their kernel time in that start was 6 to 20 s, where it had been 8.** These runs were starved of processor, so they say nothing of a rate.
+
+## Among 200 real members
+
+Each column is one short run, on the less crowded machines. The second also has other changes than these.
+
+| | before | after |
+| --- | --- | --- |
+| tokens/s a member; its cores | 187; 1.87 | 183; 1.65 |
+| **a token, ms** | 10.0 | **9.0** |
+| a step; its arithmetic, s | 9.75; 2.2 | 9.0; 1.65 |
+| peak memory: median; most, GB | 3.2; 4.7 | 3.6; 4.9 |
+
+The start took as long as before. **The rate didn't rise,** since links now set it.
 
 ## The record
 
