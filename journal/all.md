@@ -43,6 +43,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 - [Trees for the trunk](trees-for-the-trunk.md): signed deltas reach trainers through relays, and why `tiny` still pulls.
 - [Pushes without pulls](pushes-without-pulls.md): counters in place of tickets, and close steps share a push.
 - [The first step](the-first-step.md): what a new trainer waited for.
+- [The silent start](the-silent-start.md): a crowd that swamped the founder, one late council, and what the last heirs wait for.
 - [Messages for groups](messages-for-groups.md): a design for packets that stand alone, and what will bind next.
 - [Where a step's time goes](a-shorter-step.md): from 25 s to 16.
 - [Sharing a node's cores](sharing-the-cores.md): a lane for each kind of arithmetic.

@@ -2,7 +2,7 @@
 
 **Finding.** A founder leads every council until it has passed them on, which takes about ten seconds. A crowd that came meanwhile filled its link, and then it could neither lead them nor pass them on.
 **Decision.** Until then the founder takes no part in tests of links, and adds only the learners that it needs. A leader stays in its council when the swarm grows, and a trainer's first step begins within 4 s.
-**All figures are from virtual time, and each is one run. 4,000 real members have not run with these changes.**
+**The tables are from virtual time, and each row is one run. 4,000 real members have not run with these changes.**
 
 ## The problem
 
@@ -51,6 +51,9 @@ That has no tests of links. 160 of the members arrive in the first 5 s.
 - **One council was ten seconds late, and a trainer needs every shard.** With the crowd, members came to serve four councils and not ten, and that council's leader left it. The next had to find its members, and wait for their arrivals to pause.
   We first had the founder choose successors that have the council early in their rows ("Have a founder pass its councils on sooner, and newcomers ask it less"). That gained nothing, since a young council has few voters to choose from.
 - **Trainers learned late that the run had started.** They asked every 8 s, and then looked up each leader. In custody alone, some members still took the run for gathering 35 s after the crowd, and with this change none did after 22 s. That crowd came in 3 s and not 7, though.
+
+A real run of 200 had the second row's changes, among others. Half of its trainers had finished a step after 50 s, nine tenths after 50 and the last after 100, where [the whole run](the-loom-with-quick-saves.md) had 55, 65 and 120.
+Those are to the nearest 5 s. Parts still had owners after 22 s, and its last council was only 4 s late, so a leader that stays will gain less there than here.
 
 What is left before the first step is about 6 s for a newcomer to be polled, 8 s for its test, 3 s to place the parts, and 7 s to meet 200 hosts and pull the shards.
 
