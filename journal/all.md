@@ -41,6 +41,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 - [One rate](one-rate.md): hosts say what they can take, and nobody waits for a late one.
 - [Sums for groups](sums-for-groups.md): a row goes to a group once, and one sum comes back.
 - [Trees for the trunk](trees-for-the-trunk.md): signed deltas reach trainers through relays, and why `tiny` still pulls.
+- [Why trainers fell off the trees](off-the-trees.md): four faults among 1,000 members, and what relays cost.
 - [Pushes without pulls](pushes-without-pulls.md): counters in place of tickets, and close steps share a push.
 - [The first step](the-first-step.md): what a new trainer waited for.
 - [The silent start](the-silent-start.md): a crowd that swamped the founder, one late council, and what the last heirs wait for.
