@@ -81,6 +81,7 @@ The hosts' processors do. `loom` has at most 1,024 groups, and their arithmetic 
 The hosts' downlinks bind next. A token brings them 2 KB of rows and 4.5 KB of pushes, and the widest twentieth of the members have 3 MB/s each for that. Owners would make pushes smaller first, at some cost in learning.
 So a million tokens/s need 1,024 hosts with about 14 cores and 80 Mbps, or four times as many groups with four cores. [Other limits](a-thousand-hosts.md#what-binds-at-20000) come from 6,000 trainers on.
 
+These figures are for the runs' 8.5 ms a token. With the newer record of 7.2, the first row is 263,000.
 None of these has been run, and the hosts' efficiency is a guess. The forecast takes hosts to have cards no more often than others.
 We first took a member with a card to be held back only by its link, which gave 2.2 million for all with cards. But cards take no backward calls, and those are two thirds of a host's arithmetic.
 
