@@ -3,6 +3,7 @@
 Each test of its kernels runs twice: on those for a card, which Triton interprets, and on their twins in C++.
 """
 
+from copy import deepcopy
 from dataclasses import replace
 from importlib.util import find_spec
 from pathlib import Path
@@ -22,6 +23,7 @@ from study.kernels.calls import send
 from study.kernels.launching import Kernel
 from study.model import Model
 from study.owners import Owners
+from study.recipes import RECIPES
 from study.report import Baseline
 from study.schedule import schedule
 from study.settings import Settings, names_in, settings_of
@@ -238,6 +240,17 @@ def test_a_low_rank_delta_takes_most_of_a_gap_of_rank_one(both):
     assert left.item() == pytest.approx(1 - 0.88, abs=0.03)
 
 
+def test_a_lead_by_lag_grows_only_where_the_deltas_fall_behind():
+    exchange, rows = exchange_of("publish_every=4,lead=4,lead_by_lag=True")
+    exchange.products.copy_(torch.tensor([1, 200]))
+    drift = torch.randn(64, 128)
+    for now in rows[::4]:
+        exchange.aim += drift
+        exchange.publish(now)
+    scarce, ample = exchange.owners.lead.tolist()
+    assert 3 < scarce <= 4 and 0 < ample < 0.2
+
+
 def by_each_kind_of_kernel(compute, monkeypatch):
     for uses_triton in (True, False):
         monkeypatch.setattr(Kernel, "uses_triton", uses_triton)
@@ -275,6 +288,33 @@ def test_both_kinds_of_kernel_take_the_same_steps(form, monkeypatch):
 
     one, other = by_each_kind_of_kernel(weights_after_steps, monkeypatch)
     assert (one - other).norm() < 1e-3 * one.norm()
+
+
+@pytest.mark.parametrize("adam", [False, True])
+def test_both_kinds_of_kernel_follow_the_steady_recipe(adam, monkeypatch):
+    s = settings_of("today,trainers=4,turnarounds=8")
+
+    def after_steps(recipe="steady"):
+        owners = Owners(zeros(32, 128), torch.ones(1), 32, 128, rank=16, recipe=RECIPES[recipe], adam=adam)
+        exchange = Exchange(s, owners, torch.ones(1))
+        for now in schedule(s)[4:7]:
+            exchange.ring[0].normal_().mul_(torch.linspace(3, 0.1, 128))
+            exchange.step(0, now)
+        return exchange
+
+    one, other = by_each_kind_of_kernel(after_steps, monkeypatch)
+    assert (one.aim - other.aim).norm() < 1e-3 * one.aim.norm()
+    torch.manual_seed(0)
+    assert (one.aim - after_steps("bold").aim).norm() > 0.05 * one.aim.norm()
+
+    # One rounding that falls the other way changes all later products, so both begin from the same state.
+    def published():
+        exchange = deepcopy(one)
+        exchange.publish(schedule(s)[7])
+        return exchange.owners.served
+
+    served, also = by_each_kind_of_kernel(published, monkeypatch)
+    assert (served - also).norm() < 1e-3 * served.norm()
 
 
 def active_weights(s):

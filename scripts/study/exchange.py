@@ -13,6 +13,7 @@ from .settings import TICKS, Settings
 # shard of 128 rows. These buy the same share of a shard of 32 by 128, and other shapes get the same bits.
 PUSH_BITS = 2 * (32 * 8 + 128 * 3) / (32 * 128)
 DELTA_BITS = 2.67 * (32 * 4 + 128 * 2) / (32 * 128)
+LEAD_RATE = 0.25
 LLOYD_MAX_ERRORS = {1: 0.3634, 2: 0.1175, 3: 0.0345, 4: 0.0095}
 
 
@@ -58,6 +59,8 @@ class Exchange:
         versions = TICKS / s.publish_every if s.late else 1
         self.products = need * s.deltas * DELTA_BITS * rows * columns / (4 * rows + 2 * columns) / versions
         self.aim, self.published = owners.master.clone(), owners.master.clone()
+        if s.lead_by_lag:
+            owners.lead.zero_()
 
     def push(self, tick: int, slot: int, now: Tensor) -> None:
         sums = self.ring[slot : slot + 1]
@@ -78,6 +81,26 @@ class Exchange:
         if self.s.deltas:
             weights = self.aim, self.published, owners.served
             sensitivity = owners.basis, owners.variances, owners.second
-            follow[(owners.count,)](*weights, *sensitivity, self.products, now, P=owners.rank, **owners.shape)
+            numbers = self.products, now, owners.damping
+            before = self.gaps() if self.s.lead_by_lag else None
+            follow[(owners.count,)](*weights, *sensitivity, *numbers, P=owners.rank, **owners.shape)
+            if before is not None:
+                self.lead_by_lag(before, self.gaps())
         else:
             owners.served.copy_(self.aim)
+
+    def gaps(self) -> Tensor:
+        """How far each shard is from its aim, by the measure that its deltas use."""
+        owners, columns = self.owners, self.owners.shape["C"]
+        gap = (self.aim - self.published).view(owners.count, -1, columns)
+        outside = columns - min(owners.rank, columns // 2)
+        rest = (columns - owners.variances.sum(1, keepdim=True)).clamp_min(0) / outside
+        along = (gap @ owners.basis.mT).square() * (owners.variances - rest).clamp_min(0)[:, None]
+        by_row = gap.square().sum(2) * (rest + owners.damping) + along.sum(2)
+        weights = (owners.second / (owners.second.mean(1, keepdim=True) + 1e-30) + 0.01).sqrt()
+        return torch.sum(by_row * weights, 1).sqrt()
+
+    def lead_by_lag(self, before: Tensor, left: Tensor) -> None:
+        """Deltas that each close a share `s` of the gap follow a steady drift `(1 - s) / s` deltas behind."""
+        behind = self.s.publish_every / TICKS * left / (before - left).clamp_min(1e-30)
+        self.owners.lead.lerp_(behind.clamp_max(self.s.lead), LEAD_RATE * (left != before))

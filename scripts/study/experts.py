@@ -34,8 +34,10 @@ class Experts:
             uniform_weights(rows, latent, 0.05 * s.hidden**-0.5),
         )
         self.halves = [
-            Owners(first, rates * latent**-0.5, block, latent, rank=32 if latent >= 64 else 16),
-            Owners(second, rates * s.hidden**-0.5, latent, block, rank=16, flipped=True),
+            Owners(
+                first, rates * latent**-0.5, block, latent, rank=32 if latent >= 64 else 16, recipe=s.recipe
+            ),
+            Owners(second, rates * s.hidden**-0.5, latent, block, rank=16, recipe=s.recipe, flipped=True),
         ]
         # Each half's gradients, on their way to a step.
         self.rings = zeros(2, EXPERT_SLOTS if s.late else 1, rows, latent, dtype=HALF)

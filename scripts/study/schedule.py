@@ -27,7 +27,7 @@ def optimizer_steps(s: Settings, late_every: int, noise: float) -> NDArray[np.fl
     steps = np.zeros((len(ticks), columns.STEP_COLUMNS), np.float32)
     steps[:, columns.HAS_GRADIENT] = ticks >= delay
     momentum = 1.5 * np.minimum(4, np.sqrt(1 + age / 10))
-    for column, horizon in ((columns.MOMENTUM_RATE, momentum), (columns.SECOND_RATE, np.full_like(age, 5))):
+    for column, horizon in ((columns.MOMENTUM_RATE, momentum), (columns.SECOND_RATE, s.recipe.horizon)):
         steps[:, column] = np.expm1(-share / horizon) / np.expm1(-age / horizon)
     steps[:, columns.RATE] = s.rate * share * np.minimum(1, age) * decay / math.sqrt(1 + noise)
     steps[:, columns.SHARE] = share

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from .recipes import RECIPES, Recipe
+
 # In each tick a quarter of the trainers compute a gradient. A late gradient arrives a turnaround later.
 TICKS = 4
 
@@ -37,6 +39,8 @@ class Settings:
     balance: float = 1.0
     group_balance: float = 0.0
 
+    # Whether the recipe is `steady`, and not `bold`.
+    steady: bool = False
     # Multiples of the product's learning rates.
     rate: float = 1.0
     expert_rate: float = 1.0
@@ -73,6 +77,12 @@ class Settings:
     publish_every: int = 1
     # Deltas aim this many turnarounds ahead of the master weights, along their velocity.
     lead: float = 0.0
+    # Whether each shard's lead is only as long as its deltas lag, with `lead` as the most.
+    lead_by_lag: bool = False
+
+    @property
+    def recipe(self) -> Recipe:
+        return RECIPES["steady" if self.steady else "bold"]
 
     @property
     def tokens_in_tick(self) -> int:
@@ -89,13 +99,16 @@ class Settings:
 
 
 PRODUCT = dict(late=True, bits=(3, 3, 2, 1), lost=0.1, pushes=1.0, deltas=1.0)
+KEPT = PRODUCT | dict(publish_every=4, residual=27, lead=4.0)
 WORDS: dict[str, dict[str, Any]] = dict(
     untaxed={},
     dense=dict(experts=0),
     # All of the swarm's delays and compression, as 1.0.0-rc.4 has them.
     product=PRODUCT,
     # A residual that lasts, within the bound of 32 versions.
-    kept=PRODUCT | dict(publish_every=4, residual=27, lead=4.0),
+    kept=KEPT,
+    # As 1.0.0-rc.5 trains a `loom` of words.
+    today=KEPT | dict(group=16, steady=True, lead_by_lag=True, lost=0.035, awaited=0.4),
     # For a processor, with a tokenizer of 1,024.
     toy=dict(width=64, sites=2, experts=256, latent=16, hidden=128, vocab=1024, context=64)
     | dict(turnarounds=250, batch=16, trainers=32, vocabulary_rate=1.5),

@@ -41,15 +41,19 @@ def feed_forward_parts(s: Settings) -> int:
 
 
 def site_matrices(s: Settings, site: int) -> list[Matrix]:
-    width = s.width
+    width, query_rate, value_rate = s.width, s.recipe.query_rate, s.recipe.value_rate
     wide = matrix(f"in{site}", 4 * width, width, 1, 0.02)
     # The convolution's gates begin open, since the embedding has a positive mean.
     wide.weights[: 2 * width] = 4 / width
     found = [
         wide,
         matrix(f"out{site}", width, 2 * width, 0.2, 0.02),
-        stacked(f"qkv{site}", matrix("qk", 2 * width, width, 0.5, 0.08), matrix("v", width, width, 1, 0.04)),
-        matrix(f"o{site}", width, width, 0.1, 0.04),
+        stacked(
+            f"qkv{site}",
+            matrix("qk", 2 * width, width, 0.5, query_rate),
+            matrix("v", width, width, 1, value_rate),
+        ),
+        matrix(f"o{site}", width, width, 0.1, value_rate),
     ]
     if s.experts:
         # Rows that only pad a shard to 32 get no gradient, so the others' rate is corrected for them.
@@ -72,9 +76,10 @@ def site_matrices(s: Settings, site: int) -> list[Matrix]:
 
 def matrices(s: Settings) -> list[Matrix]:
     embedding = uniform_weights(s.vocab, s.width, 1) + 0.7
+    head_factor = min(1, 256 / s.width) ** 0.5 if s.steady else 1
     return [
-        Matrix("embedding", embedding, [0.24 * s.vocabulary_rate] * s.vocab),
-        matrix("head", s.vocab, s.width, 0.5, 0.16 * s.vocabulary_rate),
+        Matrix("embedding", embedding, [s.recipe.embedding_rate * s.vocabulary_rate] * s.vocab),
+        matrix("head", s.vocab, s.width, 0.5, 0.16 * head_factor * s.vocabulary_rate),
         *(each for site in range(s.sites) for each in site_matrices(s, site)),
     ]
 
@@ -85,7 +90,7 @@ def exchange_for(s: Settings, members: list[Matrix], is_vocabulary: bool, column
     )
     rates = torch.tensor([rate for each in members for rate in each.row_rates][::rows], device=DEVICE)
     master, rank = torch.cat([each.weights for each in members]), 32 if columns >= 64 and s.width > 64 else 16
-    owners = Owners(master, rates, rows, columns, rank=rank, lead=s.lead, adam=is_vocabulary)
+    owners = Owners(master, rates, rows, columns, rank=rank, recipe=s.recipe, lead=s.lead, adam=is_vocabulary)
     need = torch.ones(owners.count)
     if is_vocabulary:
         # Early tokens are the common ones, and the head needs more than the embedding.
@@ -142,5 +147,5 @@ class Trunk:
             if publishes:
                 exchange.publish(now)
         arrays = self.vector_ring[slot], self.vectors, *self.vector_moments, now[TRUNK_STEP:]
-        step_vectors[(len(self.vectors) // 1024,)](*arrays, self.taps.numel())
+        step_vectors[(len(self.vectors) // 1024,)](*arrays, self.taps.numel(), self.s.recipe.epsilon)
         self.vector_ring[slot].zero_()

@@ -7,7 +7,7 @@ from triton.language import constexpr, tensor
 from .columns import TURNAROUND, VERSION
 from .common import HALF, orthonormal, product, seed_of, uniform
 from .launching import Kernel
-from .optimizer import DAMPING, remaining_variance
+from .optimizer import remaining_variance
 
 RANK_MAX = constexpr(16)
 
@@ -64,7 +64,7 @@ def push(
 
 @triton.jit
 def times_covariance(v: tensor, basis: tensor, rest: tensor, more: tensor) -> tensor:
-    return v * (rest + DAMPING) + tl.sum(basis * (tl.sum(basis * v[None, :], 1) * more)[:, None], 0)
+    return v * rest + tl.sum(basis * (tl.sum(basis * v[None, :], 1) * more)[:, None], 0)
 
 
 @Kernel
@@ -77,6 +77,7 @@ def follow(
     SECOND: tensor,
     PRODUCTS: tensor,
     NOW: tensor,
+    damping: tensor,
     R: constexpr,
     C: constexpr,
     P: constexpr,
@@ -99,13 +100,13 @@ def follow(
         right = uniform(seed_of(NOW, 50 + i), shard * C + c) - 0.5
         left, sums = tl.zeros((R,), tl.float32), tl.zeros((C,), tl.float32)
         for _ in range(3):
-            left = tl.sum(gap * times_covariance(right, basis, rest, more)[None, :], 1)
+            left = tl.sum(gap * times_covariance(right, basis, rest + damping, more)[None, :], 1)
             left = tl.floor(left * (7 / (tl.max(tl.abs(left), 0) + 1e-30)) + 0.5)
             sums = tl.sum(gap * (left * weights)[:, None], 0)
             right = tl.where(sums * sums > tl.sum(sums * sums, 0) / C, 3.0, 1.0) * tl.where(
                 sums < 0, -1.0, 1.0
             )
-        weighted = times_covariance(right, basis, rest, more)
+        weighted = times_covariance(right, basis, rest + damping, more)
         power = tl.sum(left * left * weights, 0) * tl.sum(right * weighted, 0)
         gap -= (tl.sum(sums * weighted, 0) / (power + 1e-30) * left)[:, None] * right[None, :]
     tl.store(PUBLISHED + at, aim - gap)

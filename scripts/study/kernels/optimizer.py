@@ -19,7 +19,6 @@ from .launching import Kernel
 
 # The fresh gradient's share of an update, beside the momentum's.
 NESTEROV = constexpr(0.35)
-DAMPING = constexpr(0.03)
 WEIGHT_DECAY = constexpr(0.003)
 
 
@@ -63,17 +62,20 @@ def step_matrices(
     VELOCITY: tensor,
     AIM: tensor,
     RATES: tensor,
+    LEAD: tensor,
     STEP: tensor,
     ring_stride: tensor,
-    lead: tensor,
+    damping: tensor,
+    epsilon: tensor,
     R: constexpr,
     C: constexpr,
     P: constexpr,
     FLIPPED: constexpr,
     ADAM: constexpr,
+    WHITENS_AFTER: constexpr,
     LEADS: constexpr,
 ) -> None:
-    """Muon, or row-wise Adam, between two whitenings. `AIM` gets the weights that should be served."""
+    """Muon, or row-wise Adam, after a whitening. `AIM` gets the weights that should be served."""
     if tl.load(STEP + HAS_GRADIENT) > 0:
         shard, r, c, p = tl.program_id(0), tl.arange(0, R), tl.arange(0, C), tl.arange(0, P)
         if FLIPPED:
@@ -98,33 +100,41 @@ def step_matrices(
             tl.store(OWN_BASIS, basis)
             tl.store(VARIANCES + shard * P + p, variances)
         rest = remaining_variance(variances, C, P)
-        gain = tl.rsqrt(rest + DAMPING)
-        more, narrow = tl.rsqrt(tl.maximum(variances, rest) + DAMPING) - gain, basis.to(HALF)
+        gain = tl.rsqrt(rest + damping)
+        more, narrow = tl.rsqrt(tl.maximum(variances, rest) + damping) - gain, basis.to(HALF)
 
         w = whiten(update.to(tl.float32), narrow, gain, more)
         if ADAM:
             white, second = whiten(g.to(tl.float32), narrow, gain, more), tl.load(SECOND + shard * R + r)
             second += (tl.sum(white * white, 1) / C - second) * second_rate
             tl.store(SECOND + shard * R + r, second)
-            floor = tl.sqrt(second) + 0.003 * tl.sqrt(tl.sum(second, 0) / R) + 1e-15
+            floor = tl.sqrt(second) + epsilon * tl.sqrt(tl.sum(second, 0) / R) + 1e-15
             w = w / tl.maximum(floor, tl.sqrt(tl.sum(w * w, 1) / C))[:, None]
         else:
             w = newton_schulz(w, R, C)
         rate = tl.load(STEP + RATE)
-        change = whiten(w, narrow, gain, more) * (-rate * tl.load(RATES + shard))
+        if WHITENS_AFTER:
+            w = whiten(w, narrow, gain, more)
+        change = w * (-rate * tl.load(RATES + shard))
         master = tl.load(MASTER + at) * (1 - rate * WEIGHT_DECAY) + change
         tl.store(MASTER + at, master)
         if LEADS:
             velocity = tl.load(VELOCITY + at).to(tl.float32)
             velocity += (change / tl.load(STEP + SHARE) - velocity) * tl.load(STEP + VELOCITY_RATE)
             tl.store(VELOCITY + at, velocity)
-            master += lead * velocity
+            master += tl.load(LEAD + shard) * velocity
         tl.store(AIM + at, master)
 
 
 @Kernel
 def step_vectors(
-    GRADIENT: tensor, MASTER: tensor, MOMENTUM: tensor, SECOND: tensor, STEP: tensor, taps: tensor
+    GRADIENT: tensor,
+    MASTER: tensor,
+    MOMENTUM: tensor,
+    SECOND: tensor,
+    STEP: tensor,
+    taps: tensor,
+    epsilon: tensor,
 ) -> None:
     """Adam, for the convolutions' `taps` and after them the head's bias."""
     if tl.load(STEP + HAS_GRADIENT) > 0:
@@ -134,7 +144,7 @@ def step_vectors(
         second += (g * g - second) * tl.load(STEP + SECOND_RATE)
         update = momentum + (g - momentum) * NESTEROV
         update /= tl.maximum(
-            tl.sqrt(second) + 0.003 * tl.sqrt(tl.sum(second, 0) / 1024) + 1e-15, tl.abs(update)
+            tl.sqrt(second) + epsilon * tl.sqrt(tl.sum(second, 0) / 1024) + 1e-15, tl.abs(update)
         )
         tl.store(MOMENTUM + at, momentum)
         tl.store(SECOND + at, second)

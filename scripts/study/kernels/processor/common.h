@@ -15,7 +15,6 @@ typedef float Lanes __attribute__((vector_size(64), aligned(4), may_alias));
 // As in columns.py.
 enum { SEED, SLOT_TO_FILL, ADDS_TO_SLOT, TURNAROUND, VERSION };
 enum { HAS_GRADIENT, SLOT_TO_READ, MOMENTUM_RATE, SECOND_RATE, RATE, SHARE, VELOCITY_RATE, BIAS_RATE };
-constexpr float DAMPING = 0.03f;
 
 inline uint32_t scramble(uint32_t x) {
   x = (x ^ x >> 16) * 0x7FEB352D;

@@ -32,8 +32,8 @@ KERNEL push(In gradients, Out residuals, Out sums, In ranks, In now, long salt, 
     }
 }
 
-KERNEL follow(In aim, Out published, Out served, In basis, In variances, In second, In products, In now, long R, long C,
-              long P, long shards) {
+KERNEL follow(In aim, Out published, Out served, In basis, In variances, In second, In products, In now,
+              float damping, long R, long C, long P, long shards) {
   long size = R * C;
   Buffer gap(size), left(R), right(C), weighted(C), sums(C), weights(R);
   for (long shard = 0; shard < shards; shard++, basis += P * C, variances += P, second += R) {
@@ -43,7 +43,7 @@ KERNEL follow(In aim, Out published, Out served, In basis, In variances, In seco
     for (long r = 0; r < R; r++) mean += second[r] / R;
     for (long r = 0; r < R; r++) weights[r] = std::sqrt(second[r] / mean + 0.01f);
     auto weigh_right = [&] {
-      set(&weighted[0], &right[0], rest + DAMPING, C);
+      set(&weighted[0], &right[0], rest + damping, C);
       for (long p = 0; p < P; p++)
         add(&weighted[0], basis + p * C, dot(basis + p * C, &right[0], C) * std::max(variances[p] - rest, 0.f), C);
     };

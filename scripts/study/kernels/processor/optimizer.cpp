@@ -6,7 +6,9 @@ namespace {
 
 // The room in which one shard after another is stepped.
 struct Shard {
-  long R, C, P, size = R * C, side = std::min(R, C);
+  long R, C, P;
+  float damping, epsilon;
+  long size = R * C, side = std::min(R, C);
   Buffer turned = Buffer(C * P), along = Buffer(R * P), more = Buffer(P);
   Buffer x = Buffer(size), next = Buffer(size), gram = Buffer(side * side), factor = Buffer(side * side);
   float gain = 0, *basis = nullptr;
@@ -23,8 +25,8 @@ struct Shard {
     }
     transpose(&turned[0], basis, P, C);
     float rest = remaining_variance(variances, C, P);
-    gain = 1 / std::sqrt(rest + DAMPING);
-    for (long p = 0; p < P; p++) more[p] = 1 / std::sqrt(std::max(variances[p], rest) + DAMPING) - gain;
+    gain = 1 / std::sqrt(rest + damping);
+    for (long p = 0; p < P; p++) more[p] = 1 / std::sqrt(std::max(variances[p], rest) + damping) - gain;
   }
 
   void whiten(float *w) {
@@ -56,7 +58,7 @@ struct Shard {
     float sum = 0;
     for (long r = 0; r < R; r++) sum += second[r] += (dot(g + r * C, g + r * C, C) / C - second[r]) * rate;
     for (long r = 0; r < R; r++, w += C) {
-      float floor = std::sqrt(second[r]) + 0.003f * std::sqrt(sum / R) + 1e-15f;
+      float floor = std::sqrt(second[r]) + epsilon * std::sqrt(sum / R) + 1e-15f;
       set(w, w, 1 / std::max(floor, std::sqrt(dot(w, w, C) / C)), C);
     }
   }
@@ -65,10 +67,10 @@ struct Shard {
 } // namespace
 
 KERNEL step_matrices(In gradient, Out master, Out momentum, Out basis, Out variances, Out second, Out velocity, Out aim,
-                     In rates, In step, long ring_stride, float lead, long R, long C, long P, long FLIPPED, long ADAM,
-                     long LEADS, long shards) {
+                     In rates, In lead, In step, long ring_stride, float damping, float epsilon, long R, long C, long P,
+                     long FLIPPED, long ADAM, long WHITENS_AFTER, long LEADS, long shards) {
   if (!step[HAS_GRADIENT]) return;
-  Shard room{R, C, P};
+  Shard room{R, C, P, damping, epsilon};
   long size = R * C;
   Buffer g(size), w(size), stored(size);
   gradient += long(step[SLOT_TO_READ]) * ring_stride;
@@ -82,19 +84,19 @@ KERNEL step_matrices(In gradient, Out master, Out momentum, Out basis, Out varia
     room.precondition(&g[0], basis + shard * P * C, variances + shard * P, step[SECOND_RATE]);
     room.whiten(&w[0]);
     ADAM ? room.scale_rows(&w[0], &g[0], second + shard * R, step[SECOND_RATE]) : room.newton_schulz(&w[0]);
-    room.whiten(&w[0]);
+    if (WHITENS_AFTER) room.whiten(&w[0]);
     FLIPPED ? transpose(&stored[0], &w[0], R, C) : std::swap(w, stored);
     set(&stored[0], &stored[0], -step[RATE] * rates[shard], size);
     for (long i = 0; i < size; i++)
       aim[at + i] = master[at + i] = master[at + i] * (1 - step[RATE] * WEIGHT_DECAY) + stored[i];
     for (long i = 0; LEADS && i < size; i++) {
       velocity[at + i] += (stored[i] / step[SHARE] - velocity[at + i]) * step[VELOCITY_RATE];
-      aim[at + i] += lead * velocity[at + i];
+      aim[at + i] += lead[shard] * velocity[at + i];
     }
   }
 }
 
-KERNEL step_vectors(In g, Out master, Out momentum, Out second, In step, long taps, long blocks) {
+KERNEL step_vectors(In g, Out master, Out momentum, Out second, In step, long taps, float epsilon, long blocks) {
   for (long first = 0; step[HAS_GRADIENT] && first < 1024 * blocks; first += 1024) {
     float sum = 0;
     for (long i = first; i < first + 1024; i++) {
@@ -103,7 +105,7 @@ KERNEL step_vectors(In g, Out master, Out momentum, Out second, In step, long ta
     }
     for (long i = first; i < first + 1024; i++) {
       float update = momentum[i] + (g[i] - momentum[i]) * NESTEROV;
-      update /= std::max(std::sqrt(second[i]) + 0.003f * std::sqrt(sum / 1024) + 1e-15f, std::abs(update));
+      update /= std::max(std::sqrt(second[i]) + epsilon * std::sqrt(sum / 1024) + 1e-15f, std::abs(update));
       master[i] -= update * step[RATE] * (i < taps ? 0.02f : step[BIAS_RATE]);
     }
   }
