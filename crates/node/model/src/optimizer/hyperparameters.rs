@@ -44,12 +44,11 @@ impl Recipe {
         *self == Self::Bold
     }
 
-    /// A row of the head moves along the inputs that it should answer to, so a step changes its logit by the rate times the
-    /// width, and not its root. The rates were tuned at a width of 256. See `journal/the-heads-rate.md`.
-    fn head_factor(self, width: usize) -> f32 {
+    /// The most that [`Hyperparameters::decay`] may be. `steady` was tuned at a width of 256, and starts better with 0.6 at 1,024.
+    fn first_decay(self, width: usize) -> f32 {
         match self {
             Self::Bold => 1.0,
-            Self::Steady => (256.0 / width as f32).sqrt().min(1.0),
+            Self::Steady => (256.0 / width as f32).powf(0.375).min(1.0),
         }
     }
 
@@ -108,7 +107,7 @@ pub struct Hyperparameters {
     /// The factor on the learning rates of the embedding and the head. In a large vocabulary each token is rare, so
     /// its row gets few updates and can take larger ones.
     vocabulary_factor: f32,
-    head_factor: f32,
+    first_decay: f32,
     pub(crate) tuning: Tuning,
 }
 
@@ -124,7 +123,7 @@ impl Hyperparameters {
             steps_per_turnaround,
             critical_batch_rows,
             vocabulary_factor,
-            head_factor: spec.recipe.head_factor(spec.width),
+            first_decay: spec.recipe.first_decay(spec.width),
             tuning: spec.recipe.tuning(),
         }
     }
@@ -145,9 +144,7 @@ impl Hyperparameters {
             Weight::Down(_) | Weight::Up(_) => 0.012 * unit,
             Weight::ExpertInput | Weight::ExpertOutput => 0.07 * unit,
             // It has several turnarounds in each of a trainer's steps. Any faster, and its deltas can't keep up.
-            Weight::Head => {
-                (0.04 * self.vocabulary_factor + 0.12 * young).min(0.16) * self.head_factor * unit
-            }
+            Weight::Head => (0.04 * self.vocabulary_factor + 0.12 * young).min(0.16) * unit,
             Weight::HeadBias => (1.2 * young).max(0.05),
             // Adam's customary rate, a little raised for the delay's smaller steps; a guess.
             Weight::Dense => 0.003,
@@ -159,7 +156,7 @@ impl Hyperparameters {
     pub fn decay(&self, turnarounds: f32, progress: f32) -> f32 {
         // The rates were chosen on runs of 200 turnarounds; longer runs, and endless ones, need smaller.
         let settled = (1.0 + turnarounds / 200.0).sqrt().recip();
-        settled.max(0.05) * (1.0 - progress).max(0.05)
+        settled.min(self.first_decay).max(0.05) * (1.0 - progress).max(0.05)
     }
 }
 
@@ -178,17 +175,11 @@ pub fn momentum_horizon(turnarounds: f32) -> f32 {
 }
 
 #[test]
-fn a_wide_model_has_a_lower_rate_for_its_head_alone_unless_its_recipe_is_bold() {
-    let rates = |recipe, width: usize| {
-        let spec = ModelSpec { width, recipe, ..ModelSpec::loom() };
-        let hyper = Hyperparameters::of(&spec, PartId(0));
-        let blocks = Vec::from_iter(spec.shard_parts().flat_map(|part| spec.blocks(part)));
-        [Weight::Head, Weight::Gate(0)].map(|weight| {
-            let block = blocks.iter().find(|block| block.weight == weight).unwrap();
-            (1000.0 * hyper.decay(0.0, 0.0) * hyper.learning_rate(block, 0.0) * (width as f32).sqrt()).round()
-        })
+fn a_wide_model_starts_with_lower_rates_and_goes_on_with_a_narrow_ones() {
+    let decay = |width, turnarounds| {
+        let spec = ModelSpec { width, recipe: Recipe::Steady, ..ModelSpec::loom() };
+        (100.0 * Hyperparameters::of(&spec, PartId(0)).decay(turnarounds, 0.0)).round()
     };
-    assert_eq!([128, 256].map(|width| rates(Recipe::Steady, width)), [[160.0, 8.0]; 2]);
-    assert_eq!(rates(Recipe::Steady, 1024), [80.0, 8.0]);
-    assert_eq!(rates(Recipe::Bold, 1024), [160.0, 8.0]);
+    assert_eq!([0.0, 200.0, 3000.0].map(|age| decay(256, age)), [100.0, 71.0, 25.0]);
+    assert_eq!([0.0, 200.0, 3000.0].map(|age| decay(1024, age)), [59.0, 59.0, 25.0]);
 }
