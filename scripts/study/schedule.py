@@ -23,7 +23,8 @@ def optimizer_steps(s: Settings, late_every: int, noise: float) -> NDArray[np.fl
     every, delay = (late_every, TICKS) if s.late else (TICKS, 0)
     share = every / TICKS
     age = np.maximum(ticks + 1 - delay, every) / TICKS
-    decay = np.maximum(0.05, 1 / np.sqrt(1 + age / 200)) * np.maximum(0.05, 1 - ticks / len(ticks))
+    cap = (256 / s.width) ** 0.375 if s.steady else 1
+    decay = np.clip(1 / np.sqrt(1 + age / 200), 0.05, cap) * np.maximum(0.05, 1 - ticks / len(ticks))
     steps = np.zeros((len(ticks), columns.STEP_COLUMNS), np.float32)
     steps[:, columns.HAS_GRADIENT] = ticks >= delay
     momentum = 1.5 * np.minimum(4, np.sqrt(1 + age / 10))

@@ -76,10 +76,9 @@ def site_matrices(s: Settings, site: int) -> list[Matrix]:
 
 def matrices(s: Settings) -> list[Matrix]:
     embedding = uniform_weights(s.vocab, s.width, 1) + 0.7
-    head_factor = min(1, 256 / s.width) ** 0.5 if s.steady else 1
     return [
         Matrix("embedding", embedding, [s.recipe.embedding_rate * s.vocabulary_rate] * s.vocab),
-        matrix("head", s.vocab, s.width, 0.5, 0.16 * head_factor * s.vocabulary_rate),
+        matrix("head", s.vocab, s.width, 0.5, 0.16 * s.vocabulary_rate),
         *(each for site in range(s.sites) for each in site_matrices(s, site)),
     ]
 
