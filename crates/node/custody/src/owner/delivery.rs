@@ -35,8 +35,7 @@ struct Transfer {
 enum State {
     Waiting,
     Sent(Instant),
-    /// After so long.
-    Signed(Duration),
+    Signed,
     Failed,
 }
 
@@ -117,7 +116,7 @@ impl Delivery {
                 State::Sent(sent) if earlier.hop.is_passed_on && now < sent + self.patience && !is_broken => {
                     return None;
                 }
-                State::Signed(_) if earlier.hop.is_passed_on => {
+                State::Signed if earlier.hop.is_passed_on => {
                     return Some(Hop { source: Some(earlier.peer), is_passed_on: false });
                 }
                 _ => {}
@@ -127,29 +126,15 @@ impl Delivery {
         Some(Hop { source: None, is_passed_on })
     }
 
-    pub fn end(&mut self, number: usize, has_signed: bool, now: Instant) {
-        let state = &mut self.transfers[number].state;
-        *state = match *state {
-            State::Sent(sent) if has_signed => State::Signed(now - sent),
-            _ => State::Failed,
-        };
-    }
-
-    /// How long `source` took to pass a delta on. The quicker of its receivers counts, since the other may be slow itself.
-    pub fn passing_time(&self, source: PeerId, now: Instant) -> Option<Duration> {
-        let took = |transfer: &Transfer| match transfer.state {
-            State::Sent(sent) => Some(now - sent),
-            State::Signed(took) => Some(took),
-            State::Waiting | State::Failed => None,
-        };
-        self.transfers.iter().filter(|transfer| transfer.hop.source == Some(source)).filter_map(took).min()
+    pub fn end(&mut self, number: usize, has_signed: bool) {
+        self.transfers[number].state = if has_signed { State::Signed } else { State::Failed };
     }
 
     /// The peers that have been sent something, and whether each has signed for all of that.
     pub fn outcomes(&self) -> BTreeMap<PeerId, bool> {
         let mut outcomes = BTreeMap::new();
         for Transfer { peer, state, .. } in self.transfers.iter().filter(|one| one.state != State::Waiting) {
-            *outcomes.entry(*peer).or_insert(true) &= matches!(state, State::Signed(_));
+            *outcomes.entry(*peer).or_insert(true) &= *state == State::Signed;
         }
         outcomes
     }
@@ -159,7 +144,7 @@ impl Delivery {
         self.transfers.iter().filter(|one| !dropped_out.contains(&one.peer)).any(|one| match one.state {
             State::Waiting => one.peer != self.owner,
             State::Sent(_) => true,
-            State::Signed(_) | State::Failed => false,
+            State::Signed | State::Failed => false,
         })
     }
 }

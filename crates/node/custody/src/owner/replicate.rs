@@ -10,11 +10,11 @@ use futures::stream::FuturesUnordered;
 use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{Fingerprint, PeerId};
 
+use super::PartOwner;
 use super::delivery::{Bundle, Delivery, Hop, links};
 use super::draft::Draft;
 use super::due::SizeClass;
 use super::setback::Hindrance;
-use super::{CouncilParts, PartOwner};
 use crate::PartState;
 use crate::checkpoint::{Checkpoint, Copies, hashing};
 use crate::limits::{BUNDLE_BYTES_MAX, CALL_TIME, COPIES, COPIES_MIN, TRANSFER_BYTES_PER_S_MIN};
@@ -57,6 +57,7 @@ impl PartOwner {
         passed_over: &[PeerId],
     ) -> bool {
         let gave_way = self.send_to_holders(council, drafts, may_give_way, passed_over).await;
+        drafts.iter().for_each(|draft| self.council(council).sources.end(draft.part(), self.world().now()));
         self.show_receipts(council, drafts);
         gave_way
     }
@@ -109,7 +110,8 @@ impl PartOwner {
             (drafts.len() * sharing > 1 && drafts.iter().all(|draft| draft.refusals == 0)) || was_slow;
         let patience = self.form_chains(drafts, may_relay, sharing).await;
         let chain = drafts.first().map(|draft| links(context.id(), draft)).filter(|chain| chain.len() > 1);
-        let first = chain.and_then(|chain| self.council(council).sources.choose(&chain));
+        let first = chain
+            .and_then(|chain| self.council(council).sources.choose(drafts[0].part(), &chain, world.now()));
         let bases = bundles
             .iter()
             .flat_map(|(peer, places)| places.iter().map(|&place| drafts[place].extra_bytes_for(*peer)));
@@ -142,7 +144,7 @@ impl PartOwner {
                             vouchers.push(voucher.clone());
                         }
                     }
-                    delivery.end(begun.number, true, world.now());
+                    delivery.end(begun.number, true);
                 }
                 // It has refused, or the call has failed.
                 Some(Some((begun, Err(why)))) => {
@@ -150,7 +152,7 @@ impl PartOwner {
                         drafts[place].is_refused |= why == Hindrance::Refused;
                     }
                     refusers.insert(begun.peer);
-                    delivery.end(begun.number, false, world.now());
+                    delivery.end(begun.number, false);
                 }
                 // Nobody has answered lately, so it is time to look for holders that have fallen silent.
                 None if world.now() < deadline => {}
@@ -193,19 +195,13 @@ impl PartOwner {
             );
             delivery.add(for_spares, drafts, None);
         }
-        let CouncilParts { failed_transfers: FailedTransfers(failures), sources, .. } =
-            &mut *self.council(council);
-        if let Some((source, took)) =
-            first.and_then(|first| Some((first, delivery.passing_time(first, world.now())?)))
-        {
-            sources.note(source, took);
-        }
+        let FailedTransfers(failures) = &mut self.council(council).failed_transfers;
         for draft in drafts.iter().filter(|_| is_large) {
             let bases = draft.asked.iter().filter(|&&peer| draft.extra_bytes_for(peer) > 0).count();
             let (part, bytes, took_s) =
                 (draft.part().0, draft.payload().len(), world.since(began).as_secs_f32());
-            let (asked, signed) = (draft.asked.len(), draft.holders.len());
-            tracing::debug!(part, bytes, took_s, sharing, asked, signed, bases, "a large save was sent");
+            let (asked, signed) = (draft.asked.len(), &draft.holders);
+            tracing::debug!(part, bytes, took_s, sharing, asked, ?signed, bases, "a large save was sent");
         }
         for (peer, has_signed) in delivery.outcomes() {
             let (marks, last) = failures.remove(&peer).unzip();
@@ -245,12 +241,14 @@ impl PartOwner {
         self.size_of(draft.part()) == SizeClass::Large && draft.misses <= misses_max
     }
 
-    /// What `peer` is told of the other holders. Only the `running` are named.
-    fn relay(&self, peer: PeerId, draft: &Draft, hop: Hop, running: &[PeerId]) -> Option<Relay> {
+    /// What `peer` is told of the other holders. Only `candidates` that still answer are named.
+    fn relay(&self, peer: PeerId, draft: &Draft, hop: Hop, candidates: &[PeerId]) -> Option<Relay> {
         let me = self.context.id();
         (peer != me && self.may_be_fetched(draft)).then_some(())?;
         let base = draft.base_copies().and_then(|Copies { label, mut holders }| {
-            holders.retain(|holder| *holder != peer && running.contains(holder));
+            let is_running =
+                |holder| candidates.contains(&holder) && !self.context.directory.net.is_silent(holder);
+            holders.retain(|&holder| holder != peer && is_running(holder));
             if holders.len() > 2 {
                 holders.retain(|&holder| holder != me);
             }

@@ -1,73 +1,86 @@
 //! Which of a large save's holders is sent the delta, and passes it on to the others. Nothing here does I/O.
 //!
-//! They take turns, and one that was slow to pass the last on has fewer. The owner goes by its own clock, and not by what
-//! holders say of their links.
+//! It is the one with the least work on its way, and idle ones take turns. A holder may be slow to reach, or slow to pass a delta on. If it
+//! had its turn all the same, its saves would come to fill the owner's lanes (`journal/holders-that-stay.md`). The owner goes by its
+//! own clock, and not by what holders say of their links.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{PartId, PeerId};
 
 use crate::limits::{CALL_TIME, HOLDERS_MAX};
 
-/// The slowest still has one turn for so many of the quickest's, which shows when it has recovered.
-const TURNS_APART_MAX: f32 = 4.0;
-
 #[derive(Default)]
-pub struct Sources(BTreeMap<PeerId, Source>);
-
-#[derive(Default)]
-struct Source {
-    /// How long the last delta took to get from it to another holder.
-    took: Duration,
-    /// How many turns it is ahead of its share.
-    lead: f32,
+pub struct Sources {
+    /// How long the last save through each holder took, and when it began.
+    last: BTreeMap<PeerId, (Duration, Instant)>,
+    /// The source of each save that is under way, and when it began.
+    under_way: BTreeMap<PartId, (PeerId, Instant)>,
 }
 
 impl Sources {
-    pub fn choose(&mut self, holders: &[PeerId]) -> Option<PeerId> {
-        if self.0.len() > HOLDERS_MAX {
-            self.0.retain(|peer, _| holders.contains(peer));
+    /// [`Self::end`] must follow.
+    pub fn choose(&mut self, part: PartId, holders: &[PeerId], now: Instant) -> Option<PeerId> {
+        if self.last.len() > HOLDERS_MAX {
+            self.last.retain(|peer, _| holders.contains(peer));
         }
-        holders.iter().for_each(|&holder| _ = self.0.entry(holder).or_default());
-        // Round trips alone can take that long, and say nothing of an uplink.
-        let took = |holder: &PeerId| self.0[holder].took.max(CALL_TIME);
-        let quickest = holders.iter().map(took).min()?;
-        let chosen = *holders.iter().min_by(|one, other| self.0[one].lead.total_cmp(&self.0[other].lead))?;
-        let (slowness, level) = (took(&chosen).div_duration_f32(quickest), self.0[&chosen].lead);
-        self.0.values_mut().for_each(|source| source.lead = (source.lead - level).max(0.0));
-        self.0.get_mut(&chosen)?.lead = (slowness * slowness).min(TURNS_APART_MAX);
+        let last_turn = |holder| self.last.get(&holder).map(|&(_, began)| began);
+        let chosen = *holders.iter().min_by_key(|&&holder| (self.backlog(holder, now), last_turn(holder)))?;
+        self.under_way.insert(part, (chosen, now));
         Some(chosen)
     }
 
-    pub fn note(&mut self, source: PeerId, took: Duration) {
-        self.0.entry(source).and_modify(|source| source.took = took);
+    pub fn end(&mut self, part: PartId, now: Instant) {
+        if let Some((source, began)) = self.under_way.remove(&part) {
+            self.last.insert(source, (now - began, began));
+        }
+    }
+
+    /// Each save on its way counts for as long as the holder's last one took, or as it has taken so far.
+    fn backlog(&self, holder: PeerId, now: Instant) -> Duration {
+        let took = self.last.get(&holder).map_or(CALL_TIME, |&(took, _)| took);
+        let theirs = self.under_way.values().filter(|&&(source, _)| source == holder);
+        theirs.map(|&(_, began)| took.max(now - began)).sum()
     }
 }
 
 #[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
 mod tests {
     use super::*;
 
-    fn turns(took_s: [u64; 3]) -> [usize; 3] {
+    /// How many of an owner's saves go through each holder in six minutes, if one is due every 4 s and it has six lanes.
+    fn turns(took_s: impl Fn(u64) -> [u64; 3]) -> [usize; 3] {
         let (mut sources, holders) = (Sources::default(), [1, 2, 3].map(|byte| PeerId([byte; 32])));
-        let mut turns = [0; 3];
-        for _ in 0..90 {
-            let chosen = sources.choose(&holders).unwrap();
-            let place = holders.iter().position(|&holder| holder == chosen).unwrap();
-            sources.note(chosen, Duration::from_secs(took_s[place]));
-            turns[place] += 1;
+        let (start, mut ends, mut turns) = (Instant::now(), BTreeMap::new(), [0; 3]);
+        for second in 0..360 {
+            let (now, part) = (start + Duration::from_secs(second), PartId(second as u32));
+            ends.extract_if(.., |_, end| *end == second).for_each(|(part, _)| sources.end(part, now));
+            if second % 4 == 0 && ends.len() < 6 {
+                let chosen = sources.choose(part, &holders, now).unwrap();
+                let place = holders.iter().position(|&holder| holder == chosen).unwrap();
+                ends.insert(part, second + took_s(second)[place]);
+                turns[place] += 1;
+            }
         }
         turns
     }
 
     #[test]
     fn holders_that_keep_up_pass_on_equal_shares() {
-        assert_eq!(turns([1, 3, 5]), [30; 3]);
+        assert_eq!(turns(|_| [1, 3, 5]), [30; 3]);
     }
 
     #[test]
-    fn a_slow_holder_passes_few_on_but_is_still_tried() {
-        assert!((9..=12).contains(&turns([60, 3, 5])[0]), "{:?}", turns([60, 3, 5]));
+    fn a_slow_holder_passes_few_on_and_delays_no_other_save_but_is_still_tried() {
+        let turns = turns(|_| [60, 3, 5]);
+        assert!((5..=12).contains(&turns[0]) && turns.iter().sum::<usize>() == 90, "{turns:?}");
+    }
+
+    #[test]
+    fn a_holder_that_was_slow_once_has_its_turns_again() {
+        let turns = turns(|second| [if second == 0 { 60 } else { 12 }, 12, 12]);
+        assert!(turns[0] >= 12, "{turns:?}");
     }
 }
