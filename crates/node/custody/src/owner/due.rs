@@ -312,8 +312,15 @@ impl PartOwner {
             let job = owned.job(*part, now, [can_save, is_gradual && !is_link_slow, is_leaving])?;
             Some((job, owned.is_pressing(), owned.setback))
         };
+        // A holder that has room again may have it for only a few. So each large part that waited then has one try, oldest first.
+        let stalled = queue.stalled.filter(|_| size == SizeClass::Large);
+        let has_waited = |owned: &OwnedPart| stalled.is_some_and(|at| owned.has_waited_since(at));
+        // Any other that has failed joins the queue again. Behind all the rest it would wait for as long as the lanes were full.
         if size == SizeClass::Large {
-            parts.sort_by_key(|(_, owned)| owned.unsaved_since);
+            parts.sort_by_key(|(_, owned)| {
+                let retry_at = owned.setback.filter(|_| !has_waited(owned)).map(|setback| setback.retry_at);
+                retry_at.or(owned.unsaved_since)
+            });
         }
         let mut jobs = Vec::from_iter(parts.iter().filter_map(job));
         let under_way = || queue.under_way.values().flatten();
@@ -321,6 +328,12 @@ impl PartOwner {
         jobs.retain(|(job, ..)| {
             under_way().all(|other| other.part != job.part && !(other.is_handover && job.is_handover))
         });
+        // So do the whole saves that prepare an heir, or a frozen part's delta would share its link with them all. The rest save as usual.
+        let prepares_heir = |job: &SaveJob| job.heir.is_some() && !job.is_handover;
+        if under_way().any(prepares_heir) {
+            jobs.retain(|(job, ..)| !prepares_heir(job) || job.had_turn || job.is_urgent);
+            jobs.iter_mut().filter(|(job, ..)| !job.is_handover).for_each(|(job, ..)| job.heir = None);
+        }
         // Repairs have the link to themselves, but for handovers, and for one lane of deltas that cost less than they do.
         if is_repairing || (can_save && parts.iter().any(|(_, owned)| owned.is_pressing())) {
             let (urgent, others) = under_way().partition::<Vec<&SaveJob>, _>(|job| job.is_urgent);
@@ -334,15 +347,16 @@ impl PartOwner {
                 false => job.is_urgent || job.is_handover,
             });
         }
-        // A holder that has room again may have it for only a few. So each large part that waited then has one try, oldest first.
-        let stalled = queue.stalled.filter(|_| size == SizeClass::Large);
-        let waited = parts.iter().filter(|(_, owned)| stalled.is_some_and(|at| owned.has_waited_since(at)));
+        let waited = parts.iter().filter(|(_, owned)| has_waited(owned));
         let waited = BTreeSet::from_iter(waited.map(|&(part, _)| part));
-        // A link that has collapsed gets rid of its parts first. Parts that have failed come last, and take turns.
+        // A link that has collapsed gets rid of its parts first. Small parts and handovers that have failed come last, and take turns.
         jobs.sort_by_key(|(job, is_pressing, setback)| {
             let is_first = if is_link_slow { job.is_handover && setback.is_none() } else { *is_pressing };
             let has_waited = waited.contains(&job.part);
-            let retry_at = setback.filter(|_| !job.is_urgent && !has_waited).map(|setback| setback.retry_at);
+            let is_queued = size == SizeClass::Large && !job.is_handover;
+            let retry_at = setback
+                .filter(|_| !job.is_urgent && !has_waited && !is_queued)
+                .map(|setback| setback.retry_at);
             (
                 !is_first,
                 !is_pressing,

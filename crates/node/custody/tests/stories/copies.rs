@@ -307,3 +307,31 @@ fn two_minutes_of_failed_saves_fill_no_holders_quota() {
         assert_eq!(swarm.history(part).steps_dropped(), 0);
     });
 }
+
+#[test]
+fn a_large_part_whose_save_failed_once_has_its_next_turn_though_the_lanes_are_never_free() {
+    run(4, async |bed| {
+        let (mut swarm, part, owner) = (Swarm::new(bed, 18), PartId(7), 4);
+        (swarm.config.checkpoint_bytes, swarm.config.retention.tiers) = ((1_100_000, 2000), Vec::new());
+        swarm.config.parts_max = Some(0);
+        swarm.grow(owner).await;
+        swarm.config.parts_max = None;
+        swarm.grow(1).await;
+        swarm.serve_all(90).await;
+        // The holders take a minute and a half for each round of whole checkpoints.
+        (0..owner).for_each(|node| swarm.machine(node).set_mbps(10.0, 2.0));
+        swarm.train(true);
+        swarm.save_all(400).await;
+
+        let host = &swarm.life(owner).host;
+        *host.straying.lock() = Some(part);
+        host.checkpointed.lock().clear();
+        swarm.until("its save is held back", 400, |_| host.checkpointed.lock().contains(&part)).await;
+        swarm.wait(2).await;
+        *host.straying.lock() = None;
+        let saves = || (0..16).map(|part| swarm.history(PartId(part)).saves.len()).sum::<usize>();
+        let (saved, before) = (swarm.saved(part), saves());
+        swarm.until("it is saved", 900, |swarm| swarm.saved(part) > saved).await;
+        assert!(saves() - before <= 2 * 16, "{} saves went first", saves() - before);
+    });
+}
