@@ -507,7 +507,6 @@ impl Scheduler {
     /// once if its tasks or its replica have changed, or if a leader that may not last has news for its successor.
     pub fn update_assignments(&mut self, configuration: &Configuration, council_state: &CouncilState) {
         let ring = Ring::of(&self.members, self.layout, self.council);
-        let mut partners = ring.partners(&self.members, council_state);
         let mut tasks = BTreeMap::<Owner, Vec<PartTask>>::new();
         let mut relied_on = BTreeSet::<PeerId>::new();
         // A new leader has yet to learn which holders are dead, and how many members have room.
@@ -579,7 +578,7 @@ impl Scheduler {
                     && !self.members.distrusted.contains(&peer)
                     && is_done,
                 tasks,
-                partners: partners.remove(&peer).unwrap_or_default(),
+                partners: ring.partners(peer, report, member.began_ms),
                 voters: voters.clone(),
                 lacks_voters,
                 replica,

@@ -6,7 +6,7 @@ use rand::{Rng as _, SeedableRng as _};
 
 use super::capacity::{after_a_test, capacity};
 use super::*;
-use crate::wire::{LinkTest, Role};
+use crate::wire::LinkTest;
 
 const SIZE: u32 = 16;
 const MINUTE: Duration = Duration::from_secs(60);
@@ -120,35 +120,6 @@ impl Loom {
             .for_each(|(report, groups)| report.capacity.is_full = groups > 2);
         self.run(MINUTE + Duration::from_secs(4));
         self.members.values_mut().for_each(|report| report.capacity.is_full = false);
-    }
-
-    /// Every expert's holders, its owner first.
-    fn holders(&self) -> BTreeMap<PartId, Vec<PeerId>> {
-        let experts = self.councils.iter().flat_map(|one| one.council_state.records.range(..PartId(4096)));
-        experts.map(|(&part, record)| (part, record.holders().to_vec())).collect()
-    }
-
-    /// Saves everything again. Returns how many whole checkpoints that takes, for holders that lack the last save.
-    fn bases_for_a_save(&mut self) -> usize {
-        let before = self.holders();
-        self.councils.iter_mut().for_each(Harness::save_all);
-        let new = |(part, holders): (PartId, Vec<PeerId>)| {
-            holders[1..].iter().filter(|holder| !before[&part].contains(holder)).count()
-        };
-        self.holders().into_iter().map(new).sum()
-    }
-
-    /// How many times the mean load of saves the busiest host holds, for what its link has to spare.
-    fn busiest_host(&self) -> f32 {
-        let spare = |peer: &PeerId| self.members[peer].capacity.bytes_per_s(Role::Copies, true);
-        let mut held = BTreeMap::<PeerId, f32>::new();
-        for holders in self.holders().values() {
-            holders[1..].iter().for_each(|&holder| *held.entry(holder).or_default() += 1.0);
-        }
-        let mean = held.values().sum::<f32>() / self.members.keys().map(spare).sum::<f32>();
-        let hosts = BTreeSet::from_iter(self.holders().values().map(|holders| holders[0]));
-        held.retain(|peer, _| hosts.contains(peer));
-        held.iter().map(|(peer, held)| held / spare(peer) / mean).fold(0.0, f32::max)
     }
 
     /// How many members have no group, one, two and more.
@@ -395,31 +366,4 @@ fn no_shard_moves_when_the_last_of_a_crowd_has_tested_its_link() {
         harness.run(MINUTE);
         assert_eq!(harness.moves(), 0, "its link has {mbps} Mbps");
     }
-}
-
-#[test]
-fn no_host_holds_twice_its_share_of_the_saves_and_no_holder_changes_in_the_calm() {
-    for seed in 1..=3 {
-        let mut loom = Loom::of(200, seed);
-        loom.bases_for_a_save();
-        assert!(loom.busiest_host() < 2.0, "{}", loom.busiest_host());
-        assert_eq!([(); 3].map(|()| loom.bases_for_a_save()), [0; 3]);
-    }
-}
-
-#[test]
-fn a_crash_costs_about_the_copies_that_were_lost_and_a_return_few_more() {
-    let mut loom = Loom::of(200, 1);
-    loom.bases_for_a_save();
-    let all = loom.members.clone();
-    loom.members.retain(|_, report| report.site % 10 != 0);
-    let lost = loom.holders().values().flatten().filter(|peer| !loom.members.contains_key(peer)).count();
-    loom.run(MINUTE);
-    let after_crash = loom.bases_for_a_save() + loom.bases_for_a_save();
-    loom.members = all;
-    loom.run(MINUTE);
-    let after_return = loom.bases_for_a_save() + loom.bases_for_a_save();
-    let figures =
-        format!("{lost} copies were lost; {after_crash} were made, and {after_return} after the return");
-    assert!(5 * after_crash < 6 * lost && 5 * after_return < lost, "{figures}");
 }

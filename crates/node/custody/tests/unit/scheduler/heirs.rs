@@ -15,11 +15,10 @@ impl Harness {
     /// Every owner saves its parts on the partners that it has been given.
     pub(super) fn save_all(&mut self) {
         let (members, layout) = (&self.scheduler.members, self.scheduler.layout);
-        let partners =
-            Ring::of(members, layout, self.scheduler.council).partners(members, &self.council_state);
+        let ring = Ring::of(members, layout, self.scheduler.council);
         for (&part, record) in &mut self.council_state.records {
             let owner = record.owner.unwrap().peer;
-            let partners = partners[&owner].iter().copied();
+            let partners = ring.partners(owner, &self.reports[&owner], members.all[&owner].began_ms);
             let version = Version { generation: 0, epoch: record.epoch, step: 1 };
             let label =
                 Label { version, weights: Default::default(), rollback: 0, digest: Digest::default() };
@@ -90,8 +89,8 @@ fn a_host_has_other_holders_in_each_council() {
     let harness = Harness::formed(40, 40, 0, LARGE);
     let Scheduler { members, layout, .. } = &harness.scheduler;
     let holders = |council| {
-        let partners = Ring::of(members, *layout, council).partners(members, &harness.council_state);
-        partners[&peer(1)].clone().into_iter().take(3)
+        let partners = Ring::of(members, *layout, council).partners(peer(1), &harness.reports[&peer(1)], 0);
+        partners.into_iter().take(3)
     };
     assert!(BTreeSet::from_iter((0..4).flat_map(holders)).len() >= 9);
 }

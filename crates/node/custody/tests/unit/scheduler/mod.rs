@@ -93,7 +93,11 @@ impl Harness {
 
     fn partners_of_first(&self) -> Vec<PeerId> {
         let members = &self.scheduler.members;
-        Ring::of(members, self.scheduler.layout, 0).partners(members, &self.council_state)[&peer(1)].clone()
+        Ring::of(members, self.scheduler.layout, 0).partners(
+            peer(1),
+            &self.reports[&peer(1)],
+            members.all[&peer(1)].began_ms,
+        )
     }
 
     /// Each member's experts, or its shards.
