@@ -328,12 +328,6 @@ impl PartOwner {
         jobs.retain(|(job, ..)| {
             under_way().all(|other| other.part != job.part && !(other.is_handover && job.is_handover))
         });
-        // So do the whole saves that prepare an heir, or a frozen part's delta would share its link with them all. The rest save as usual.
-        let prepares_heir = |job: &SaveJob| job.heir.is_some() && !job.is_handover;
-        if under_way().any(prepares_heir) {
-            jobs.retain(|(job, ..)| !prepares_heir(job) || job.had_turn || job.is_urgent);
-            jobs.iter_mut().filter(|(job, ..)| !job.is_handover).for_each(|(job, ..)| job.heir = None);
-        }
         // Repairs have the link to themselves, but for handovers, and for one lane of deltas that cost less than they do.
         if is_repairing || (can_save && parts.iter().any(|(_, owned)| owned.is_pressing())) {
             let (urgent, others) = under_way().partition::<Vec<&SaveJob>, _>(|job| job.is_urgent);

@@ -1,7 +1,7 @@
 //! Which of a large save's holders is sent the delta, and passes it on to the others. Nothing here does I/O.
 //!
 //! It is the one with the least work on its way, and idle ones take turns. A holder may be slow to reach, or slow to pass a delta on. If it
-//! had its turn all the same, its saves would come to fill the owner's lanes (`journal/holders-that-stay.md`). The owner goes by its
+//! had its turn all the same, its saves would come to fill the owner's lanes (`journal/a-slow-holder.md`). The owner goes by its
 //! own clock, and not by what holders say of their links.
 
 use std::collections::BTreeMap;
