@@ -52,6 +52,7 @@ The stand-in for 200 at `ballast = 8`, with three cores, one run each. Its delta
 | the ring | 106; 120 | 280; 304 | 193; 171 |
 | by load, and kept | 98; 139 | 228; 264 | 186; 173 |
 | and more on those that host nothing | 96; 96 | 196; 320 | 184; 161 |
+| and the new chains, in runs of 360 s and not 480 | about 86; 96 | 176; 256 | 179; 157 |
 
 **Even loads alone gained nothing on the second seed,** where only 14 of 25 members host, and all of them were full.
 
