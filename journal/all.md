@@ -94,6 +94,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 - [Steady saves](steady-saves.md): large parts take turns, and the bytes that two minutes need.
 - [A chain of holders](a-chain-of-holders.md): the owner uploads a delta once.
 - [Lanes for saves](lanes-for-saves.md): each large part travels by itself, in what rows leave of a link.
+- [A slow holder](a-slow-holder.md): chains avoid it; holders chosen by load gained nothing.
 - [Trickling snapshots](trickling-snapshots.md): further copies come slowly, and an erasure code by arithmetic.
 - [Where copies go](where-copies-go.md): every place where custody deletes a file or writes off a copy.
 - [Forgotten saves](forgotten-saves.md): telling a save that disks forgot from one that was never confirmed.
