@@ -122,21 +122,29 @@ fn no_noise_gets_in_under_cover_of_a_large_expert_whose_council_has_stopped() {
     });
 }
 
-/// Steps then use a save that is some tens of seconds old, while their gradients go to the expert as it is now. It
-/// needs about as long as its limit, so several seeds are tried. See `journal/bugs/large-experts.md`.
+/// Steps then use a save that is some tens of seconds old, while their gradients go to the expert as it is now.
+fn shrinks_within(limit_s: u64, seed: u64) {
+    race_in(&[SETS[0], SETS[1], &format!("seed={seed}")], async |swarm| {
+        let trainers = stop_with_a_large_expert(swarm).await;
+        notice(swarm, &trainers).await;
+        swarm.set_working(true);
+        let has_shrunk = || trainers.iter().all(|&host| trainer(swarm, host).large_experts().is_empty());
+        swarm.until("it is within every trainer's filter", limit_s, has_shrunk).await;
+        swarm.judge_export(&small_text().held_out, &trainers).await.unwrap();
+    });
+}
+
+/// It needs about as long as its limit, so several seeds are tried. See `journal/bugs/large-experts.md`.
 #[test]
 #[should_panic(expected = "it is within every trainer's filter")]
 fn known_bug_a_large_expert_shrinks_while_steps_compute_it_from_an_old_save() {
-    for seed in 1..=8 {
-        race_in(&[SETS[0], SETS[1], &format!("seed={seed}")], async |swarm| {
-            let trainers = stop_with_a_large_expert(swarm).await;
-            notice(swarm, &trainers).await;
-            swarm.set_working(true);
-            let has_shrunk = || trainers.iter().all(|&host| trainer(swarm, host).large_experts().is_empty());
-            swarm.until("it is within every trainer's filter", 900, has_shrunk).await;
-            swarm.judge_export(&small_text().held_out, &trainers).await.unwrap();
-        });
-    }
+    (1..=8).for_each(|seed| shrinks_within(900, seed));
+}
+
+/// The test above would also pass if the expert never shrank.
+#[test]
+fn a_large_expert_shrinks_in_the_end_and_is_then_exported_as_trainers_see_it() {
+    shrinks_within(2700, 1);
 }
 
 /// Only its save tells its answers from noise. See `journal/bugs/large-experts.md`.
