@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use crate::allocator::Keeping;
+use crate::allocator::{self, Keeping};
 use crate::limits::MEMORY_DEFAULT_BYTES;
 
 /// How long a cut in planned memory is given to take effect before the next cut.
@@ -43,12 +43,12 @@ pub fn default_limit_bytes() -> u64 {
 /// For the lab, whose nodes have no supervisor: spends memory on speed as a volunteer's node of a large model would.
 #[cfg(feature = "demo")]
 pub fn favour_speed(limit_bytes: Option<u64>) {
-    let Some(limit_bytes) = limit_bytes else { return crate::allocator::set(Keeping::Lavish) };
+    let Some(limit_bytes) = limit_bytes else { return allocator::set(Keeping::Lavish) };
     let mut guard = MemoryGuard::new(Instant::now(), limit_bytes);
     std::thread::spawn(move || {
         loop {
             guard.check_usage(Instant::now(), used_bytes(), limit_bytes);
-            crate::allocator::set(guard.keeping(true));
+            allocator::set(guard.keeping(true));
             std::thread::sleep(crate::limits::TICK);
         }
     });
@@ -94,6 +94,15 @@ impl MemoryGuard {
         self.cuts > CUTS_MAX
     }
 
+    /// The memory in use. What was kept under a higher limit is given back first, or it would cost a cut and stay in the peak.
+    pub fn measure(&self, limit_bytes: u64) -> u64 {
+        if limit_bytes < self.limit_bytes {
+            allocator::set(Keeping::Usual);
+            allocator::give_back();
+        }
+        used_bytes()
+    }
+
     /// Returns whether the process is near its limit, or over it.
     pub fn check_usage(&mut self, now: Instant, used_bytes: u64, limit_bytes: u64) -> bool {
         if limit_bytes != self.limit_bytes {
@@ -120,7 +129,6 @@ impl MemoryGuard {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::allocator;
 
     #[test]
     fn freed_memory_goes_back_sooner_as_the_limit_comes_near() {
@@ -139,6 +147,19 @@ mod tests {
             used_bytes() > before + 50_000_000
         });
         assert_eq!(is_kept, [true, false]);
+
+        // The allocator's settings are the whole process's, so this is not a test of its own.
+        let is_counted = [1000, 999].map(|limit| {
+            let before = guard.measure(0);
+            allocator::set(Keeping::Lavish);
+            drop(std::hint::black_box(vec![vec![1u8; 2_000_000]; 50]));
+            guard.measure(limit) > before + 50_000_000
+        });
+        assert_eq!(
+            is_counted,
+            [true, false],
+            "a lowered limit must not count what was kept under the old one"
+        );
     }
 
     #[test]

@@ -21,7 +21,7 @@ use super::life::{self, LastJobs, Life};
 use super::socket::IdlePort;
 use super::together::{ALL_HAVE_STOPPED, until_all_stop};
 use super::upgrade::await_the_swarm;
-use super::{Volunteer, calendar, memory};
+use super::{Volunteer, calendar};
 use crate::limits::TICK;
 use crate::organiser_folder::OrganiserFolder;
 use crate::status::{Phase, Rest};
@@ -392,7 +392,7 @@ impl Volunteer {
             state.usage.keep_room_to_hand_over(cap_bytes);
         }
         state.usage.save_if_due();
-        let used_bytes = memory::used_bytes();
+        let used_bytes = state.memory.measure(limits.memory_bytes());
         if state.memory.check_usage(Instant::now(), used_bytes, limits.memory_bytes()) {
             allocator::give_back();
         }
