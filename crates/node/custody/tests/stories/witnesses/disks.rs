@@ -131,7 +131,7 @@ fn a_witness_with_a_full_disk_is_not_said_to_be_away() {
 /// A running replica only appends to its log, so it never finds the damage, and its next start loses all that came after.
 /// See `journal/seeds-of-rc5.md`.
 #[test]
-#[should_panic(expected = "is saved")]
+#[should_panic(expected = "it is saved again")]
 fn known_bug_logs_that_were_damaged_minutes_before_a_blackout_stop_no_restart() {
     run(666, async |bed| {
         let mut swarm = Swarm::training(bed, 7, 12).await;
