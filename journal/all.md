@@ -199,6 +199,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 - [Following the guides](following-the-guides.md): what a new user met.
 - [A new organiser's trial](a-new-organisers-trial.md): streaming, chats, growing and upgrades, from their guides.
 - [A second reading of quick saves](second-reading-of-quick-saves.md): the tests that changed with lanes, handovers and cards, and one crash.
+- [A second reading of the last changes](second-reading-of-the-last-changes.md): one weakened test, and kept memory under a lowered limit.
 - [A second reading](second-reading-of-roles-and-rates.md) and [an outside check](outside-check-of-roles-and-rates.md) of roles and rates.
 - [The outside check of 1.0.0-rc.3](outside-check-of-rc3.md)
 - [Two thousand seeds of 1.0.0-rc.3](two-thousand-seeds-of-rc3.md): each failure, and its cause.

@@ -163,3 +163,5 @@ On the first seed both builds shrank the expert equally fast: from over 2,000 to
 **So the filter's verdict doesn't follow the expert's size.** It goes by the rows that the gate happens to give it, and the penalty shrinks it only on those. The wait ends when the gate's choice and the expert's quiet rows meet.
 
 We built no fix. Scaling the weights down would end it in seconds, but the owner would do that on the word of trainers' gradients, which gives a liar a way to erase an expert, and holders would refuse so large a move.
+
+That it does shrink in the end has [a test of its own](../second-reading-of-the-last-changes.md#mended).
