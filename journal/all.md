@@ -11,6 +11,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 - [Sharing the bytes](sharing-the-bytes.md): rows, pushes and deltas, and relays that sum pushes.
 - [Pushes among thousands](pushes-among-thousands.md): owners say what they can take, and nobody sums them.
 - [The recipe at width](the-recipe-at-width.md): steadier steps, and what pushes, deltas and backward rounds are worth.
+- [A token's worth](a-tokens-worth.md): today's design against a dense model, in a toy on a processor.
 - [The head's rate](the-heads-rate.md): lowering it alone won in a shallow model, and not on real nodes.
 - [Drawing sequences evenly](drawing-evenly.md): whole contexts or a ring, and what fixed cuts cost a small model.
 - [First weights that can copy](first-weights.md): a large gain that is off by default, because they aren't random.

@@ -68,7 +68,7 @@ A loss is positive.
 | --- | --- |
 | experts that step once in a turnaround, and not twice | +0.017 |
 | with four times the tokens: 0.4 of the momentum's horizon; no lead | +0.029; +0.026 |
-| the same: **twice the deltas** | **-0.060** |
+| the same: twice the pushes; **twice the deltas** | -0.034; **-0.060** |
 
 Twice the deltas reach a loss in 20 turnarounds that took 24. On real nodes 1.8 times the deltas [displaced a quarter of the tokens](the-loom-with-quick-saves.md#the-short-runs), so we left them. The fewer turnarounds a run has for its tokens, the likelier they are to pay.
 
