@@ -19,7 +19,7 @@ A source that sends other bytes fails the digest. The owner can't tell that from
 - **A chain is slow for one part.** Its three hops wait for each other, and overlap only with other parts' chains. So a part that is alone in its batch is sent directly. It is alone only while the uplink keeps up.
 - **Holders that lacked the base came last,** one after another, though they take longest. They are now outside the chain, and begin at once.
 - **Bases were fetched from the founder of an import,** whose uplink the owners needed. A lone holder is not named.
-- **A holder with several sources hedged** when it was slow itself, and fetched the base twice. It is given one.
+- **A holder with several sources hedged** when it was slow itself, and fetched the base twice. It is given one, [unless only two copies are left](a-slow-holder.md#repair-from-the-last-two-copies).
 - **One slow newcomer held up a commit for 29 s,** though another had fetched the same bases in 9. A save now waits longer for a base only if none of its three copies needed one.
 - **A nearly full holder refused the same two parts for good.** It takes the first that come, and their chains always began elsewhere. A batch with a refused part is sent directly, oldest first.
 

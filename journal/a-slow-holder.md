@@ -87,6 +87,27 @@ Two stories had passed by the luck of their seeds, and failed once other holders
 - **An expert stood frozen for 24 s while its heir was sent whole saves of the next ones.** We tried sending those one at a time ("Queue a failed large save again, and prepare an heir one save at a time").
   That gave 21 s, against the story's 20. With the ring and the new chains, five seeds of five pass either way, so it is taken out.
 
+## Repair from the last two copies
+
+Once dead holders were no longer named, `on_a_slow_link_repair_goes_ahead_of_ordinary_saves` failed. A new holder was told of one of the two that were left, by turns.
+If that one had a slow uplink, the fetch could take over 100 s, and the repairs' lanes filled with such fetches. Naming the dead had hidden some of this.
+
+**An urgent repair now names both.** The new holder asks the one from which it is fetching less, and hedges, as it does for any other fetch.
+
+These are that story's seed and the next nine. One member has 5 Mbps, and its ten parts are allowed 73 s. The last column is the time until every owner's parts have three copies.
+
+| the new holder is told of | seeds that pass | the slow owner's parts, s | all parts, s |
+| --- | --- | --- | --- |
+| one holder by turns, dead or not | 7 | 36 to 138 | 49 to 199 |
+| one live holder by turns | 4 | 36 to 138 | 45 to 138 |
+| the one that is not the owner | 10 | 27 to 46 | 28 to 193 |
+| both, the owner last | 10 | 27 to 44 | 29 to 62 |
+| **both, first by turns** | 10 | 28 to 43 | 28 to 59 |
+
+Leaving the owner out passes the story, but other owners' parts then wait for the slow member alone. Having the owner send the base on its own turns passed five seeds of eight.
+
+**Cost.** A new holder that is slow itself may fetch a base twice, within the bound on hedges. We did not measure this change in the stand-in or among real members.
+
 ## Left to do
 
 - **Holders that stay,** without the balancing, and chosen for each group. They should nearly halve the whole checkpoints after a crash and a return, which only a long run with ten councils can show.

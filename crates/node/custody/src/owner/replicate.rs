@@ -254,8 +254,11 @@ impl PartOwner {
             }
             // They take turns. With several to choose from, a holder that is slow itself would come to fetch from them all. And
             // a lone one has enough to send, as a founder has with its import.
-            (holders.len() > 1)
-                .then(|| Copies { label, holders: vec![holders[draft.turn() % holders.len()]] })
+            let first = (holders.len() > 1).then(|| draft.turn() % holders.len())?;
+            holders.rotate_left(first);
+            // But a part that is down to two copies must not wait for the slower of them (`journal/a-slow-holder.md`).
+            holders.truncate(if draft.is_urgent { 2 } else { 1 });
+            Some(Copies { label, holders })
         });
         let others = base.iter().flat_map(|base| &base.holders).chain(&hop.source);
         let others = BTreeSet::from_iter(others.copied().filter(|&other| other != me));
