@@ -215,7 +215,8 @@ class Rig:
         return experts + [f"trunk.{index}" for index in range(1000)]
 
     def holders(self, part):
-        return [node for node in self.nodes if node.exists and node.id in self.saves[part]["holders"]]
+        ids = self.saves[part]["holders"] if part in self.saves else []
+        return [node for node in self.nodes if node.exists and node.id in ids]
 
     def wait_for_council(self, size=9, limit_s=90):
         def is_whole(status):
