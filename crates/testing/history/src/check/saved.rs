@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use hivemesh_ids::Version;
+
 use super::ancestry::Ancestry;
 use super::facts::{Facts, Name, NewVersion, OrderLine, PartFacts, SavedLine};
 use super::verdict::{Loss, Verdict};
@@ -27,6 +29,7 @@ pub fn check(facts: &Facts, name: &str, part: &PartFacts, ancestry: &Ancestry, v
             is_later(part, own, save)
                 && !inherited.contains(&save.version)
                 && !written_off.contains(&save.version)
+                && !is_inherited_under_its_true_version(facts, part, save, &inherited)
         };
         let dropped: Vec<_> = part.saves.iter().filter(dropped).collect();
         written_off.extend(dropped.iter().map(|save| save.version));
@@ -48,6 +51,19 @@ pub fn check(facts: &Facts, name: &str, part: &PartFacts, ancestry: &Ancestry, v
         }
         verdict.promises.saved.judge(own.t, name, broken.or_else(|| misrestored(facts, part, own)));
     }
+}
+
+/// A hostile owner can save its weights under a version that it never made, and train on from the true one.
+fn is_inherited_under_its_true_version(
+    facts: &Facts,
+    part: &PartFacts,
+    save: &SavedLine,
+    inherited: &BTreeSet<Version>,
+) -> bool {
+    let made = || part.owns.iter().chain(&part.steps).filter(|made| made.version.same_epoch(save.version));
+    made().next().is_some_and(|first| facts.faults.is_hostile(facts.text(first.node), save.t))
+        && made().all(|made| made.version != save.version)
+        && made().any(|made| made.weights == save.weights && inherited.contains(&made.version))
 }
 
 fn unsynced(facts: &Facts, part: &PartFacts, save: &SavedLine, first_report: bool) -> Option<String> {

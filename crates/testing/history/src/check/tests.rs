@@ -314,6 +314,35 @@ fn only_a_hostile_owner_may_save_a_version_that_no_step_made() {
 }
 
 #[test]
+fn a_made_up_version_is_inherited_only_through_a_step_of_its_epoch_with_its_weights() {
+    // Owner `a` saves under step 1000, goes on from `resumed` in a new epoch, and is followed by `b`.
+    let history = |saved_weights: At, resumed: At| {
+        let (holders, made_up, next) = (["b", "c", "d"], (1, 1000), (2, resumed.1));
+        let stored = holders.iter().fold(History::saved_once(), |history, holder| {
+            history.stored(44.0, &[holder], made_up).but("weights", weights(saved_weights))
+        });
+        (stored.saved(45.0, &holders, made_up).but("weights", weights(saved_weights)))
+            .own(50.0, "a", Some(resumed), next)
+            .own(60.0, "b", Some(next), (3, next.1))
+            .fault(42.0, &["a"], "hostile")
+    };
+    history((1, 30), (1, 40)).holds();
+    history((1, 30), (1, 30)).holds();
+    history((1, 30), (1, 29)).breaks("saved");
+    history((1, 999), (1, 40)).breaks("saved");
+
+    // A version that a step did make is not inherited through another with the same weights.
+    let same_weights = History::trained().step((1, 41), &[]).but("weights", weights((1, 40)));
+    let stored = ["b", "c", "d"].iter().fold(same_weights, |history, holder| {
+        history.stored(44.0, &[holder], (1, 41)).but("weights", weights((1, 40)))
+    });
+    (stored.saved(45.0, &["b", "c", "d"], (1, 41)).but("weights", weights((1, 40))))
+        .own(60.0, "b", Some((1, 40)), (2, 40))
+        .fault(42.0, &["a"], "hostile")
+        .breaks("saved");
+}
+
+#[test]
 fn a_hostile_holder_has_lost_its_copy_only_if_it_keeps_none() {
     let loss = (History::saved_once().fault(50.0, &["a", "b"], "disk_lost").fault(20.0, &["c"], "hostile"))
         .with(json!({"ev": "lost", "t": 60, "lost": version((1, 10))}))
