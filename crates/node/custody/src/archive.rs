@@ -356,19 +356,24 @@ impl Archive {
 
     /// On its leader's word alone.
     pub async fn owner(&self, part: PartId) -> Option<PeerId> {
-        self.ask(council_of(part, self.councils), Some(part)).await.ok()?.remove(&part)?.owner
+        self.location_of(part).await.ok()?.owner
     }
 
     /// Every part, in order. It is the leaders' word alone, so its versions don't count as seen.
     pub async fn survey(&self) -> Result<Vec<PartSurvey>, ArchiveError> {
         let world = self.directory.world();
         let deadline = world.now() + ARCHIVE_PATIENCE;
+        let mut doubted = BTreeSet::new();
         let records = loop {
             let surveys = try_join_all(self.councils.all().map(|council| self.ask(council, None))).await?;
             let records: Lines = surveys.into_iter().flatten().collect();
             match (0..self.parts).map(PartId).find(|part| !records.contains_key(part)) {
                 None => break records,
                 Some(part) if world.now() >= deadline => return Err(ArchiveError::NotYetSaved(part)),
+                // A census may still be looking for it, or a deposed liar has left it out.
+                Some(part) if doubted.insert(council_of(part, self.councils)) => {
+                    self.doubt_leader(council_of(part, self.councils)).await;
+                }
                 Some(_) => world.sleep(TICK * 4).await,
             }
         };
@@ -472,16 +477,9 @@ impl Archive {
         part: PartId,
         must_be_saved: fn(&PartLocation) -> bool,
     ) -> Result<PartLocation, ArchiveError> {
-        if part.0 >= self.parts {
-            return Err(ArchiveError::NoSuchPart(part));
-        }
         let world = self.directory.world();
         let deadline = world.now() + ARCHIVE_PATIENCE;
-        let look = async || {
-            let mut records = self.ask(council_of(part, self.councils), Some(part)).await?;
-            records.remove(&part).ok_or(ArchiveError::NoSuchPart(part))
-        };
-        let mut found = look().await?;
+        let mut found = self.location_of(part).await?;
         let is_outdated = |found: &PartLocation| {
             self.seen.is_outdated(part, found.copies.as_ref().map(|copies| copies.label.version))
         };
@@ -493,11 +491,25 @@ impl Archive {
             };
             let again = async {
                 join(world.sleep(TICK * 4), self.doubt_leader(council_of(part, self.councils))).await;
-                look().await
+                self.location_of(part).await
             };
             found = world.before(deadline, again).await.ok_or(error)??;
         }
         Ok(found)
+    }
+
+    /// On its leader's word alone. No honest leader answers without the part that it was asked for.
+    async fn location_of(&self, part: PartId) -> Result<PartLocation, ArchiveError> {
+        if part.0 >= self.parts {
+            return Err(ArchiveError::NoSuchPart(part));
+        }
+        let council = council_of(part, self.councils);
+        let look = async || Ok(self.ask(council, Some(part)).await?.remove(&part));
+        if let Some(found) = look().await? {
+            return Ok(found);
+        }
+        self.doubt_leader(council).await;
+        look().await?.ok_or(ArchiveError::Disputed(part))
     }
 
     async fn ask(&self, council: u16, part: Option<PartId>) -> Result<Lines, ArchiveError> {

@@ -17,8 +17,7 @@ impl Archive {
         bytes_max: usize,
     ) -> Result<Option<PartState>, ArchiveError> {
         let council = council_of(part, self.councils);
-        let PartLocation { copies, restored_in, .. } =
-            self.ask(council, Some(part)).await?.remove(&part).ok_or(ArchiveError::NoSuchPart(part))?;
+        let PartLocation { copies, restored_in, .. } = self.location_of(part).await?;
         let Some(epoch) = restored_in else { return self.fetch(part, bytes_max).await };
         let (digest, version) =
             copies.as_ref().map(|copies| (copies.label.digest, copies.label.version)).unzip();

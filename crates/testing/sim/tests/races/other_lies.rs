@@ -6,11 +6,11 @@ use hivemesh_client::{Answer, Client, Gradient, Payload};
 use hivemesh_ids::PartId;
 use hivemesh_links::Host;
 use hivemesh_model::{Bits, Quantized, ShardGradient};
-use hivemesh_scenario::{Action, DiskLeft, Roles};
+use hivemesh_scenario::{Action, DiskLeft, Role, Roles};
 use hivemesh_world::{Attack, Offence, Suspicion};
 use rand::Rng as _;
 
-use crate::harness::{Harness, PART, play, race_in};
+use crate::harness::{Harness, NINE_NODES, PART, play, race_in};
 
 const TWELVE_TRAINERS: [&str; 2] = ["swarm.nodes=12", "swarm.train_share=1.0"];
 
@@ -175,6 +175,26 @@ fn a_reader_that_has_met_a_lying_leader_finds_its_successor() {
             .await;
         swarm.recovers().await;
         assert_eq!(fetch().await, Ok(()));
+    });
+}
+
+/// The liar answers every reader with the first council's parts, so those of the second are missing from its answers.
+#[test]
+fn a_reader_does_not_believe_a_leader_that_leaves_a_part_out() {
+    race_in(&[NINE_NODES, "swarm.councils=2"], async |swarm| {
+        let (liar, (probe, guest)) = (swarm.leader(1).unwrap().0, swarm.organiser_probe());
+        let fetch = async || swarm.machine(probe).run(guest.fetch(PartId(1))).await.unwrap().map(drop);
+        assert_eq!(fetch().await, Ok(()));
+        let probes = swarm.plan().members.iter().filter(|member| member.role == Role::Probe);
+        let other = probes.map(|member| member.host).find(|&host| host != probe).unwrap();
+        let surveyor = swarm.guest(other).unwrap();
+        swarm.machine(other).run(surveyor.archive.survey()).await.unwrap().unwrap();
+        swarm.turn(liar, Attack::Coup);
+        let leads = |council| swarm.leader(council).map(|(leader, _)| leader == liar);
+        swarm.until("it leads both councils", 120, || [0, 1].map(leads) == [Some(true); 2]).await;
+        swarm.until("it is deposed", 300, || [0, 1].map(leads) == [Some(false); 2]).await;
+        assert_eq!(fetch().await, Ok(()));
+        assert_eq!(swarm.machine(other).run(surveyor.archive.survey()).await.unwrap().map(drop), Ok(()));
     });
 }
 
