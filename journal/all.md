@@ -177,6 +177,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 
 ## How we test
 
+- [The last seeds of 1.0.0-rc.5](the-last-seeds.md): a liar's false version that misled the checker, and a leader that left a part out.
 - [New seeds on 1.0.0-rc.5](seeds-of-rc5.md): a damaged run file, and logs that were damaged long before a restart.
 - [The last checks of 1.0.0-rc.4](last-checks-of-rc4.md): seeds, stories, mutations, and what was not run.
 - [An outside check of deltas and placement](outside-check-of-deltas-and-placement.md): no lost work, but rounded answers and slower failovers.
