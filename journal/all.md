@@ -40,6 +40,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 ## Training over slow links
 
 - [One rate](one-rate.md): hosts say what they can take, and nobody waits for a late one.
+- [A trainer that starves its own calls](a-starved-trainer.md): it slows down until it can finish them.
 - [Sums for groups](sums-for-groups.md): a row goes to a group once, and one sum comes back.
 - [Trees for the trunk](trees-for-the-trunk.md): signed deltas reach trainers through relays, and why `tiny` still pulls.
 - [Why trainers fell off the trees](off-the-trees.md): four faults among 1,000 members, and what relays cost.

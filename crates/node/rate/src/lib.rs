@@ -7,7 +7,7 @@
 //! - `size.rs`: how many tokens a step has.
 //! - `cpu_budget.rs`: the token bucket that keeps a node within its cap on the processor.
 //!
-//! A row that is refused, lost or late sets no rate.
+//! A row that a host refuses, or that is lost or late, sets no rate.
 
 mod cpu_budget;
 mod host;

@@ -29,6 +29,11 @@ const STEPS_COMPUTING_PER_CORE: f64 = 0.3;
 /// The same on a graphics card, which nothing else of the node's waits for. It keeps one nine tenths busy
 /// (journal/a-fast-members-card.md).
 const STEPS_COMPUTING_ON_A_CARD: f64 = 3.0;
+/// Steps are spaced further apart while the node is too short of processor to finish more than this share of its own calls.
+/// Nothing else shows that other programs have taken its cores (journal/a-starved-trainer.md).
+const STARVED_SHARE_BORNE: f64 = 0.1;
+/// That ends once no round has been starved for this long, so a trainer has its pace back soon after a game has ended.
+const STARVATION_REMEMBERED: Duration = Duration::from_secs(20);
 /// One larger step is cheaper than many small ones in flight, so this many small ones overlap.
 const SMALL_STEPS_IN_FLIGHT: f64 = 2.0;
 /// A little over the worst planned round trip. It is also the guess at a round's time until one has been measured.
@@ -126,6 +131,9 @@ pub struct TrainerRate {
     cpu_time_per_token: Duration,
     clock_time_per_token: Duration,
     is_on_card: bool,
+    /// The least spacing at which it has lately been able to finish its calls.
+    starved_spacing: Duration,
+    since_starved: Duration,
     /// Forward, and backward.
     usual_rounds: [Option<Duration>; 2],
     /// How much of the time to the next step has passed, as of `counted_at`. At 1 the step is due.
@@ -180,6 +188,8 @@ impl TrainerRate {
             cpu_time_per_token: Duration::ZERO,
             clock_time_per_token: Duration::ZERO,
             is_on_card: false,
+            starved_spacing: Duration::ZERO,
+            since_starved: Duration::ZERO,
             usual_rounds: [None; 2],
             progress: 1.0,
             counted_at: now,
@@ -207,6 +217,10 @@ impl TrainerRate {
         elapsed: Duration,
         allowed_by: impl Fn(PeerId) -> Option<Allowance>,
     ) {
+        self.since_starved += elapsed;
+        if self.since_starved > STARVATION_REMEMBERED {
+            self.starved_spacing = Duration::ZERO;
+        }
         for ((account, direction), aim) in self.link.iter_mut().zip(resources.link).zip(LINK_AIMS) {
             average_in(&mut account.others, direction.others, elapsed, LOAD_TIME);
             if self.steps_finished == 0 {
@@ -271,6 +285,17 @@ impl TrainerRate {
         *usual = Some(usual.map_or(took, |usual| update_ema(usual, took)));
     }
 
+    /// The node gave up this `share` of a forward round's rows itself, for lack of processor.
+    pub fn note_starved(&mut self, share: f64) {
+        if share > STARVED_SHARE_BORNE {
+            let too_short = self.last_step.as_ref().and_then(|last| last.spacing).unwrap_or_default();
+            (self.starved_spacing, self.since_starved) =
+                (self.starved_spacing.max(too_short), Duration::ZERO);
+        }
+        let factor = (1.0 + share - STARVED_SHARE_BORNE).powf(1.0 / self.sizes.rounds as f64);
+        self.starved_spacing = self.starved_spacing.mul_f64(factor).min(SPACING_MAX);
+    }
+
     /// Where the latest step's arithmetic runs.
     pub fn note_hardware(&mut self, is_card: bool) {
         self.is_on_card = is_card;
@@ -315,6 +340,7 @@ impl TrainerRate {
             STEPS_COMPUTING_PER_CORE * cores.max(2.0)
         };
         let processor = (cpu_time.as_secs_f64() / cores).max(computing / at_once);
+        let processor = processor.max(self.starved_spacing.as_secs_f64());
 
         let rounds: Duration = self.usual_rounds.iter().map(|usual| usual.unwrap_or(ROUND_TIME)).sum();
         // A window, as in TCP: enough steps in flight to fill the link if no round had to queue. Longer rounds then lower the rate.
@@ -409,4 +435,27 @@ impl TrainerRate {
 /// An EMA whose samples are clipped, so that one stall can't dominate it.
 fn update_ema(mean: Duration, sample: Duration) -> Duration {
     mean.mul_f32(0.75) + sample.min(mean * 4 + Duration::from_micros(1)).mul_f32(0.25)
+}
+
+#[test]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+fn a_trainer_that_cannot_finish_its_own_calls_slows_down_until_it_can_and_then_recovers() {
+    let (spec, mut now) = (ModelSpec::tiny(), Instant::now());
+    let link = [Direction { bytes_per_s: 4e6, others: 0.0, own_bytes_per_s: 0.0 }; 2];
+    let mut rate = TrainerRate::new(&spec, None, now);
+    // The machine has the processor for the calls of one step in `needed` seconds.
+    let mut spacing_after_60_steps = |needed: f64| {
+        let step = |_, _| {
+            let plan = rate.plan(Resources { link, cores: 8.0, hosts: 100 });
+            now += plan.spacing;
+            rate.note_begun(Duration::ZERO, now);
+            rate.note_starved((1.0 - plan.spacing.as_secs_f64() / needed).max(0.0));
+            let (tokens, time) = (plan.sequences * spec.context, Duration::from_millis(100));
+            rate.note_finished(&StepCost { tokens, cpu_time: time, clock_time: time });
+            plan.spacing.as_secs_f64()
+        };
+        (0..60).fold(0.0, step)
+    };
+    let [calm, starved, later] = [0.1, 10.0, 0.1].map(&mut spacing_after_60_steps);
+    assert!(calm < 3.0 && (8.5..10.0).contains(&starved) && later == calm, "{calm}, {starved}, {later}");
 }

@@ -258,6 +258,10 @@ impl<'a> Step<'a> {
     async fn gather_answers(&mut self, mut calls: ForwardCalls) -> Vec<Option<Answer<Quantized>>> {
         self.trainer.rate.lock().note_hosts(calls.hosts.iter().flatten().copied());
         let results = self.gather(&mut calls, Op::Forward).await;
+        let starved =
+            calls.rows.iter().zip(&results).filter(|(_, it)| matches!(it, Some(Err(CallError::Starved))));
+        let (starved, all) = (starved.map(|(rows, _)| rows).sum::<usize>(), calls.rows.iter().sum::<usize>());
+        self.trainer.rate.lock().note_starved(starved as f64 / all.max(1) as f64);
         calls.count_answers(self.client.world(), &results);
         for ((host, rows), result) in calls.hosts.into_iter().zip(calls.rows).zip(&results) {
             host.inspect(|&host| self.client.count_outcome(host, rows, matches!(result, Some(Ok(_)))));
