@@ -222,6 +222,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 - [Thousands at work](thousands-at-work.md): 1,000 hollow members, and 4,000 real ones.
 - [An outside check of groups, trees and chains](outside-check-of-groups.md): no lost save, and an honest trainer named.
 - [An outside check of lanes and gradual handovers](outside-check-of-quick-saves.md): no lost save or wrong sum, but late joins and late saves.
+- [The outside check of 1.0.0-rc.5](outside-check-of-rc5.md): no lost save or wrong sum, even beside liars, but a false heir keeps experts closed for minutes.
 - [Where the time goes](where-the-time-goes.md): the whole `loom` of 1.0.0-rc.4, on 200 and on 4,000 members.
 - [The hollow loom](the-hollow-loom.md): 200 real peers without the arithmetic, and how far to trust them.
 - [Small swarms against 1.0.0-rc.4](small-swarms-against-rc4.md): in short runs, `home` reaches a loss 5% sooner, `hot` 14% sooner and `full-size` 2% later.
