@@ -15,7 +15,7 @@ This page lists the key decisions. [all.md](all.md) lists every entry, with the 
 4. [Exact deltas](exact-deltas.md): keeping a trunk of 135M weights fresh over home links.
 5. [Witnesses](witnesses.md): one history, although disks go back in time and voters vanish.
 6. [No timer gives up a save](waiting-for-holders.md): our worst bug, which 130,000 simulator seeds had missed.
-7. [The whole `loom` with quick saves](the-loom-with-quick-saves.md): 12B weights on 200 members, beside the hardware's limit.
+7. [The final runs of 1.0.0-rc.5](the-final-runs.md): 12B weights on 200 and on 4,000 members, beside the hardware's limit.
 
 ## Key decisions
 

@@ -1,6 +1,6 @@
 # A trainer that starves its own calls
 
-**Finding.** On a machine with too few cores, trainers went on at full speed and gave up nearly half of their own rows. Slowing them down made **half as many useful tokens again,** and `thousand` reached its loss in half the time.
+**Finding.** On a machine with too few cores, trainers went on at full speed and gave up nearly half of their own rows. Slowing them down made **a fifth to a half more useful tokens,** and `thousand`'s loss fell 1.6 to 2 times as soon.
 **Decision.** A trainer that gives up over a tenth of a forward round for lack of processor spaces its steps further apart. This adds two constants, and removes none.
 
 ## The problem
@@ -31,5 +31,8 @@ The first form lacked that last part, and failed the test that a swarm has its p
 | calls that took over 3 s | 11,831 in 540 s | 4,554 in the first 100 s, and 290 in the next 100 |
 
 The first run was void, since a machine was short of cores, and that is the condition under test. The second was on the same machines, so its late calls may be theirs too. They came mostly before the trainers had slowed down.
+
+The released form then ran for 200 s on eleven other machines, with no control beside it. **It gained less:** trainers gave up 20% of their rows and made 88, then 103 tokens/s. The loss was 2.61, 2.16 and 2.00 at those times, where it took about 290 s to 2.00 without the rule.
+5,204 of a million calls were late. We can't tell whether the other machines or the forgetting after 20 s made the difference. It has not been timed against rc.4.
 
 We tried no other bound than a tenth. Among 200 real members of `loom`, trainers give up under one row in a thousand, so the rule should do nothing there.

@@ -218,7 +218,8 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 
 - [The whole `loom` with roles](the-loom-with-roles.md): a steadier rate, a worse worst host, and a loss that falls no sooner.
 - [The whole `loom` with groups](the-loom-with-groups.md): its table, and two short runs before it.
-- [The whole `loom` with quick saves](the-loom-with-quick-saves.md): the newest table, richer deltas, and lower rates.
+- [The whole `loom` with quick saves](the-loom-with-quick-saves.md): richer deltas, and lower rates.
+- [The final runs of 1.0.0-rc.5](the-final-runs.md): the newest table, 4,000 members, and the eight scenarios.
 - [Thousands at work](thousands-at-work.md): 1,000 hollow members, and 4,000 real ones.
 - [An outside check of groups, trees and chains](outside-check-of-groups.md): no lost save, and an honest trainer named.
 - [An outside check of lanes and gradual handovers](outside-check-of-quick-saves.md): no lost save or wrong sum, but late joins and late saves.
