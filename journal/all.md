@@ -226,7 +226,7 @@ This is the whole journal by topic, except for [the bugs](bugs/README.md). [The 
 - [The outside check of 1.0.0-rc.5](outside-check-of-rc5.md): no lost save or wrong sum, even beside liars, but a false heir keeps experts closed for minutes.
 - [Where the time goes](where-the-time-goes.md): the whole `loom` of 1.0.0-rc.4, on 200 and on 4,000 members.
 - [The hollow loom](the-hollow-loom.md): 200 real peers without the arithmetic, and how far to trust them.
-- [Small swarms against 1.0.0-rc.4](small-swarms-against-rc4.md): in short runs, `home` reaches a loss 5% sooner, `hot` 14% sooner and `full-size` 2% later.
+- [Small swarms against 1.0.0-rc.4](small-swarms-against-rc4.md): in short runs, `home` reaches a loss 8% sooner, `hot` 12% sooner and `full-size` as soon. `thousand` does worse on an overloaded machine.
 - [What the fixes of 1.0.0-rc.4 cost](cost-of-rc4.md): short runs of `home` and `full-size` reach a loss 5 and 10% later.
 - [A quarter of the `loom`](a-quarter-of-the-loom.md): ten real runs, from 2.31 bits per byte in ten minutes to 1.98.
 - [The whole `loom` again](the-whole-loom-again.md): 2.15 times as soon, at well under half the predicted rate.

@@ -1,7 +1,109 @@
 # Small swarms against 1.0.0-rc.4
 
 The work of 1.0.0-rc.5 was aimed at the whole `loom`, on the condition that `home`, `hot`, `full-size` and `thousand` reach their losses no later than before.
-We timed rc.4 (`6b772678`) against rc.5 before its last fixes (`01c28784`), in shortened runs of the first three.
+We timed rc.4 (`6b772678`) against rc.5 twice, in shortened runs.
+
+**At `db69b1c1`, `home` is 8% sooner, `hot` is 12% sooner, and `full-size` is level. [`thousand` misses the condition](#a-thousand-nodes-on-one-machine):** both releases overloaded the machine, and rc.5 did much worse.
+We also timed rc.5 [against the first version](#against-the-first-version).
+
+## The second timing
+
+This is `db69b1c1`, by [the first timing's method](#method), with its levels and the new seed 27653. Each cell lists all three runs, in order.
+None was void, broke a promise, stalled a part, named a suspect or had an unplanned exit.
+
+| | rc.4 | rc.5 | rc.5 over rc.4, by the medians |
+| --- | --- | --- | --- |
+| **`home`: time to 2.1,** s | 74.9; 72.0; over 80 | 69.4; 67.6; 69.1 | 0.92 |
+| time to 2.15, s | 61.7; 61.9; 70.9 | 60.8; 58.5; 59.4 | 0.96 |
+| saved loss at 80 s | 2.083; 2.078; 2.108 | 2.064; 2.059; 2.061 | |
+| useful tokens/s | 80,980; 82,146; 74,532 | 93,193; 92,688; 93,188 | 1.15 |
+| failover, p99 s | 20.3; 20.4; 21.8 | 20.7; 20.0; 20.2 | |
+| unsaved age, p99 s | 19.0; 18.7; 18.6 | **20.2; 21.0; 19.8** | |
+| the share of its rows that the worst host learned from | 96%; 94%; 90% | **87%; 86%; 88%** | |
+| timeouts | 11,251; 11,922; 14,146 | 13,298; 12,800; 12,663 | |
+| **`hot`: time to 2.2,** s | 65.4; 68.0; 66.2 | 58.9; 57.9; 58.3 | 0.88 |
+| saved loss at 70 s (none reached 2.15) | 2.183; 2.191; 2.183 | 2.155; 2.151; 2.151 | |
+| useful tokens/s | 34,424; 33,482; 33,861 | 41,672; 41,763; 41,974 | 1.23 |
+| unsaved age, p99 s | 14.5; 14.7; 14.8 | **14.9; 15.4; 15.1** | |
+| the worst host's share | 96%; 88%; 96% | 86%; 89%; 89% | |
+| timeouts | 481; 587; 433 | **1,672; 1,485; 1,288** | |
+| calls that ended as `starved` | 429; 1,918; 1,054 | **7,065; 5,491; 5,734** | |
+| **`full-size`: time to 2.6,** s | 96.7; 86.6; 88.4 | 84.1; 87.4; 89.9 | 0.99, within the spread |
+| time to 2.75, s | 83.7; 76.9; 76.1 | 66.9; 73.6; 72.5 | 0.94 |
+| saved loss at 120 s | 2.472; 2.455; 2.461 | 2.470; 2.470; 2.515 | |
+| useful tokens/s | 6,817; 7,299; 7,033 | 7,696; 8,041; 7,461 | 1.09 |
+| unsaved age, p99 s | 45.6; 36.0; 39.6 | 48.1; 44.5; 44.2 | |
+| the worst host's share | 94%; 91%; 91% | 95%; 94%; 93% | |
+| timeouts | 417; 629; 510 | 52; 65; 44 | |
+| processor time of all three, s | 5,058; 4,925; 5,006 | 4,081; 4,110; 4,107 | 0.82 |
+| the cores' wait for physical ones, s | 25; 4; 18 | 2; 2; 3 | |
+
+Figures in bold are worse in every run of rc.5 than in any of rc.4. In `full-size`, rc.5 was later to 2.6 in two of the three pairs.
+
+## A thousand nodes on one machine
+
+**`thousand` misses the condition: rc.5 (`2bfb4582`, 38 commits before the one above) was worse than rc.4 in every pair.** It made two thirds of the useful tokens, and its saved loss ended at 4.12, against 2.91.
+All six runs were void, since the machine could not keep up. So they show how each release behaves on an overloaded machine, and not how fast it is among a thousand computers.
+No run reached either level that we had chosen, 2.75 and 2.5.
+
+The method is the same, on another machine of the same kind:
+
+```sh
+target/release/hivemesh lab run --seed 52919 --set record.score_every_s=10 scenarios/thousand.toml \
+    --out out/thousand --data $text --calm --set train_s=110
+```
+
+| `thousand`, all void | rc.4, 1 | rc.4, 2 | rc.4, 3 | rc.5, 1 | rc.5, 2 | rc.5, 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **the last saved loss,** at 110 to 114 s | 2.906 | 3.124 | 2.802 | 4.122 | 4.195 | 3.870 |
+| **useful tokens/s** | 29,504 | 26,134 | 28,095 | 16,313 | 19,517 | 18,496 |
+| packets that were late | 3.6% | 7.0% | 5.1% | 20.3% | 19.2% | 20.4% |
+| a step, median s | 9.25 | 10.5 | 8.75 | 20.0 | 28.5 | 22.5 |
+| unsaved age, p99 s | 29.9 | 23.3 | 18.9 | 45.3 | 53.8 | 56.5 |
+| calls that broke the promised deadline | 3 | 0 | 0 | 14 | 4 | 16 |
+| calls: `ok` | 2,537,111 | 2,055,194 | 2,279,351 | 1,350,740 | 1,599,221 | 1,551,418 |
+| `starved` | 682,333 | 870,057 | 621,265 | 2,928,903 | 2,834,648 | 3,334,343 |
+| `moved` | 2,085 | 2,981 | 1,343 | 13,432 | 12,139 | 13,758 |
+| `timeout` | 5,026 | 6,092 | 10,759 | 1,546 | 209 | 326 |
+| the whole run, s | 303 | 306 | 306 | 238 | 240 | 237 |
+| the machine's processor time, s | 6,747 | 6,961 | 6,917 | 5,926 | 6,140 | 6,005 |
+| its cores' wait for physical ones, s | 275 | 38 | 37 | 42 | 62 | 56 |
+
+No other promise broke, and no run stalled a part, named a suspect or had an unplanned exit.
+
+- **rc.5 makes half as many calls again, and 61 to 66% of them end as `starved`,** against 21 to 29%. Our guess is that it slows down too little on an overloaded machine. We did not keep the histories, so this is not traced.
+- The whole run is 68 s shorter with rc.5. If it starts to train that much sooner after the launch, it may do so in a less settled swarm. We did not check.
+- rc.4 too is far slower here than [rc.3 was](timing-of-rc3.md#after-the-last-fixes), at 40,531 tokens/s. Those runs scored the saved model half as often, on another machine, so the figures can't be compared.
+
+## Against the first version
+
+**In a `home` of 60 s, rc.5 (`db69b1c1`) reaches 2.3 in 40 s, where [the first version](baseline.md) (`2feb6277`) takes 51.** It makes 4.8 times the useful tokens, with 2.7 times the processor time.
+**The first version is sooner to 2.75,** saves its work sooner and fails over sooner. No run was void, broke a promise or had an unplanned exit.
+
+The builds took turns as above, and the three levels were chosen beforehand. The first version can only score every 20 s, so both did, and the interpolated times are coarse.
+
+```sh
+target/release/hivemesh lab run scenarios/home.toml --seed 70141 --out out/home --data $text \
+    --set train_s=60 --set faults.0.at_s=20 --set 'faults.0.restart_after_s=[20,30]'
+```
+
+| `home` | the first version | rc.5 |
+| --- | --- | --- |
+| time to 2.75, s | under 20 in all | 33.5; 33.5; 32.6 |
+| time to 2.3, s | 51.4; 51.6; 50.6 | 39.8; 40.0; 39.5 |
+| time to 2.2, s | over 60 in all | 50.5; 51.3; 49.7 |
+| saved loss at 20 s | 2.599; 2.605; 2.604 | 3.715; 3.689; 3.573 |
+| at 40 s | 2.353; 2.349; 2.337 | 2.284; 2.300; 2.269 |
+| at 60 s | 2.260; 2.264; 2.268 | 2.125; 2.123; 2.126 |
+| useful tokens/s | 18,279; 17,937; 18,236 | 85,665; 87,152; 86,707 |
+| failover, p99 s | 10.8; 10.7; 10.4 | 14.0; 14.2; 14.3 |
+| unsaved age, p99 s | 8.3; 8.4; 8.6 | 18.4; 18.6; 18.6 |
+| timeouts | 5,205; 4,778; 5,227 | 13,118; 14,947; 14,614 |
+| processor time, s | 468; 408; 413 | 1,082; 1,114; 1,166 |
+
+## The first timing
+
+This was of rc.5 before its last fixes (`01c28784`), in shortened runs of the first three.
 
 **`hot` is 14% sooner. `home` is 5% sooner by the medians, though one void run was the latest of all six. `full-size` misses the condition: its median is 2% later,**
 which is within the spread, and its worst run is 12% later than rc.4's worst. `thousand` was not run.
@@ -144,7 +246,7 @@ It gained almost nothing, and two stories of slow links failed with it, so we to
 
 ## Not measured
 
-- **`thousand`,** whose shortened run takes four minutes by itself, **and `modest`,** which was to have no late call or join on three new seeds. Neither condition is shown to hold.
+- **`thousand` on enough machines not to be void, and `modest`,** which was to have no late call or join on three new seeds.
 - **Why `full-size` loses its lead.** The longer wait for saves could hide the last of its learning from the saved model, but we did not compare that with the served one. Nor do we know what holds its rate, now that most of its cores are idle.
 - Full-length runs, other seeds, and faults in `full-size`.
-- Anything that changed after `01c28784`.
+- Anything that changed after `db69b1c1`, such as "Slow a trainer down while it gives up its own calls".
